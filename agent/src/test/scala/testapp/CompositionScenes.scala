@@ -6,6 +6,7 @@ import org.apache.pekko.pattern.{pipe, retry, AskTimeoutException, Patterns}
 import scala.concurrent.{Await, ExecutionContext, Future, Promise}
 import scala.concurrent.duration._
 import scala.jdk.FutureConverters._
+import scala.util.Try
 
 /** Futures that are shared, merged, raced and passed on. Each part is played by an actor of its own. */
 final class CompositionScenes(shared: Shared) {
@@ -39,6 +40,21 @@ final class CompositionScenes(shared: Shared) {
     }
     piped("recover")(_().recover { case _: AskTimeoutException => "late" })
     piped("recoverWith")(ask => ask().recoverWith { case _: AskTimeoutException => ask() })
+    piped("exceptionally")(_().asJava.exceptionally(_ => "late").asScala)
+    // Akka's stages are this library's, which Pekko does not bring.
+    for (converters <- Try(Class.forName("scala.compat.java8.FutureConverters"))) piped("exceptionallyOnAkka") { ask =>
+      val stage = converters.getMethod("toJava", classOf[Future[_]]).invoke(null, ask())
+      stage.asInstanceOf[CompletableFuture[Any]].exceptionally(_ => "late").asScala
+    }
+    play("awaitMergedFailure") {
+      val failing = Promise[Unit]()
+      Future.unit.flatMap(_ => failing.future)
+      val marks = new LinkedBlockingQueue[Note]
+      val waiter = new Thread(() => { Try(Await.result(failing.future, patience)); marks.add(mark()) })
+      Scene.startOutside(waiter)
+      while (waiter.getState != Thread.State.TIMED_WAITING) Thread.sleep(1)
+      Claims.before(step { val sent = mark(); failing.failure(new IllegalStateException); sent }, take(marks))
+    }
     piped("retry")(ask => retry(ask, 3, 1.second)(direct, system.scheduler))
     piped("flatMapped")(ask => Future(mark()).flatMap(_ => ask()))
     piped("composed")(ask => CompletableFuture.runAsync(() => mark()).thenCompose(_ => ask().asJava).asScala)

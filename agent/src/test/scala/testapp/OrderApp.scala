@@ -20,6 +20,7 @@ object OrderApp {
     new CompositionScenes(shared).playAll()
     new ThreadScenes(shared).playAll()
     new StashScenes(shared).playAll()
+    new PoolScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }

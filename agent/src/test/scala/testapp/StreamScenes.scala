@@ -35,6 +35,7 @@ final class StreamScenes(shared: Shared) {
     }
     for ((name, flow) <- operators) play(name)(afterReplies(flow))
     play("completeFutures")(completeFutures())
+    play("foldAsync")(foldAsync())
     play("lateFutures")(lateFutures())
     play("shortCircuit")(shortCircuit())
     play("beforeStart")(beforeStart())
@@ -93,6 +94,15 @@ final class StreamScenes(shared: Shared) {
       Claims.mayCause(reply, sent)
       Claims.received(reply, 1)
     }
+  }
+
+  /** The operator sets a second callback on its last future when its input ends. */
+  private def foldAsync(): Unit = {
+    val reply = Promise[Note]()
+    val result = Source.single(1).foldAsync(Note.root("zero"))((_, _) => reply.future).runWith(Sink.head)
+    Thread.sleep(100)
+    reply.completeWith(ask())
+    Claims.received(Await.result(result, patience), 1)
   }
 
   /** Each future completes after its callback was set, while the stream is busy with the next. */

@@ -20,6 +20,8 @@ public final class AllHooks {
           WaitHooks.class,
           TaskHooks.class,
           ThreadHooks.class,
+          PoolHooks.class,
+          PublisherHooks.class,
           StreamHooks.class,
           HttpHooks.class,
           ArteryHooks.class);

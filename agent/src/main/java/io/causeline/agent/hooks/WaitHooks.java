@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.Promises;
 import io.causeline.agent.trace.Tasks;
 import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.AllArguments;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Who makes each future, and who reads its result without a callback. */
@@ -96,9 +96,8 @@ public final class WaitHooks {
       method = {"result", "ready"})
   public static final class Await {
     @OnMethodExit(onThrow = true)
-    public static void exit(@This AtomicReference<?> future, @Thrown @Nullable Throwable thrown) {
-      Object state = future.get();
-      if (thrown == null || (state != null && Messages.isFailure(state))) {
+    public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
+      if (thrown == null || Promises.hasFailed(future)) {
         Waits.read(future);
       }
     }

@@ -84,8 +84,11 @@ public final class Authors {
   /** Behaviors, functions, and the lists in which the Java builders keep their handlers. */
   private static boolean isCode(Class<?> type) {
     String name = type.getName();
-    if (name.startsWith("scala.concurrent.impl.") || name.startsWith("scala.collection.")) {
-      // Promises and collections are functions in name only.
+    if (name.startsWith("scala.concurrent.impl.")
+        || name.startsWith("scala.concurrent.java8.FuturesConvertersImpl$CF$")
+        || name.startsWith("scala.collection.")) {
+      // Promises and collections are functions in name only. A converted stage's callback for
+      // `exceptionally` hands a value on, and never shows it to the function that it holds.
       return name.equals("scala.collection.immutable.$colon$colon");
     }
     return isFunction(type)

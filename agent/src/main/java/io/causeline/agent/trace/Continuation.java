@@ -202,6 +202,11 @@ public final class Continuation {
     return setUp != null && (open || bare) && setUp.isLike(send);
   }
 
+  /** The set-up and the inputs, while they are all of this run's past. */
+  @Nullable Completion pastUnlessOpen() {
+    return open ? null : Completion.both(setUp().completion(), inputs);
+  }
+
   /** Records the strand's beginning, unless that is done. */
   void open() {
     if (open) {
@@ -290,13 +295,20 @@ public final class Continuation {
     }
   }
 
+  /** A stream's operator may set several callbacks on one future, but it reads the result once. */
+  private boolean isOperators() {
+    return setUp().owner instanceof Cell cell && cell.role == Cell.Role.OPAQUE && !isApplications();
+  }
+
   private void join(@Nullable Completion completions) {
     Recorder recorder = Node.recorder();
     Context context = frame.context;
     for (Completion input = completions; input != null; input = input.also) {
       // Whoever it passes the reply on to receives that.
       Object message =
-          passedOn && input.value() != null ? BuiltIn.COMPLETION : input.messageForCallback();
+          passedOn && input.value() != null
+              ? BuiltIn.COMPLETION
+              : isOperators() ? input.messageForRead() : input.messageForCallback();
       if (!input.hasPast()) {
         recorder.root(context, input.thread, message);
         recorder.join(context, message, context.stampId(), context.stampBits());

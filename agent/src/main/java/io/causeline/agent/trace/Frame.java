@@ -167,6 +167,8 @@ public final class Frame extends Slot {
         if (stashReads != null && handled) {
           stashReads.record();
         }
+      } else if (stack.pool != null) {
+        stack.pool.add(this);
       }
     } finally {
       stack.popThrough(this);
@@ -290,6 +292,17 @@ public final class Frame extends Slot {
     } else {
       send(message, false, false, out);
     }
+  }
+
+  /** Sends that come after all that has been done here. It opens no strand for them. */
+  @Nullable Completion pastSoFar() {
+    Completion inputs = mode == Mode.STRAND ? continuation.pastUnlessOpen() : null;
+    if (inputs != null || !isRecorded() || !hasPast()) {
+      return inputs;
+    }
+    Slot sent = stack.scratch;
+    sendBuiltIn(BuiltIn.COMPLETION, sent);
+    return new Completion(sent.record, sent.tick, 0, null, "", null);
   }
 
   /** Null unless an application actor is running. */

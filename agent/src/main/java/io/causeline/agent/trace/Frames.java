@@ -30,6 +30,9 @@ public final class Frames {
   /** Takes a stamp that is read at once. */
   Slot scratch = new Slot();
 
+  /** What the pool has done whose tasks the thread runs, if it is the application's. */
+  Pools.@Nullable Work pool;
+
   private @Nullable Completion pastless;
   private int uses;
   private long lastTurn;
@@ -127,6 +130,9 @@ public final class Frames {
   void startAfresh() {
     if (depth > 0) {
       Continuation.end(frames[1]);
+    }
+    if (pool != null) {
+      pool.add(frames[0]);
     }
     inTask = false;
     frames[0].startAfresh();

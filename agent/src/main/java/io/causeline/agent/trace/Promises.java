@@ -90,12 +90,21 @@ public final class Promises {
     }
   }
 
-  /** A merged future holds a link to the next. A callback is an atomic reference too. */
   private static boolean isComplete(Object future) {
+    return Messages.isTry(stateOf(future));
+  }
+
+  public static boolean hasFailed(Object future) {
+    Object state = stateOf(future);
+    return state != null && Messages.isFailure(state);
+  }
+
+  /** A merged future holds a link to the next. A callback is an atomic reference too. */
+  private static @Nullable Object stateOf(Object future) {
     Object state = ((AtomicReference<?>) future).get();
     while (state instanceof AtomicReference<?> link && !(state instanceof Noted)) {
       state = ((AtomicReference<?>) Objects.requireNonNull(link.get())).get();
     }
-    return !(state instanceof AtomicReference) && Messages.isTry(state);
+    return state instanceof AtomicReference ? null : state;
   }
 }

@@ -58,6 +58,7 @@ enum Graft {
   HOLDER(
       Holder.class,
       "java.util.concurrent.ForkJoinWorkerThread",
+      "java.util.concurrent.SubmissionPublisher$BufferedSubscription",
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
       "persistence.SnapshotProtocol$SaveSnapshot",

@@ -1,0 +1,188 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.JdkTasks;
+import io.causeline.agent.trace.Pools;
+import io.causeline.agent.trace.Waits;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
+/** Waits for all of a pool's tasks, and the JDK's tasks that run on no executor. */
+public final class PoolHooks {
+  private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
+  private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
+  private static final String SCOPE = "java.util.concurrent.StructuredTaskScopeImpl";
+  private static final String TIMER_QUEUE = "java.util.TaskQueue";
+
+  private PoolHooks() {}
+
+  @Hook(in = POOL, method = "runWorker")
+  public static final class Worker {
+    @OnMethodEnter
+    public static void enter(@This Object pool) {
+      Pools.serve(pool);
+    }
+  }
+
+  @Hook(in = "java.util.concurrent.ForkJoinWorkerThread", method = "run")
+  public static final class ForkWorker {
+    @OnMethodEnter
+    public static void enter(@FieldValue("pool") Object pool) {
+      Pools.serve(pool);
+    }
+  }
+
+  @Hook(
+      in = {PER_TASK + "$TaskRunner", PER_TASK + "$ThreadBoundFuture"},
+      method = "run")
+  public static final class OwnWorker {
+    @OnMethodEnter
+    public static void enter(@FieldValue("executor") Object pool) {
+      Pools.serve(pool);
+    }
+  }
+
+  /** Each of these may end its pool, while the task's frame is still there. */
+  @Hook(
+      in = {POOL, PER_TASK, SCOPE},
+      method = {"processWorkerExit", "taskComplete", "onComplete"})
+  public static final class LastTask {
+    @OnMethodEnter
+    public static void enter() {
+      Pools.endTask();
+    }
+  }
+
+  @Hook(
+      in = {POOL, PER_TASK},
+      method = "awaitTermination",
+      arity = 2)
+  public static final class AwaitEnd {
+    @OnMethodExit
+    public static void exit(@This Object pool, @Return boolean ended) {
+      if (ended) {
+        Pools.awaited(pool);
+      }
+    }
+  }
+
+  @Hook(
+      in = {POOL, FORK_POOL, PER_TASK},
+      method = "isTerminated")
+  public static final class AskForEnd {
+    @OnMethodExit
+    public static void exit(@This Object pool, @Return boolean ended) {
+      AwaitEnd.exit(pool, ended);
+    }
+  }
+
+  /** Whoever waits for this kind of pool may run some of its tasks. */
+  @Hook(
+      in = FORK_POOL,
+      method = {"awaitTermination", "awaitQuiescence"})
+  public static final class HelpToEnd {
+    @OnMethodEnter
+    public static Pools.@Nullable Work enter(@This Object pool) {
+      return Pools.serve(pool);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @This Object pool, @Enter Pools.@Nullable Work before, @Return boolean ended) {
+      Pools.serveAgain(before);
+      AwaitEnd.exit(pool, ended);
+    }
+  }
+
+  /** The other pools close by way of the methods above. The common pool does nothing. */
+  @Hook(in = FORK_POOL, method = "close", optional = true)
+  public static final class Close {
+    @OnMethodEnter
+    public static Pools.@Nullable Work enter(@This Object pool) {
+      return Pools.serve(pool);
+    }
+
+    @OnMethodExit
+    public static void exit(@This Object pool, @Enter Pools.@Nullable Work before) {
+      HelpToEnd.exit(pool, before, pool != ForkJoinPool.commonPool());
+    }
+  }
+
+  @Hook(
+      in = "java.util.concurrent.ExecutorCompletionService",
+      method = {"take", "poll"})
+  public static final class TakeCompleted {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object future) {
+      if (future != null) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  @Hook(in = SCOPE + "$SubtaskImpl", method = Hook.CONSTRUCTOR)
+  public static final class ForkSubtask {
+    @OnMethodExit
+    public static void exit(@This Object subtask) {
+      JdkTasks.fork(subtask);
+    }
+  }
+
+  @Hook(in = SCOPE + "$SubtaskImpl", method = "run")
+  public static final class RunSubtask extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@This Object subtask, @FieldValue("scope") Object scope) {
+      Pools.serve(scope);
+      return JdkTasks.begin(subtask);
+    }
+  }
+
+  @Hook(
+      in = SCOPE,
+      method = {"join", "close"})
+  public static final class JoinScope {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object scope) {
+      Pools.awaited(scope);
+    }
+  }
+
+  @Hook(in = "java.util.Timer", method = "sched")
+  public static final class ScheduleOnTimer {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object task) {
+      if (task != null) {
+        JdkTasks.schedule(task);
+      }
+    }
+  }
+
+  /** A timer's thread calls one of these just before it runs a task, or skips a cancelled one. */
+  @Hook(
+      in = TIMER_QUEUE,
+      method = {"removeMin", "rescheduleMin"})
+  public static final class FireOnTimer {
+    @OnMethodEnter
+    public static void enter(@FieldValue("queue") Object[] heap) {
+      JdkTasks.begin(heap[1]);
+    }
+  }
+
+  /** And this when it comes back for the next. */
+  @Hook(in = TIMER_QUEUE, method = "isEmpty")
+  public static final class NextOnTimer {
+    @OnMethodEnter
+    public static void enter() {
+      JdkTasks.endOnTimer();
+    }
+  }
+}

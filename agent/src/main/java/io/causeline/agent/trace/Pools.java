@@ -1,0 +1,95 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A wait for an executor's end comes after all that its tasks have done. */
+public final class Pools {
+  private static final IdentityTable<Work> WORK = new IdentityTable<>();
+
+  private Pools() {}
+
+  /** The last stamp of each task and callback that has ended on one pool's threads. */
+  public static final class Work {
+    /** Few pools are ever waited for, so one that has done more than this costs nothing further. */
+    private static final int STAMPS_MAX = 4096;
+
+    private long[] stamps = new long[0];
+    private int length;
+    private volatile boolean full;
+
+    /** The turn that has waited last, and how much it has taken. */
+    private long waiter;
+
+    private int taken;
+
+    /** Notes that a frame is ending. */
+    void add(Frame frame) {
+      for (Completion c = full ? null : frame.pastSoFar(); c != null; c = c.also) {
+        if (c.hasPast()) {
+          add(c.record, c.tick);
+        }
+      }
+    }
+
+    private synchronized void add(long record, long tick) {
+      if (full || (length > 0 && stamps[length - 2] == record)) {
+        return;
+      } else if (length == stamps.length) {
+        stamps = Arrays.copyOf(stamps, Math.max(16, 2 * length));
+      }
+      full = length == 2 * (STAMPS_MAX - 1);
+      stamps[length++] = full ? Stamp.UNKNOWN : record;
+      stamps[length++] = tick;
+    }
+
+    private synchronized long[] newsFor(long turn) {
+      long[] news = Arrays.copyOfRange(stamps, turn == waiter ? taken : 0, length);
+      waiter = turn;
+      taken = length;
+      return news;
+    }
+  }
+
+  /** Notes that the thread runs this pool's tasks from now on. Returns what it did before. */
+  public static @Nullable Work serve(Object pool) {
+    Frames stack = Frames.current();
+    Work before = stack.pool;
+    // Nobody waits for a dispatcher's pool.
+    stack.pool = Framework.owns(pool.getClass()) ? null : workOf(pool);
+    return before;
+  }
+
+  /** Undoes {@link #serve}. */
+  public static void serveAgain(@Nullable Work before) {
+    Frames.current().pool = before;
+  }
+
+  /** Notes the end of a task whose frame will outlast its pool's account of it. */
+  public static void endTask() {
+    Frames stack = Frames.current();
+    if (stack.pool != null) {
+      stack.pool.add(stack.top());
+    }
+  }
+
+  /** Notes that the running code has found all of a pool's tasks ended. */
+  public static void awaited(Object pool) {
+    Frame frame = Frames.current().top();
+    Work work = frame.isRecorded() ? WORK.get(pool) : null;
+    long[] stamps = work == null ? new long[0] : work.newsFor(frame.turn());
+    for (int at = 0; at < stamps.length; at += 2) {
+      Waits.receive(frame, BuiltIn.COMPLETION, stamps[at], stamps[at + 1], "", false);
+    }
+  }
+
+  private static Work workOf(Object pool) {
+    Work known = WORK.get(pool);
+    return known != null
+        ? known
+        : Objects.requireNonNull(WORK.update(pool, old -> old == null ? new Work() : old));
+  }
+}

@@ -1,0 +1,136 @@
+package testapp
+
+import java.util.concurrent._
+import java.util.concurrent.TimeUnit.SECONDS
+import java.util.{Timer, TimerTask}
+import scala.concurrent.{ExecutionContext, Future}
+
+/** The JDK's other ways to hand work over, and to wait for it with no future. */
+final class PoolScenes(shared: Shared) {
+  import shared._
+  private val marks = new LinkedBlockingQueue[Note]
+  private val modern = Runtime.version.feature >= 21
+
+  def playAll(): Unit = {
+    val pools = Map[String, () => ExecutorService](
+      "Fixed" -> (() => Executors.newFixedThreadPool(2)),
+      "Single" -> (() => Executors.newSingleThreadExecutor()),
+      "Scheduled" -> (() => Executors.newScheduledThreadPool(2)),
+      "Forking" -> (() => new ForkJoinPool(2))) ++ Option.when(modern)("Virtual" -> (() =>
+      classOf[Executors].getMethod("newVirtualThreadPerTaskExecutor").invoke(null).asInstanceOf[ExecutorService]))
+    for ((name, pool) <- pools) {
+      play(s"awaits$name")(awaitsEnd(pool()) { it => it.shutdown(); it.awaitTermination(60, SECONDS) })
+      play(s"polls$name")(awaitsEnd(pool()) { it => it.shutdown(); while (!it.isTerminated) Thread.sleep(1) })
+      if (modern) play(s"closes$name")(awaitsEnd(pool())(_.asInstanceOf[AutoCloseable].close()))
+    }
+    play("givesUpWaiting")(givesUpWaiting())
+    play("taskThatThrows")(taskThatThrows())
+    play("completionService")(completionService())
+    play("publisher")(publisher())
+    play("demand")(demand())
+    play("utilTimer")(utilTimer())
+    if (Runtime.version.feature >= 25) play("taskScope")(taskScope())
+  }
+
+  private def awaitsEnd(pool: ExecutorService)(await: ExecutorService => Unit): Unit = {
+    step {
+      pool.execute(() => marks.add(mark()))
+      Future(marks.add(mark()))(ExecutionContext.fromExecutor(pool))
+      CompletableFuture.runAsync(() => marks.add(mark()), pool)
+    }
+    Scene.startOutside(new Thread(() => { pool.submit((() => marks.add(mark())): Callable[Boolean]); marks.add(Note.root("given")) }))
+    val giver = step { val sent = mark(); pool.execute(() => ()); sent }
+    val inside = List.fill(5)(take(marks)).filterNot(_.is("given"))
+    val after = step { await(pool); mark() }
+    (giver :: inside).foreach(Claims.precedes(_, after))
+  }
+
+  private def givesUpWaiting(): Unit = {
+    val pool = Executors.newSingleThreadExecutor()
+    step(pool.execute(() => marks.add(mark())))
+    val inside = take(marks)
+    Claims.notBefore(inside, step { pool.awaitTermination(20, TimeUnit.MILLISECONDS); mark() })
+  }
+
+  private def taskThatThrows(): Unit = {
+    val pool = Executors.newSingleThreadExecutor { work =>
+      val thread = new Thread(work)
+      thread.setUncaughtExceptionHandler((_, _) => ())
+      thread
+    }
+    step(pool.execute { () => marks.add(mark()); throw new IllegalStateException("as planned") })
+    Claims.precedes(take(marks), step { pool.shutdown(); pool.awaitTermination(60, SECONDS); mark() })
+  }
+
+  private def completionService(): Unit = {
+    val service = new ExecutorCompletionService[Boolean](Executors.newSingleThreadExecutor())
+    step(service.submit(() => marks.add(mark())))
+    Claims.precedes(take(marks), step { service.take(); mark() })
+  }
+
+  /** The subscriber is busy until all has been handed in. */
+  private def publisher(): Unit = {
+    val publisher = new SubmissionPublisher[String]
+    val busy = new CountDownLatch(1)
+    val consumed = step(publisher.consume { item => require(item == "item"); busy.await(); marks.add(mark()) })
+    def handIn(work: => Unit) = step { val sent = mark(); work; sent }
+    val first = handIn(publisher.submit("item"))
+    val second = handIn(publisher.offer("item", null))
+    val closing = handIn(publisher.close())
+    busy.countDown()
+    val (forFirst, forSecond) = (take(marks), take(marks))
+    Claims.before(first, forFirst)
+    Claims.notBefore(second, forFirst)
+    Claims.before(second, forSecond)
+    Claims.precedes(forFirst, forSecond)
+    Claims.notBefore(closing, forSecond)
+    val after = step { consumed.join(); mark() }
+    Claims.precedes(closing, after)
+    Claims.precedes(forSecond, after)
+  }
+
+  private def demand(): Unit = {
+    val publisher = new SubmissionPublisher[String]
+    val subscriptions = new LinkedBlockingQueue[Flow.Subscription]
+    publisher.subscribe(new Flow.Subscriber[String] {
+      def onSubscribe(subscription: Flow.Subscription): Unit = subscriptions.add(subscription)
+      def onNext(item: String): Unit = marks.add(mark())
+      def onError(failure: Throwable): Unit = marks.add(mark())
+      def onComplete(): Unit = ()
+    })
+    val subscription = take(subscriptions)
+    val requests = List.fill(2)(step { val sent = mark(); subscription.request(1); sent })
+    step { publisher.submit("item"); publisher.submit("item") }
+    val (forFirst, forSecond) = (take(marks), take(marks))
+    Claims.precedes(requests(0), forFirst)
+    Claims.notBefore(requests(1), forFirst)
+    Claims.precedes(requests(1), forSecond)
+    Claims.before(step { val sent = mark(); publisher.closeExceptionally(new IllegalStateException); sent }, take(marks))
+  }
+
+  private def utilTimer(): Unit = {
+    val timer = new Timer(true)
+    def schedule() = step {
+      val sent = mark()
+      timer.schedule(new TimerTask { def run(): Unit = marks.add(mark()) }, 1)
+      sent
+    }
+    val (first, forFirst) = (schedule(), take(marks))
+    val (second, forSecond) = (schedule(), take(marks))
+    Claims.before(first, forFirst)
+    Claims.before(second, forSecond)
+    Claims.notBefore(first, forSecond)
+  }
+
+  private def taskScope(): Unit = step {
+    val scopes = Class.forName("java.util.concurrent.StructuredTaskScope")
+    val scope = scopes.getMethod("open").invoke(null)
+    val before = mark()
+    scopes.getMethod("fork", classOf[Runnable]).invoke(scope, (() => marks.add(mark())): Runnable)
+    scopes.getMethod("join").invoke(scope)
+    scopes.getMethod("close").invoke(scope)
+    val inside = take(marks)
+    Claims.before(before, inside)
+    Claims.before(inside, mark())
+  }
+}
