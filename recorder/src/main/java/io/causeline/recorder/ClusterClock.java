@@ -100,6 +100,7 @@ final class ClusterClock {
     shared = segment.clock(localNanos);
     shared.set(offsetNanos, floor);
     shared.setRecent(0);
+    shared.takePush();
     worstErrorNanos = 0;
   }
 
@@ -108,15 +109,21 @@ final class ClusterClock {
     return now() + errorNanos(localNanos()) / 1000 + 1;
   }
 
-  /** A bound in microseconds on the error of every time read since the last call. */
+  /**
+   * A bound in microseconds on the error of every time read or recorded since the last call. The
+   * error of a node whose stamp has pushed a record ahead may never be heard of, so that counts
+   * too.
+   */
   int takeError() {
+    long push = 0;
     if (shared != null) {
       shared.setRecent(now());
+      push = shared.takePush();
     }
     long current = errorNanos(localNanos());
     long worst = Math.max(worstErrorNanos, current);
     worstErrorNanos = current;
-    return micros(worst);
+    return micros(worst + push * 1000);
   }
 
   private static int micros(long errorNanos) {

@@ -46,13 +46,14 @@ final class Encoder {
   private final Deque<Awaited> awaited = new ArrayDeque<>();
   private boolean waitsForHolds = true;
 
-  /** A clock's error holds for every record that is in the ring when it is found. */
-  private int clockError;
+  /**
+   * A clock's error holds for every record that is in the ring when it is found, and for the time
+   * in which those may truly have been made.
+   */
+  private record ClockError(int micros, long untilCount, long untilTime) {}
 
-  private long clockErrorUntilCount;
-
-  /** It also holds for the time in which those may truly have been made. */
-  private long clockErrorUntilTime;
+  /** The largest is first, and the first to end. */
+  private final Deque<ClockError> clockErrors = new ArrayDeque<>();
 
   /** The latest assignment, and whether the application has yet to take it up. */
   private int assigned;
@@ -268,15 +269,12 @@ final class Encoder {
 
   private int takeClockError() {
     int latest = clock.takeError();
-    if (latest >= clockError) {
-      clockError = latest;
-      clockErrorUntilCount = ring.claimed();
-      clockErrorUntilTime = clock.now();
-    }
-    int stated = clockError;
-    if (ring.taken() >= clockErrorUntilCount && watermark + SLICE_MICROS >= clockErrorUntilTime) {
-      clockError = 0;
-    }
+    clockErrors.removeIf(error -> error.micros() <= latest);
+    clockErrors.add(new ClockError(latest, ring.claimed(), clock.now()));
+    int stated = clockErrors.getFirst().micros();
+    clockErrors.removeIf(
+        error ->
+            ring.taken() >= error.untilCount() && watermark + SLICE_MICROS >= error.untilTime());
     return stated;
   }
 

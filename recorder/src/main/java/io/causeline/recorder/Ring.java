@@ -169,7 +169,7 @@ final class Ring {
       for (int word = 0; word < overflow; word++) {
         memory.set(overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
       }
-      activity.clock = Math.max(activity.clock, clock.now());
+      activity.clock = clock.notBefore(activity.clock);
       memory.set(at + TICK, Stamp.tick(activity.clock, causeIndex));
       int flags = (defines ? DEFINES : 0) | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
       memory.setRelease(at + HEADER, header | reading.headerBits() | flags);

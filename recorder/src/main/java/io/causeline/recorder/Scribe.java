@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * reads its fields, links it to what came before, and owns up to what cannot be recorded.
  */
 final class Scribe {
-  /** A stamp from further ahead than this is taken for garbage, lest it drag the fleet's clocks. */
-  private static final long AHEAD_MAX_MICROS = 10_000_000;
+  /**
+   * A stamp from further ahead is not believed. To follow it would give this node a clock's error
+   * for which the monitors count all its records as lost.
+   */
+  private static final long AHEAD_MAX_MICROS = 500_000;
 
   private static final long ROOT_FRESH_MICROS = 1_000;
 
@@ -74,7 +77,9 @@ final class Scribe {
     }
     Recording current = recordingOrMiss();
     if (current == null) {
-      skip(activity, actor, Stamp.clock(bits));
+      Registration off = registration;
+      long sentAt = Stamp.clock(bits);
+      skip(activity, actor, off != null && isFarAhead(off, sentAt) ? 0 : sentAt);
       return;
     }
     Registration node = current.registration();

@@ -11,6 +11,9 @@ final class SharedClock {
   private static final int FLOOR = Segment.CLOCK + 1;
   private static final int RECENT = Segment.CLOCK + 2;
 
+  /** Application threads write it, so it has a cache line of its own. */
+  private static final int PUSH = Segment.CLOCK + 8;
+
   private final Memory memory;
   private final LongSupplier localNanos;
 
@@ -23,6 +26,28 @@ final class SharedClock {
     // The offset is read before the floor, and written after it.
     long offset = memory.getVolatile(OFFSET_NANOS);
     return Math.max((localNanos.getAsLong() + offset) / 1000, memory.getVolatile(FLOOR));
+  }
+
+  /** The time for a record. How far an earlier event's clock pushes it ahead is noted as error. */
+  long notBefore(long earlier) {
+    long now = now();
+    if (earlier <= now) {
+      return now;
+    }
+    long known;
+    do {
+      known = memory.getVolatile(PUSH);
+    } while (earlier - now > known && !memory.compareAndSet(PUSH, known, earlier - now));
+    return earlier;
+  }
+
+  /** The furthest that a record was pushed ahead since the last call. */
+  long takePush() {
+    long push;
+    do {
+      push = memory.getVolatile(PUSH);
+    } while (push != 0 && !memory.compareAndSet(PUSH, push, 0));
+    return push;
   }
 
   /** A recent time, which costs no reading of the clock. */

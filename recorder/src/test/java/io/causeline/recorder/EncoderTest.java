@@ -48,6 +48,46 @@ class EncoderTest {
   }
 
   @Test
+  void aStampThatPushesTheClockAheadCountsAsItsError() {
+    receiveAt(60_000, 460_000);
+    micros.set(100_000);
+    node.flushWholeSlices();
+    micros.set(700_000);
+    node.flushWholeSlices();
+
+    assertThat(transcript.headers().get(0).records()).isZero();
+    assertThat(transcript.headers())
+        .filteredOn(header -> header.records() > 0)
+        .singleElement()
+        .matches(header -> header.clockErrorMicros() >= 400_000);
+    assertThat(transcript.headers()).last().matches(header -> header.clockErrorMicros() < 1_000);
+  }
+
+  @Test
+  void aSmallerPushIsOwnedUpToWhenALargerOneIsOver() {
+    receiveAt(60_000, 460_000);
+    node.flush();
+    receiveAt(100_000, 300_000);
+    node.flush();
+
+    assertThat(transcript.headers())
+        .filteredOn(header -> header.records() > 0)
+        .hasSize(2)
+        .allMatch(header -> header.clockErrorMicros() >= 200_000);
+  }
+
+  @Test
+  void aStampFromFurtherAheadThanAUsableClockCanBeLeavesTheClockAlone() {
+    receiveAt(60_000, 660_000);
+    node.flush();
+
+    assertThat(transcript.entries())
+        .extracting(Entry::clock, Entry::cause)
+        .containsExactly(tuple(60_000L, Stamp.UNKNOWN));
+    assertThat(transcript.headers()).allMatch(header -> header.clockErrorMicros() < 1_000);
+  }
+
+  @Test
   void oneBatchSpansTheRestOfALongPause() {
     stepAt(3_600_050_000L);
     micros.addAndGet(100_000);
@@ -143,6 +183,11 @@ class EncoderTest {
   private void stepAt(long time) {
     micros.set(time);
     node.recorder().step(new Context(), actor("a"), "", 0, 0);
+  }
+
+  private void receiveAt(long time, long sentAt) {
+    micros.set(time);
+    node.recorder().step(new Context(), actor("a"), "", Stamp.record(2, 0), Stamp.tick(sentAt, 0));
   }
 
   private static ActorState actor(String name) {
