@@ -141,6 +141,9 @@ public record Report(
     long room = Math.max(0, MATCHES_GAINED_MAX - matchesAfter(settledAt).count());
     List<String> gained =
         later.matchesAfter(settledAt).filter(fresh::contains).limit(room).toList();
+    if (gained.isEmpty()) {
+      return this;
+    }
     return grownBy(gained.size() == fresh.size() ? later : later.leadingTo(gained));
   }
 

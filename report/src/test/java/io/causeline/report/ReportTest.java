@@ -79,6 +79,14 @@ class ReportTest {
   }
 
   @Test
+  void aStoredReportThatGainsNoMatchStaysAsItIs() {
+    Report longer = report("id", true, "1", "2", "3");
+    Report later = longer.withChain(true, stored.matches(), longer.events(), longer.links());
+
+    assertThat(stored.grownWhileStored(later)).isEqualTo(stored);
+  }
+
+  @Test
   void theOtherEventOfAConcurrentPairDoesNotMakeTheTriggerItsOwnMatch() {
     assertThat(stored.grownBy(report("id", true, "2", "1")).matches()).containsExactly("2");
   }

@@ -123,7 +123,7 @@ final class Crowd {
 
   private void addIfWitnessed(Trial trial, int use, IntArrayList into) {
     if (use < 0
-        || row.cellOf(use) == trial.cell
+        || row.id(row.cellOf(use)) == trial.record
         || clock(use) < trial.from
         || clock(use) > Math.min(trial.to, key.moment.frontier())
         || into.contains(use)) {
@@ -152,7 +152,7 @@ final class Crowd {
                   && time - clock(uses.getInt(before)) <= clock(uses.getInt(after)) - time);
       int use = uses.getInt(earlier ? before-- : after++);
       int cell = row.cellOf(use);
-      if (cell != trial.cell
+      if (row.id(cell) != trial.record
           && !isLeftOut.test(cell)
           && key.matches(check, use, trial.bindings) == Answer.YES) {
         cells.add(cell);

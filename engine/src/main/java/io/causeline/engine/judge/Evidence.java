@@ -354,7 +354,7 @@ final class Evidence {
     for (int use = 0; use < row.useCount; use++) {
       int cell = row.cellOf(use);
       if (key.isOf(use, trial.check.target)
-          && cell != trial.cell
+          && row.id(cell) != trial.record
           && row.clock(cell) - Timing.REPORT_GROWS <= settledAt
           && key.matches(trial.check, use, trial.bindings) == Answer.YES) {
         cells.add(cell);

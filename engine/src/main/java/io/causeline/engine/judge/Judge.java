@@ -150,7 +150,7 @@ final class Judge {
     trial.closingCell = end;
     trial.to = closesAt(check, trial.clock, trial.skew, end);
     if (end != Row.NO_CELL
-        && end != trial.cell
+        && row.id(end) != trial.record
         && row.clock(end) <= trial.clock + trial.skew
         && orders.before(trial, trial.cell, end, null) != Answer.YES) {
       trial.closingDoubt = Doubt.CLOCK;

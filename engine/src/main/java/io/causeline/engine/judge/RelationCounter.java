@@ -171,7 +171,7 @@ final class RelationCounter {
         long clock = row.clock(cell);
         if (clock >= from
             && clock <= to
-            && cell != trial.cell
+            && row.id(cell) != trial.record
             && (!onlyNew || row.is(cell, Cell.NEW))) {
           candidates.add(use);
         }
