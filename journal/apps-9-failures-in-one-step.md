@@ -14,6 +14,9 @@ and in three places the framework catches a throw and only logs it.
 **Fix.** A throw is seen where it leaves the application's code: in `aroundReceive`, in `interpretSignal`, and in a stand-in for a persistent behavior's signal handler. The mark that a failure is recorded
 is cleared when a set-up or a signal's handler begins. Telling throws apart by their object would have been shorter, but an application may throw one object twice.
 
+**A fix that blinded every node.** The new hook was first marked as one that the start-up probe must see fire, and the probe sends no signal. Every node then declared itself unchecked.
+All five scripts passed, since they take a gap in place of any verdict. The agent's own tests found it within minutes. With the mark gone, every verdict of these scripts is decided.
+
 **Tests.** `lab/finds/run apps-9 apps-10`, which CI repeats. Each exits 1 without the fix.
 
 **Cost.** A proxy for each signal of a typed persistent actor, and an exception handler around each receive. Neither was timed by itself.
