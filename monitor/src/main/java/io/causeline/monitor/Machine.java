@@ -14,7 +14,7 @@ public interface Machine {
   /** Microseconds from any origin. */
   long monotonic();
 
-  /** Microseconds since 1970. */
+  /** Microseconds since 1970, as near to the cluster's time as this machine alone can tell. */
   long wallClock();
 
   /** The one thread on which all messages arrive. */

@@ -6,8 +6,10 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Surroundings;
 import java.io.IOError;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -36,10 +38,13 @@ public final class Monitor implements AutoCloseable {
   private volatile @Nullable RunningStages stages;
   private boolean closed;
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
-  private volatile LongSupplier timeBeforeClock = RealMachine::wallClockMicros;
+  private final KeptTime keptTime;
+  private volatile LongSupplier timeBeforeClock;
 
   private Monitor(MonitorConfig config) {
     this.config = config;
+    keptTime = KeptTime.ofThisMachine(config.dir().resolve("time"));
+    timeBeforeClock = keptTime::now;
   }
 
   /** Opens the monitor's ports and returns. It does not wait for the other monitors. */
@@ -88,7 +93,7 @@ public final class Monitor implements AutoCloseable {
     RenewedCredentials tls = credentials == null ? null : new RenewedCredentials(credentials);
     // The ledger comes first, since it says where Netty unpacks its native code.
     Ledger ledger = openLedger();
-    stages = new RunningStages(config, memory, tls, ledger, clock, counters);
+    stages = new RunningStages(config, memory, tls, ledger, clock, keptTime::now, counters);
     Executor renewal = workers.droppingWhenBehind("renewal", 1);
     Runnable stopListening =
         ledger.onChange(
@@ -98,10 +103,24 @@ public final class Monitor implements AutoCloseable {
               }
             });
     opened.push(stopListening::run);
+    Executor timekeeping = workers.droppingWhenBehind("time", 1);
+    opened.push(ledger.onChange(view -> timekeeping.execute(() -> keepTime(view)))::run);
 
     var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
     var backend = new MonitorBackend(ledger, clock, () -> stages().status());
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
+  }
+
+  private void keepTime(View view) {
+    try {
+      if (clock.known() && Surroundings.isIdle(view)) {
+        keptTime.forget();
+      } else if (clock.known()) {
+        keptTime.note(clock.now());
+      }
+    } catch (IOException e) {
+      LOG.debug("the cluster's time could not be kept", e);
+    }
   }
 
   /** The ledger runs on meanwhile, since the recovered cluster may need its vote. */
@@ -112,7 +131,7 @@ public final class Monitor implements AutoCloseable {
     LOG.warn("the cluster was recovered from older data, so this monitor drops its working state");
     stages().close();
     try {
-      stages = new RunningStages(config, memory, tls, ledger, clock, counters);
+      stages = new RunningStages(config, memory, tls, ledger, clock, keptTime::now, counters);
     } catch (IOException | RuntimeException e) {
       counters.bug(new IOError(e));
     }
@@ -153,10 +172,10 @@ public final class Monitor implements AutoCloseable {
                     config.bindHost())));
     // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
     timeBeforeClock =
-        () ->
-            ledger.view().rosterTime() > 0
-                ? ledger.view().rosterTime()
-                : RealMachine.wallClockMicros();
+        () -> {
+          long stored = ledger.unconfirmed().rosterTime();
+          return stored > 0 ? stored : keptTime.now();
+        };
     return ledger;
   }
 

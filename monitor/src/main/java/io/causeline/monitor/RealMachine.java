@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This process's threads, clocks and disk. */
@@ -26,6 +27,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor compiler;
   private final Executor judges;
   private final Executor linkers;
+  private final LongSupplier wallClock;
   private final Figures figures;
   private final DiskSegments segments;
   private final DiskChains chains;
@@ -38,6 +40,7 @@ final class RealMachine implements Machine, AutoCloseable {
       MemoryPlan memory,
       Workers workers,
       Executor exchange,
+      LongSupplier wallClock,
       Figures figures,
       Counters counters)
       throws IOException {
@@ -45,6 +48,7 @@ final class RealMachine implements Machine, AutoCloseable {
     this.memory = memory;
     this.workers = workers;
     this.exchange = exchange;
+    this.wallClock = wallClock;
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
@@ -72,7 +76,7 @@ final class RealMachine implements Machine, AutoCloseable {
 
   @Override
   public long wallClock() {
-    return wallClockMicros();
+    return wallClock.getAsLong();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.store.PieceStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ final class RunningStages implements AutoCloseable {
       @Nullable RenewedCredentials tls,
       Ledger ledger,
       ClusterClock clock,
+      LongSupplier wallClock,
       Counters counters)
       throws IOException {
     this.config = config;
@@ -62,7 +64,8 @@ final class RunningStages implements AutoCloseable {
       var around =
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
       var figures = new Figures(config.dir(), tls, transport);
-      var machine = keep(new RealMachine(config, memory, workers, transport, figures, counters));
+      var machine =
+          keep(new RealMachine(config, memory, workers, transport, wallClock, figures, counters));
       Stages stages = new Stages(around, machine, limits());
 
       String host = config.bindHost();
