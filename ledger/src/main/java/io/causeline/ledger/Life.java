@@ -50,9 +50,6 @@ final class Life implements AutoCloseable {
     ExitUtils.disableSystemExit();
   }
 
-  /** About 2.4 s. Counted in checks, so that a pause of this process does not count. */
-  private static final int STALLED_CHECKS_MAX = (int) (2_500 / LedgerThread.CALM_TICK_MILLIS);
-
   private static final Set<String> FREQUENT_CALLS =
       Set.of("appendEntries", Call.GATHER.name(), Call.PROGRESS.name());
   private static final Executor BLOCKING_CALLS =
@@ -64,13 +61,12 @@ final class Life implements AutoCloseable {
   /** For calls that come in. Ratis would take two seconds to stop a thread of its own making. */
   private final EventLoopGroup network = NettyUtils.newEventLoopGroup("ledger-network", 1, true);
 
+  private final Stall stall = new Stall();
   private final Senders senders = new Senders();
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
   private volatile @Nullable RaftMachine machine;
   private volatile RaftServer.@Nullable Division division;
-  private long lastCommitted;
-  private int stalledChecks;
 
   Life(
       LedgerConfig config,
@@ -168,12 +164,12 @@ final class Life implements AutoCloseable {
     long committed = group.getRaftLog().getLastCommittedIndex();
     boolean waiting =
         group.getInfo().isLeader() && group.getRaftLog().getNextIndex() > committed + 1;
-    if (!waiting || committed != lastCommitted) {
-      lastCommitted = committed;
-      stalledChecks = 0;
-    } else if (++stalledChecks == STALLED_CHECKS_MAX) {
-      stalledChecks = 0;
-      handLeadTo(null);
+    long[] followers = waiting ? group.getInfo().getFollowerMatchIndices() : null;
+    long synced = group.getRaftLog().getFlushIndex();
+    switch (stall.check(waiting, committed, synced, followers == null ? new long[0] : followers)) {
+      case OWN_DISK -> resign();
+      case NO_MAJORITY -> handLeadTo(null);
+      case NONE -> {}
     }
   }
 

@@ -47,6 +47,9 @@ public final class Keeper {
   /** An owner writes checkpoints more often than this, even with no node running. */
   public static final long RECENT_MICROS = 90_000_000;
 
+  /** To replay so much more takes less time than to wait for a source that does not answer. */
+  private static final long OLDER_CHAIN_MICROS_MAX = 2 * Timing.PROMISE;
+
   private static final int COPIED_BYTES_PER_MICRO = 8;
   private static final long COPIES_WAIT_MICROS_MAX = 3 * Timing.PROMISE;
 
@@ -67,6 +70,9 @@ public final class Keeper {
 
   /** Chains that a peer has failed to send intact, and until when they are passed over. */
   private final Map<Source, Long> failed = new HashMap<>();
+
+  /** Peers that are heard but send no parts, as when their disks hang, and until when. */
+  private final Map<String, Long> mute = new HashMap<>();
 
   private volatile @Nullable Chains loaded;
 
@@ -168,6 +174,7 @@ public final class Keeper {
     }
     long now = around.monotonic().getAsLong();
     failed.values().removeIf(until -> now > until);
+    mute.values().removeIf(until -> now > until);
     restores.values().removeIf(restore -> restore.result.isDone());
     // An engine that has failed meanwhile never says that it has adopted one.
     handed.values().removeIf(chain -> now - chain.at > Timing.PROMISE);
@@ -241,11 +248,13 @@ public final class Keeper {
   private void restore(
       Chains chains, int partition, Restore restore, List<Peers.Peer> live, View view) {
     long waited = around.monotonic().getAsLong() - restore.begunAt;
+    // A last checkpoint follows its findings, which a monitor that is not able cannot store.
     boolean handingOver =
         live.stream()
             .anyMatch(
                 peer ->
                     peer.standing().judging().holds(partition)
+                        && peer.standing().able()
                         && waited
                             < (view.workers().contains(peer.name())
                                 ? WORKERS_HANDOVER_MICROS
@@ -306,6 +315,7 @@ public final class Keeper {
   /** Starts or advances the pull of a later chain than this monitor's. Null if there is none. */
   private @Nullable Pull pull(
       Chains chains, int partition, List<Peers.Peer> live, boolean mayStart) {
+    dropIfMute(chains, partition, live);
     Pull pull = pulls.get(partition);
     Source source = pull == null && mayStart ? latest(chains, partition, live) : null;
     if (source != null && pullBytes() < pullBytesMax) {
@@ -322,11 +332,37 @@ public final class Keeper {
     return pull;
   }
 
+  /** Gives up a pull that gets no answer, if there is another way. */
+  private void dropIfMute(Chains chains, int partition, List<Peers.Peer> live) {
+    Pull pull = pulls.get(partition);
+    Peers.Peer peer = pull == null ? null : around.peers().live(pull.source);
+    if (pull != null && peer != null && pull.unanswered() >= (peer.standing().able() ? 2 : 1)) {
+      mute.put(pull.source, around.monotonic().getAsLong() + Timing.NODE_SILENT);
+      Source next = latest(chains, partition, live);
+      if (pull.urgent && (next == null || !next.peer.equals(pull.source))) {
+        pulls.remove(partition);
+      }
+    }
+  }
+
   private long pullBytes() {
     return pulls.values().stream().mapToLong(pull -> pull.length).sum();
   }
 
+  /** Null if this monitor's own chain will do. A takeover does not wait for a peer that is mute. */
   private @Nullable Source latest(Chains chains, int partition, List<Peers.Peer> live) {
+    Source best = latestAmong(chains, partition, live);
+    if (best == null || !restores.containsKey(partition) || !mute.containsKey(best.peer)) {
+      return best;
+    }
+    List<Peers.Peer> others = live.stream().filter(it -> !mute.containsKey(it.name())).toList();
+    Source other = latestAmong(chains, partition, others);
+    ChainTip tip = other == null ? chains.tip(partition) : other.tip;
+    long olderBy = (best.tip.nextSlice() - tip.nextSlice()) * Slices.MICROS;
+    return tip.exists() && olderBy <= OLDER_CHAIN_MICROS_MAX ? other : best;
+  }
+
+  private @Nullable Source latestAmong(Chains chains, int partition, List<Peers.Peer> live) {
     ChainTip own = chains.tip(partition);
     Source best = null;
     for (Peers.Peer peer : live) {

@@ -48,6 +48,11 @@ final class Pull {
     return bytes.length() == length;
   }
 
+  /** How many requests in a row have had their time, and no answer. */
+  int unanswered() {
+    return Math.max(0, tries - 1);
+  }
+
   /** Asks for the next part if that is due. It returns false if the pull has failed. */
   boolean advance(Surroundings around) {
     long now = around.monotonic().getAsLong();

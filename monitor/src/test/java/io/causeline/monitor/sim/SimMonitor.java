@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,9 @@ final class SimMonitor {
 
   /** The thread that judges keys takes no turn. */
   boolean keysStandStill;
+
+  /** Its disk does not answer, so the thread for checkpoints takes no turn. */
+  boolean checkpointsHang;
 
   /** The engine's state cannot grow. */
   boolean outOfRoom;
@@ -162,7 +166,10 @@ final class SimMonitor {
     public Loop loop(String stage) {
       return switch (stage) {
         case "slices" -> new Turns(() -> stages.messages(), Long.MAX_VALUE, () -> microsPerMessage);
-        case "keys" -> new Turns(() -> stages.judging().frontier(), 1, () -> microsPerSlice);
+        case "keys" ->
+            new Turns(() -> stages.judging().frontier(), 1, () -> microsPerSlice)
+                .unless(() -> keysStandStill);
+        case "checkpoints" -> new Turns(() -> 0, 0, () -> 0).unless(() -> checkpointsHang);
         default -> new Turns(() -> 0, 0, () -> 0);
       };
     }
@@ -259,6 +266,7 @@ final class SimMonitor {
       private final long workPerTurnMax;
       private final LongSupplier price;
       private LongSupplier turn = () -> Timeline.SECOND;
+      private BooleanSupplier standsStill = () -> false;
       private long begunAt;
       private long dueAt;
       private long generation;
@@ -270,6 +278,11 @@ final class SimMonitor {
         this.work = work;
         this.workPerTurnMax = workPerTurnMax;
         this.price = price;
+      }
+
+      Turns unless(BooleanSupplier stalled) {
+        standsStill = stalled;
+        return this;
       }
 
       @Override
@@ -303,7 +316,7 @@ final class SimMonitor {
         if (scheduled != generation) {
           return;
         }
-        if (keysStandStill && workPerTurnMax == 1) {
+        if (standsStill.getAsBoolean()) {
           schedule(timeline.now() + Exchange.TICK_MICROS);
           return;
         }

@@ -1,0 +1,52 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.monitor.peer.Topic;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A monitor whose disk hangs is still heard, and offers checkpoints that it cannot send. */
+class HungDiskTest {
+  @ParameterizedTest(name = "it leads: {0}")
+  @ValueSource(booleans = {false, true})
+  void costsNoGap(boolean leads) {
+    World world = new World(1);
+    try (SimLedger ledger = world.ledger) {
+      world.monitors.forEach(SimMonitor::start);
+      world.addAgent();
+      world.timeline.every(
+          60 * MILLI,
+          () -> {
+            world.workload.book();
+            return true;
+          });
+      pass(world, 15 * SECOND);
+      SimMonitor victim =
+          world.monitors.stream()
+              .filter(it -> it.equals(ledger.leader()) == leads)
+              .findFirst()
+              .orElseThrow();
+      var stages = Objects.requireNonNull(victim.process).stages;
+      // Its newest checkpoints reach no backup.
+      world.lostTopics.add(Topic.CHAIN_PART);
+      pass(world, 2 * SECOND);
+
+      victim.checkpointsHang = true;
+      victim.cannotVote = true;
+      world.lostTopics.clear();
+      pass(world, 20 * SECOND);
+
+      assertThat(stages.standing().able()).isFalse();
+      assertThat(ledger.gaps).isEmpty();
+      assertThat(world.oracle.longestLag).isLessThan(6 * SECOND);
+    }
+  }
+
+  private static void pass(World world, long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
