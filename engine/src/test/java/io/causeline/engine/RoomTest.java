@@ -11,6 +11,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Keys;
@@ -47,6 +48,9 @@ class RoomTest {
 
     List<Object> reported = shipments(scene.reports());
     assertThat(reported).hasSizeBetween(500, 3_000).contains(9_999L);
+    assertThat(scene.counts("confirmed"))
+        .extracting(RuleCounts::triggers, RuleCounts::unchecked)
+        .containsExactly(10_000L, 10_000L - reported.size());
     for (long shipment = 0; shipment < released.size(); shipment++) {
       Instant at = released.get((int) shipment);
       assertThat(reported.contains(shipment) || scene.isUnderGap("confirmed", shipment, at))
@@ -65,6 +69,7 @@ class RoomTest {
     keysOf(0).limit(5_000).forEach(shipment -> dock.wakes().sends(new Release(shipment)));
     scene.pass(ofSeconds(60));
     assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("room"));
+    assertThat(scene.counts("confirmed").unchecked()).isEqualTo(5_000 - scene.reports().size());
 
     List<Long> later = keysOf(2).limit(100).boxed().toList();
     later.forEach(shipment -> dock.wakes().sends(new Release(shipment)));

@@ -70,6 +70,16 @@ public final class Counts {
     current[at] += amount;
   }
 
+  /**
+   * Moves a trigger from the unchecked to the violated. It may have been flagged at a later time
+   * than its violation was settled, so this goes with the latest counts.
+   */
+  void addViolationOfUnchecked(long time, Check check) {
+    long latest = bySlice.isEmpty() ? time : Math.max(time, bySlice.lastKey());
+    add(time > since ? latest : time, check, Kind.VIOLATED, 1);
+    add(latest, check, Kind.UNCHECKED, -1);
+  }
+
   /** Adds the counts up to a time to the totals. Returns whether there were any. */
   public boolean settle(long through, Plan plan) {
     boolean any = false;

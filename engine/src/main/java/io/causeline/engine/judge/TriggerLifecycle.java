@@ -260,11 +260,10 @@ final class TriggerLifecycle {
       count(row.clock(row.cellOf(use)), check, Counts.Kind.TRIGGERS);
     }
     boolean firstReport = after.isReported() && !before.isReported();
-    if (firstReport) {
+    if (firstReport && before == TriggerState.UNCHECKED) {
+      key.scope.output.counts.addViolationOfUnchecked(settledAt, check);
+    } else if (firstReport) {
       count(settledAt, check, Counts.Kind.VIOLATED);
-      if (before == TriggerState.UNCHECKED) {
-        key.scope.output.counts.add(settledAt, check, Counts.Kind.UNCHECKED, -1);
-      }
     } else if (after.hasVerdict() && !before.hasVerdict()) {
       count(settledAt, check, Counts.Kind.UNCHECKED);
     }

@@ -223,6 +223,18 @@ public final class Visit {
     Check check = slot.check;
     if (slot.part == Slot.Part.TRIGGER && check != null) {
       scope.output.addUnjudged(new Unjudged(clock, clock, List.of(check.rule.name()), reason));
+      countForgotten(scope, check, use);
+    }
+  }
+
+  private void countForgotten(Scope scope, Check check, int use) {
+    TriggerState state = TriggerState.of(row.use(use));
+    long clock = row.clock(row.cellOf(use));
+    if (state == TriggerState.NEW) {
+      scope.output.counts.add(clock, check, Counts.Kind.TRIGGERS, 1);
+    }
+    if (!state.hasVerdict()) {
+      scope.output.counts.add(clock, check, Counts.Kind.UNCHECKED, 1);
     }
   }
 
@@ -315,6 +327,9 @@ public final class Visit {
   private void keepOrDrop(Check check, int use, long next) {
     int cell = row.cellOf(use);
     if (next == TriggerLifecycle.DONE || row.clock(cell) < forgetBefore) {
+      if (next != TriggerLifecycle.DONE) {
+        countForgotten(key.scope, check, use);
+      }
       row.drop(use);
       return;
     }

@@ -6,6 +6,7 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import io.causeline.monitor.sim.Workload.Shipment;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
@@ -61,6 +62,7 @@ final class Oracle {
 
   void stored(List<Report> reports) {
     reports.forEach(this::checkIsTrue);
+    world.ledger.view().counts().forEach(this::checkCounts);
     noteNewViolations();
     long now = world.timeline.now();
     longestLag = Math.max(longestLag, checkedThrough == 0 ? 0 : now - checkedThrough);
@@ -87,6 +89,13 @@ final class Oracle {
         .mapToInt(trigger -> isUnderGap(trigger) ? 1 : 0)
         .average()
         .orElse(0);
+  }
+
+  private void checkCounts(String rule, RuleCounts counts) {
+    if (counts.unchecked() < 0
+        || counts.held() + counts.violated() + counts.unchecked() > counts.triggers()) {
+      throw new AssertionError("miscounted: " + rule + " has " + counts);
+    }
   }
 
   private void checkIsTrue(Report report) {

@@ -207,6 +207,10 @@ final class Simulation {
     for (SimMonitor monitor : world.monitors) {
       assertThat(monitor.counters.snapshot()).containsEntry("internalErrorsTotal", 0L);
     }
+    long releases = world.workload.shipments.stream().filter(it -> it.releasedAt != 0).count();
+    assertThat(world.ledger.view().counts().values())
+        .as("counts of %d releases", releases)
+        .allMatch(it -> it.triggers() <= releases);
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }
