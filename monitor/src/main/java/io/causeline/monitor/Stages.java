@@ -111,7 +111,15 @@ public final class Stages {
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
     slices = new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), bytes);
-    keys = new KeyStage(around, rulebook, assigned, () -> newKeyOwner(post), keeper, bytes);
+    keys =
+        new KeyStage(
+            around,
+            rulebook,
+            assigned,
+            () -> newKeyOwner(post),
+            keeper,
+            machine.compilerThread(),
+            bytes);
     exchange = new Exchange(this, machine);
   }
 

@@ -65,6 +65,10 @@ public final class SimStore implements AutoCloseable {
     return store.query(archive -> archive.changesAfter(sequence, Integer.MAX_VALUE));
   }
 
+  public Archive archive() {
+    return new CurrentArchive(store::query, () -> {});
+  }
+
   public void submit(Findings findings, long time) {
     apply(FindingsSplitter.split(findings), time);
   }

@@ -241,7 +241,7 @@ final class TriggerLifecycle {
   }
 
   private void clearSuspect(Trial trial) {
-    if (key.scope.suspects.remove(suspectCode(trial))) {
+    if (key.scope.suspects.remove(suspectCode(trial), trial.record)) {
       key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), Row.NO_CELL));
     }
   }

@@ -131,6 +131,11 @@ public final class KeyOwner {
     return restored != null || checkpoints.isEmpty();
   }
 
+  /** Names the triggers of suspects that an earlier owner of a partition may have shown. */
+  public void noteSuspects(int number, List<String> triggerIds) {
+    triggerIds.forEach(Objects.requireNonNull(partitions.get(number)).suspects::addTrigger);
+  }
+
   public void release(int number) {
     Partition partition = partitions.remove(number);
     if (partition != null) {

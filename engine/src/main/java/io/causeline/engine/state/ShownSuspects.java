@@ -3,6 +3,7 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.stream.LongStream;
 
@@ -22,8 +23,15 @@ public final class ShownSuspects {
     }
   }
 
-  public synchronized boolean remove(long code) {
-    return codes.remove(code);
+  /** Takes a suspect of which only its trigger's id in a report is known. */
+  public void addTrigger(String eventId) {
+    String[] parts = eventId.split("[-.]", -1);
+    add(Stamp.record(Integer.parseInt(parts[0]), Long.parseLong(parts[1])));
+  }
+
+  /** Whether it may have been shown. A trigger's record stays, for its other clauses. */
+  public synchronized boolean remove(long code, long trigger) {
+    return codes.remove(code) || codes.contains(trigger);
   }
 
   public synchronized void write(ByteWriter out) {

@@ -9,6 +9,7 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class KeyStage {
       Supplier<Assignment> assignment,
       Supplier<KeyOwner> owners,
       Keeper keeper,
+      Executor ledgerReader,
       long bufferBytes) {
     this.around = around;
     this.assignment = assignment;
@@ -56,7 +58,8 @@ public final class KeyStage {
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
     outbox = new Outbox(around.ledger(), bufferBytes);
-    partitions = new Partitions(keeper, outbox, around.counters(), bufferBytes);
+    var suspects = new StoredSuspects(around.ledger(), ledgerReader);
+    partitions = new Partitions(keeper, suspects, outbox, around.counters(), bufferBytes);
   }
 
   /** Any thread may call it, as it may the five that follow. */

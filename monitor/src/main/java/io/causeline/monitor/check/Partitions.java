@@ -37,6 +37,7 @@ final class Partitions {
   private static final long CHANGE_BYTES_MIN = 64 << 10;
 
   private final Keeper keeper;
+  private final StoredSuspects suspects;
   private final Outbox outbox;
   private final Counters counters;
   private final long bytesMax;
@@ -51,6 +52,7 @@ final class Partitions {
     final int number;
     final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
     @Nullable CompletableFuture<List<Pages>> restored;
+    StoredSuspects.@Nullable Reading suspects;
     long dueAt;
     boolean needsWhole;
     long wholeBytes;
@@ -73,8 +75,10 @@ final class Partitions {
     }
   }
 
-  Partitions(Keeper keeper, Outbox outbox, Counters counters, long bytesMax) {
+  Partitions(
+      Keeper keeper, StoredSuspects suspects, Outbox outbox, Counters counters, long bytesMax) {
     this.keeper = keeper;
+    this.suspects = suspects;
     this.outbox = outbox;
     this.counters = counters;
     this.bytesMax = bytesMax;
@@ -96,6 +100,11 @@ final class Partitions {
         partition.restored.cancel(false);
         keeper.adopted(partition.number);
         partition.restored = null;
+      }
+      StoredSuspects.Reading shown = partition.suspects;
+      if (shown != null && shown.triggers().isDone() && engine.holds(partition.number)) {
+        engine.noteSuspects(partition.number, shown.triggers().join());
+        partition.suspects = null;
       }
     }
   }
@@ -153,8 +162,10 @@ final class Partitions {
           restoring
               ? keeper.restore(partition.number)
               : CompletableFuture.completedFuture(List.of());
+      partition.suspects = suspects.read(situation.now());
     }
-    if (partition.restored.isDone()) {
+    if (partition.restored.isDone()
+        && (partition.suspects == null || !partition.suspects.isAwaited(situation.now()))) {
       List<Pages> checkpoints = partition.restored.join();
       partition.restored = null;
       if (!engine.adopt(partition.number, checkpoints, situation)) {

@@ -201,6 +201,11 @@ final class SimLedger implements AutoCloseable {
     }
 
     @Override
+    public Archive archive() {
+      return store.archive();
+    }
+
+    @Override
     public View unconfirmed() {
       return view;
     }

@@ -8,7 +8,9 @@ import io.causeline.monitor.peer.Copies;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.Gap;
+import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -187,6 +189,29 @@ class SingleFaultsTest {
         .allMatch(gap -> gap.from().equals(starts.get(gap.id())));
     assertThat(world.ledger.gaps.values().stream().filter(gap -> gap.to() == null))
         .hasSize(node.equals("dies") ? 1 : 0);
+  }
+
+  @Test
+  void aSuspectThatWasShownJustBeforeItsOwnerDiedIsCleared() {
+    SimAgent node = world.agents.get(0);
+    node.cutOff = true;
+    while (suspects().isEmpty()) {
+      pass(10 * MILLI);
+    }
+    Report first = suspects().get(0);
+    int partition = Keys.partition(first.rule(), List.of(first.bindings().get("s")));
+    world.monitors.stream()
+        .filter(it -> Objects.requireNonNull(it.process).stages.judging().holds(partition))
+        .toList()
+        .forEach(SimMonitor::kill);
+    node.cutOff = false;
+    pass(30 * SECOND);
+
+    assertThat(suspects()).isEmpty();
+  }
+
+  private List<Report> suspects() {
+    return world.ledger.gaps.values().stream().flatMap(gap -> gap.suspects().stream()).toList();
   }
 
   @Test
