@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -51,27 +52,14 @@ public final class Directory {
       return;
     }
     Entry around = covering(extent.slice());
+    // What is known to be whole stays so. The rest of a lacking run is asked for if it is needed.
     if (around != null
         && around.whole()
         && around.slice != extent.slice()
-        && around.lastSlice >= extent.lastSlice()) {
+        && (around.lastSlice >= extent.lastSlice() || !extent.whole())) {
       return;
     }
-    // An empty run may reach past this one, and what it lacked here has since been read.
-    Entry last = covering(extent.lastSlice());
-    if (last != null
-        && last.latest == 0
-        && last.slice > extent.slice()
-        && last.lastSlice > extent.lastSlice()) {
-      long next = extent.lastSlice() + 1;
-      entries.remove(last.slice);
-      entries.putIfAbsent(
-          next, new Entry(next, last.lastSlice, last.lacking, 0, last.latestEarlier, last.monitor));
-    }
-    entries
-        .subMap(extent.slice(), false, extent.lastSlice(), true)
-        .values()
-        .removeIf(entry -> entry.latest == 0 && entry.lastSlice <= extent.lastSlice());
+    removeEmptyRunsIn(extent);
     entries.put(
         extent.slice(),
         new Entry(
@@ -91,6 +79,21 @@ public final class Directory {
               : after(own, runs[at]);
       if (place == 0 || own.getLong(place - RUN_WORDS) != runs[at]) {
         own.addElements(place, new long[] {runs[at], runs[at + 1], extent.slice()});
+      }
+    }
+  }
+
+  /** Any of them may reach past the extent, and what it lacked within it has since been read. */
+  private void removeEmptyRunsIn(Extent extent) {
+    long next = extent.lastSlice() + 1;
+    for (Entry run :
+        List.copyOf(entries.subMap(extent.slice(), false, extent.lastSlice(), true).values())) {
+      if (run.latest == 0 && (extent.whole() || !run.whole())) {
+        entries.remove(run.slice);
+        if (run.lastSlice >= next) {
+          entries.putIfAbsent(
+              next, new Entry(next, run.lastSlice, run.lacking, 0, run.latestEarlier, run.monitor));
+        }
       }
     }
   }

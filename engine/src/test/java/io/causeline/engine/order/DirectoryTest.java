@@ -8,6 +8,8 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
   private final Directory directory = new Directory();
@@ -107,5 +109,20 @@ class DirectoryTest {
     assertThat(directory.cover(10, 30, 0, any -> true).whole()).isTrue();
     assertThat(directory.cover(31, 40, 0, any -> true).whole()).isFalse();
     assertThat(directory.knows(40)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsWholeThoughLackingRunsBeginAtEachOfItsSlices(boolean theyComeLast) {
+    if (theyComeLast) {
+      addEmpty(50, 52, true);
+    }
+    LongStream.rangeClosed(49, 54).forEach(first -> addEmpty(first, 54, false));
+    if (!theyComeLast) {
+      addEmpty(50, 52, true);
+    }
+
+    assertThat(directory.cover(50, 52, 0, any -> true).whole()).isTrue();
+    assertThat(directory.cover(53, 54, 0, any -> true).whole()).isFalse();
   }
 }
