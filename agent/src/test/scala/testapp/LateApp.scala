@@ -12,7 +12,7 @@ import org.apache.pekko.persistence.AbstractPersistentActor
 import scala.concurrent.ExecutionContext
 import scala.io.StdIn
 
-/** Events whose records could come late or never. It waits in three places until its input ends. */
+/** Events whose records could come late or never. It waits in four places until its input ends. */
 object LateApp {
   final class Parcel(var id: String)
   final case class Closed(id: String)
@@ -52,7 +52,8 @@ object LateApp {
     system.actorOf(Props(new Crane), "crane")
     val replier = system.actorOf(Doer.props((_, context) => context.sender() ! new Parcel("reply")))
     Patterns.ask(replier, Note.root("ask"), 60000).foreach(_ => block())(ExecutionContext.global)
-    await(3)
+    system.actorOf(Props(new Truck), "truck") ! "unnamed"
+    await(4)
     listener ! new Parcel("afterwards")
     StdIn.readLine()
     println("blocked")
@@ -85,6 +86,10 @@ final class Hesitant extends AbstractActorWithStash {
     if (open) done.release()
     else if (parcel.id == "open") { open = true; unstashAll() }
     else { Thread.sleep(100); stash() }).build()
+}
+
+final class Truck extends AbstractActorWithStash {
+  def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => block()).build()
 }
 
 final class Crane extends AbstractActor {

@@ -23,6 +23,7 @@ final class PoolScenes(shared: Shared) {
       play(s"polls$name")(awaitsEnd(pool()) { it => it.shutdown(); while (!it.isTerminated) Thread.sleep(1) })
       if (modern) play(s"closes$name")(awaitsEnd(pool())(_.asInstanceOf[AutoCloseable].close()))
     }
+    play("manyTasks")(manyTasks())
     play("givesUpWaiting")(givesUpWaiting())
     play("taskThatThrows")(taskThatThrows())
     play("completionService")(completionService())
@@ -43,6 +44,18 @@ final class PoolScenes(shared: Shared) {
     val inside = List.fill(5)(take(marks)).filterNot(_.is("given"))
     val after = step { await(pool); mark() }
     (giver :: inside).foreach(Claims.precedes(_, after))
+  }
+
+  /** What a second waiter records does not grow with the tasks. */
+  private def manyTasks(): Unit = {
+    val pool = Executors.newFixedThreadPool(2)
+    step(for (_ <- 1 to 100) pool.execute(() => marks.add(mark())))
+    val inside = List.fill(100)(take(marks))
+    val after = step { pool.shutdown(); pool.awaitTermination(60, SECONDS); mark() }
+    inside.foreach(Claims.precedes(_, after))
+    Doer.spawn(system, "second", (_, _) => { pool.isTerminated; marks.add(mark()) }) ! Note.root("go")
+    Claims.precedes(inside.head, take(marks))
+    Claims.recordsAtMost("second", 6)
   }
 
   private def givesUpWaiting(): Unit = {

@@ -24,6 +24,7 @@ class LateIT {
           List.of(),
           List.of(
               new Capture(EventKind.RECEIVE, null, "Parcel", List.of("id")),
+              Capture.ofSteps("Truck"),
               new Capture(EventKind.START, "Crane", null, List.of()),
               new Capture(EventKind.PERSIST, null, "Closed", List.of("id"))));
 
@@ -38,7 +39,7 @@ class LateIT {
         App app = new App(List.of(App.agent(monitor, "late")), App.classPath(), "LateApp")) {
       assertThat(app.ask("")).isEqualTo("blocked");
       whileBlocked = monitor.recordsSoFar();
-      for (int look = 0; look < LOOKS_MAX && underWay().size() < 3; look++) {
+      for (int look = 0; look < LOOKS_MAX && underWay().size() < 4; look++) {
         Thread.sleep(100);
         whileBlocked = monitor.recordsSoFar();
       }
@@ -50,14 +51,20 @@ class LateIT {
 
   private static List<String> underWay() {
     return whileBlocked.all().stream()
-        .map(entry -> entry.kind() == RecordKind.START ? entry.actorId() : idOf(entry))
-        .filter(List.of("crane", "block", "reply")::contains)
+        .map(
+            entry ->
+                isStartOrTrucksStep(entry) ? entry.actorId() + " " + entry.kind() : idOf(entry))
+        .filter(List.of("crane START", "truck STEP", "block", "reply")::contains)
         .toList();
+  }
+
+  private static boolean isStartOrTrucksStep(Entry entry) {
+    return entry.kind() == RecordKind.START || entry.actorId().equals("truck");
   }
 
   @Test
   void aStartAStepAndAReplyAreRecordedWhileTheirCodeStillRuns() {
-    assertThat(underWay()).containsExactlyInAnyOrder("crane", "block", "reply");
+    assertThat(underWay()).containsExactlyInAnyOrder("crane START", "truck STEP", "block", "reply");
     assertThat(records.of(RecordKind.STEP)).map(Entry::actorId).containsOnlyOnce("blocked");
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).containsOnlyOnce("crane");
   }

@@ -18,6 +18,9 @@ final class RoleReader {
   /** Whether the actor's class may yet be replaced. It then reads whatever any class could need. */
   final boolean kindOpen;
 
+  /** Whether a rule's window counts the actor's steps. */
+  final boolean stepsCount;
+
   /** For a record that has no message and that no rule can name. */
   final Reading bare;
 
@@ -43,6 +46,11 @@ final class RoleReader {
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));
     }
+    boolean counted = false;
+    for (CapturePlan.Capture capture : captures(EventKind.RECEIVE, null)) {
+      counted |= capture.isOfSteps();
+    }
+    stepsCount = counted;
     boolean startWatched = watches(EventKind.START, null);
     spawned = Reading.withoutFields(this, startWatched, catalog.shapeOf(BuiltIn.SPAWN));
     started = Reading.withoutFields(this, startWatched, null);

@@ -182,12 +182,16 @@ final class Scribe {
     return current != null && current.catalog().readerOf(actor).note(event, message).watched();
   }
 
-  /** Whether a rule names the actor's receive of this message, or with none, its start. */
+  /** Whether a rule may need the time of the actor's step, or with no message, of its start. */
   boolean watchesBeginning(ActorState actor, @Nullable Object message) {
     Recording current = recording;
-    RecordKind kind = message == null ? RecordKind.START : RecordKind.STEP;
-    return current != null
-        && reading(current.catalog().readerOf(actor), kind, message, Stamp.NONE).watched();
+    if (current == null) {
+      return false;
+    }
+    RoleReader role = current.catalog().readerOf(actor);
+    return message == null
+        ? role.start(false).watched()
+        : role.stepsCount || role.receive(message).watched();
   }
 
   /** The message itself if none of its fields is read. */

@@ -24,7 +24,9 @@ public final class Explanation {
     CapturePlan plan = rules.capturePlan(0);
     lines.add("Agents capture");
     for (Capture capture : plan.captures()) {
-      lines.add("  " + describe(capture, rules.hashing()));
+      if (!capture.isOfSteps()) {
+        lines.add("  " + describe(capture, rules.hashing()));
+      }
     }
     if (!plan.shown().isEmpty()) {
       lines.add("  on every message that has it: " + fields(plan.shown(), rules.hashing()));

@@ -41,6 +41,13 @@ public record RuleSet(
       Set<String> fields = fieldsByEvent.computeIfAbsent(event, absent -> new LinkedHashSet<>());
       pattern.fields().forEach(field -> fields.add(field.path()));
     }
+    for (Clause clause : rules.stream().flatMap(rule -> rule.clauses().stream()).toList()) {
+      if (clause.withinSteps() != Clause.NONE) {
+        for (Pattern pattern : clause.target().alternatives()) {
+          fieldsByEvent.put(Capture.ofSteps(pattern.actor().kind()), Set.of());
+        }
+      }
+    }
     List<Capture> captures =
         fieldsByEvent.entrySet().stream()
             .map(

@@ -162,6 +162,13 @@ class RuleCompilerTest {
   }
 
   @Test
+  void tellsAgentsWhoseStepsAWindowCounts() throws RuleException {
+    RuleSet rules =
+        compile("rule a { when A sends M(x: x) must be followed by B(x) sends N within 2 steps }");
+    assertThat(rules.capturePlan(1).captures()).contains(Capture.ofSteps("B")).hasSize(3);
+  }
+
+  @Test
   void plansToCaptureOnlyWhatRunningRulesName() throws RuleException {
     RuleSet rules =
         compile(

@@ -58,7 +58,19 @@ public record CapturePlan(
    * @param type null for a lifecycle event
    */
   public record Capture(
-      EventKind event, @Nullable String actorKind, @Nullable String type, List<String> fields) {}
+      EventKind event, @Nullable String actorKind, @Nullable String type, List<String> fields) {
+    /** In place of a type. It fits no class, so agents that do not know it pass it over. */
+    private static final String STEPS = "(steps)";
+
+    /** Says that a window counts such an actor's steps, so that each must be recorded promptly. */
+    public static Capture ofSteps(@Nullable String actorKind) {
+      return new Capture(EventKind.RECEIVE, actorKind, STEPS, List.of());
+    }
+
+    public boolean isOfSteps() {
+      return STEPS.equals(type);
+    }
+  }
 
   /** See {@link Role#idScheme}. {@code keyPrint} tells hash keys apart. */
   public long idScheme(long keyPrint) {

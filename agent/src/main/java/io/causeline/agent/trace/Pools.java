@@ -21,11 +21,6 @@ public final class Pools {
     private int length;
     private volatile boolean full;
 
-    /** The turn that has waited last, and how much it has taken. */
-    private long waiter;
-
-    private int taken;
-
     /** Notes that a frame is ending. */
     void add(Frame frame) {
       for (Completion c = full ? null : frame.pastSoFar(); c != null; c = c.also) {
@@ -46,11 +41,19 @@ public final class Pools {
       stamps[length++] = tick;
     }
 
-    private synchronized long[] newsFor(long turn) {
-      long[] news = Arrays.copyOfRange(stamps, turn == waiter ? taken : 0, length);
-      waiter = turn;
-      taken = length;
-      return news;
+    /** A few sends that come after it all. They take its place, for whoever waits next. */
+    private synchronized @Nullable Completion fold() {
+      Completion all = null;
+      for (int at = 0; at < length; at += 2) {
+        all = new Completion(stamps[at], stamps[at + 1], 0, null, "", all);
+      }
+      Completion few = Folds.shorten(all, null);
+      if (few != all) {
+        length = 0;
+        full = false;
+        add(Objects.requireNonNull(few).record, few.tick);
+      }
+      return few;
     }
   }
 
@@ -80,9 +83,10 @@ public final class Pools {
   public static void awaited(Object pool) {
     Frame frame = Frames.current().top();
     Work work = frame.isRecorded() ? WORK.get(pool) : null;
-    long[] stamps = work == null ? new long[0] : work.newsFor(frame.turn());
-    for (int at = 0; at < stamps.length; at += 2) {
-      Waits.receive(frame, BuiltIn.COMPLETION, stamps[at], stamps[at + 1], "", false);
+    for (Completion send = work == null ? null : work.fold(); send != null; send = send.also) {
+      if (Waits.isNews(frame, send.record, send.tick, false)) {
+        Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+      }
     }
   }
 
