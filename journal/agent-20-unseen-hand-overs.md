@@ -21,4 +21,4 @@ An unknown past for every such wait would have been simpler, but leaves plain ca
 
 **Test.** `PoolScenes` in `OrderIT`: 13 scenes seen failing on JDK 17, and 10 more run on JDK 25. `lab/finds/run agent-20`.
 
-**Cost.** Up to 64 KB for each of the application's pools, and a short lock for each of its first 4,096 tasks. A wait writes a record for each. A published item takes a wrapper and up to three records. None of this was timed.
+**Cost.** Up to 64 KB for each of the application's pools, and a short lock for each of its first 4,096 tasks. The first wait writes a record for each, and later ones share those. A published item takes a wrapper and up to three records. None of this was timed.

@@ -24,7 +24,8 @@ time and the fields of that later moment. A record that was not put off could no
   A step that is withdrawn is shipped as an aside with no cause. A start is amended if the actor turns out to be persistent.
 - The sender waits for at most 2 s, and only while under a fifth of the ring lies behind the slot. It then takes the record as it stands, with its true time.
 - Each step of a typed actor with no known stash is held too, for at most 0.5 s.
-- A stash actor's step that no rule names is still put off (`Debt`), with its fields read at once (`Snapshot`). It holds nothing up.
+- So is each step that a `within N steps` counts. Reading the fix showed that a step N+1 which hung was never recorded, if no rule named its message. The plan now names those kinds, in a capture that older agents pass over.
+- Any other step of a stash actor is still put off (`Debt`), with its fields read at once (`Snapshot`). It holds nothing up.
 
 ## Tests
 
