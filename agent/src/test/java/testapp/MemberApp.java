@@ -70,6 +70,7 @@ public final class MemberApp {
       case "join" -> cluster.join(address(words.get(1)));
       case "await" -> awaitMembers(Integer.parseInt(words.get(1)));
       case "circle" -> circle(words.get(1), new ArrayList<>(words.subList(2, words.size())));
+      case "greet" -> greet(words.get(1));
       case "post" -> Doer.tell(post, Note.root("lap").with(words.subList(1, 2)));
       case "quarantine" -> quarantine(words.get(1), Long.parseLong(words.get(2)));
       case "leave" -> leave();
@@ -87,6 +88,22 @@ public final class MemberApp {
       default -> throw new IllegalArgumentException(words.toString());
     }
     return cluster.selfAddress().getPort().orElseThrow();
+  }
+
+  /**
+   * Completes a handshake. Artery drops a note whose handshake takes longer than it remembers a
+   * quarantine.
+   */
+  private void greet(String port) {
+    var gauge = system.actorSelection(address(port) + "/user/gauge");
+    while (gauge
+            .resolveOne(Duration.ofSeconds(1))
+            .exceptionally(late -> null)
+            .toCompletableFuture()
+            .join()
+        == null) {
+      Thread.onSpinWait();
+    }
   }
 
   private void leave() {

@@ -101,10 +101,12 @@ class RollingIT {
       App sender = forgetfulMember(monitor);
       App receiver = member("b", "0", List.of(), App.classPath());
       String port = receiver.ask("await 0");
+      sender.ask("greet " + port);
       sender.ask("post b:" + port);
       receiver.ask("collect");
       sender.ask("quarantine %s %s".formatted(port, receiver.ask("uid")));
       long forgotten = monitor.now();
+      sender.ask("greet " + port);
       sender.ask("post b:" + port);
       receiver.ask("collect");
       sender.finish();
@@ -124,8 +126,10 @@ class RollingIT {
       App sender = forgetfulMember(monitor);
       App receiver = member("b", "0", List.of(), App.classPath());
       String port = receiver.ask("await 0");
+      sender.ask("greet " + port);
       sender.ask("post b:" + port);
       receiver.ask("collect");
+      sender.ask("twin greet " + port);
       sender.ask("twin post b:" + port);
       receiver.ask("collect");
       String quarantine = "quarantine %s %s".formatted(port, receiver.ask("uid"));
