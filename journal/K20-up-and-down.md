@@ -13,6 +13,6 @@ Any early death of a monitor counts as a taken port, so another mistake is told 
 
 Marking a monitor with its folder's inode was rejected for upkeep-12: inodes are used again, so `down` could have stopped another cluster.
 
-K20 also names a test application that stalled on JDK 25. That was not looked into here.
+K20 also names a test application that stalled on JDK 25. It has [a file of its own](K20-stall-in-a-test.md).
 
 **Cost.** None. **Test.** `UpDownIT` has one for each.

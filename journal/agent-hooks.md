@@ -119,4 +119,4 @@ send stands for them. The price is nine joins in every ninth round of a loop.
 
 `RollingIT` once waited for ever, on Pekko 1.7.0 with JDK 25, and left no record of where. It did not recur in 189 runs of that build: 86 on busy cores, 55 with
 a dozen more spinning threads on four cores, and 48 with gossip every 30 ms to 2 s. The last tested our guess that a lap was written to a dead member's half-closed connection.
-Pekko's own tests have stalled on JDK 25 too (apache/pekko#2889), but nothing ties that to this. The cause is unknown. A test that gets no answer now names its command and dumps the application's threads.
+Pekko's own tests have stalled on JDK 25 too (apache/pekko#2889), but nothing ties that to this. [A likely cause](K20-stall-in-a-test.md) was found later. A test that gets no answer now names its command and dumps the application's threads.
