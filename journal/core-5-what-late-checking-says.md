@@ -9,5 +9,5 @@ The tester of the core found all three, each with a node that is silent and retu
 | core-7 | Late reports said `neverMatched` beside their match | Only the first pass's slices were tallied | Late slices are too | `LossTest` |
 
 Clearing every trigger that a late pass holds would need no memory, but would write each of them to the ledger. So a partition remembers its last 16,384 suspects, where it was 4,096.
-An older one is not cleared, nor is one that was shown after the last checkpoint, if its records come before the next owner has judged it again.
+An older one is not cleared. [One that was shown after the last checkpoint](core-6-suspect-before-a-takeover.md) is read from the ledger.
 The old map was also shared by two passes that can run on two threads, with no lock.

@@ -1,19 +1,38 @@
-# stress-1: once the state had been full, a takeover ran the monitors out of memory
+# stress-1: after an overload, monitors ran out of heap, and state found no room
 
 **Found by** the tester of overload and full limits, stress-1.
 
-**How it showed.** A burst filled `--state-size` once, and the state then fell to a fraction. When a monitor was killed, its partitions got "no room" gaps for ever,
-and the survivors ran out of heap one after another.
+**How it showed.** A burst filled `--state-size` once, and the state then fell to a fraction. When a monitor was killed, its partitions got "no room" gaps for ever.
+Monitors of 256m ran out of heap one after another, some before any kill.
 
-**Cause.** An arena never gave memory back, so a partition that was taken over got none. Each event that found no room then left a span of time for its slot,
-up to 4,096 for each slot and pass, on the heap and in every checkpoint.
+## The heap
 
-**Fix.** Arenas take their chunks from one pool, `Chunks`, and give back what they do not use: when a pass ends, when it forgets, and when it holds under a third of what
-it once did. A slot keeps eight such spans, and the oldest run together.
+Three heap dumps had only 153 to 168 MB alive. Each monitor died in an allocation of one large array: G1 on JDK 17 never moves those, so the free 90 MB lay in small holes.
 
-**Cost.** A partition whose state has shrunk to a third moves its rows together once. Doubt about one slot can cover the time between two old shortages.
+| Held by | MB | Fix |
+|---|---|---|
+| Linkers' scratch arrays, with a budget of 16 MB | 32 to 34 | Their number follows the measured size of a record's cells. A slice that alone is too large is read in part, and the rest is a loss |
+| Copies for late checking, checkpoints and chains on their way, in arrays of up to 10 MB | 25 to 33 | All are `Pages` of 64 KB, from the engine to the disk. A checkpoint shares its copy's pages. The format is the same |
+| Slices that wait to be taken, whose outlines were not counted | 12 to 16 | Outlines count. Past the budget only the slice that is needed next is kept |
+| Spans of forgotten events, 4,096 for each slot | mended earlier | A slot keeps eight |
 
-**What is still open.** The script still fails. In its one run after the fix, the state came and went as it should, but one monitor of 256m ran out of heap before the kill, with three or four
-partitions in late checking on each. No heap dump was taken. The copies that late passes start from, and the restores of several at once, are the next place to look.
+Living entities and ended histories were small here, but had no share of the heap. `HeapUse` now counts them with the keys, and the largest of the three gives way.
 
-**Test.** In `RoomTest`, `theRoomThatOnePartitionOnceFilledServesAnother` and `eventsThatFoundNoRoomLeaveOnlyASmallTrace`, both seen failing. `lab/finds/run stress-1` is expected to fail.
+## The room
+
+An arena never gave memory back. A first fix had it do so once it held under a third of its peak, which left up to two thirds idle: a run had "no room" for 50 s with 33 of 80 MB in use.
+Once the host has refused memory, an arena now gives back as soon as a fifth of it is free. Late passes leave the last eighth to the present, and stop when it needs more.
+
+## Wrong guesses
+
+The late passes' restores were the suspect. They were only some of the large arrays, and one of the three monitors had begun none.
+
+The first paged reader broke one caller, which took its position before it read. The script passed all the same, and only the monitors' logs showed "cannot read the checkpoint".
+The tests of restores then passed once with pages of 7 bytes, and `PagesTest` cuts at every byte.
+
+## Cost
+
+With many rules a small heap links fewer slices at once. A partition that has forgotten its entities doubts every expired hand-off from then on, as one does after a skip that was never checked.
+The budgets still add up to more than the heap, since few are full at once: in the script's last run 173 MB were alive at most.
+
+**Test.** `RoomTest`, `ArenaTest` and `PagesTest`. Those of entities and histories were seen failing, and the others use what the fix added. `lab/finds/run stress-1` failed before and passes.
