@@ -50,7 +50,9 @@ class LedgerTest {
     ledger.submit(Samples.reports(0, 3)).get();
     assertThat(ledger.view().sequence()).isEqualTo(start + 3);
 
-    ledger.submit(Samples.findings(List.of(Samples.report(0, 14)), List.of())).get();
+    Report late = Samples.report(1, 2);
+    Report later = first.withChain(true, List.of("1-0"), late.events(), late.links());
+    ledger.submit(Samples.findings(List.of(first.grownBy(later)), List.of())).get();
 
     var grown = ledger.archive().reportsAfter(start + 3, 10);
     assertThat(grown).hasSize(1);
