@@ -62,7 +62,7 @@ export function reportsView(search) {
 /** @param {Record<string, string>} search @param {Status} status @returns {Promise<Results>} */
 async function load(search, status) {
   const query = { ...search, limit: PAGE_SIZE, chains: "false" };
-  const wantsSuspects = status.gaps > 0 && (search.key || search.actor) && !search.page;
+  const wantsSuspects = status.gaps > 0 && ("key" in search || search.actor) && !search.page;
   /** @type {[Group[], ReportPage, ReportPage]} */
   const [groups, page, suspects] = await Promise.all([
     get("groups", search),

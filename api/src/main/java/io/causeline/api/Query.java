@@ -20,10 +20,10 @@ final class Query {
 
   static Search search(Context http) {
     return new Search(
-        text(http, "rule"),
-        text(http, "key"),
-        text(http, "actor"),
-        text(http, "group"),
+        filter(http, "rule"),
+        filter(http, "key"),
+        filter(http, "actor"),
+        filter(http, "group"),
         time(http, "from"),
         time(http, "to"));
   }
@@ -55,7 +55,14 @@ final class Query {
     return URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 
+  /** Null if it is absent or empty, as a cursor is before the first page. */
   static @Nullable String text(Context http, String name) {
+    String value = filter(http, name);
+    return value == null || value.isEmpty() ? null : value;
+  }
+
+  /** An empty one is a value like any other. Without it the search would find more. */
+  private static @Nullable String filter(Context http, String name) {
     List<String> values = new ArrayList<>();
     String query = Objects.requireNonNullElse(http.queryString(), "");
     try {
@@ -65,7 +72,7 @@ final class Query {
           0,
           query.length(),
           (key, value) -> {
-            if (key.equals(name) && !value.isEmpty()) {
+            if (key.equals(name)) {
               values.add(value);
             }
           },
@@ -97,7 +104,7 @@ final class Query {
   }
 
   static @Nullable Instant time(Context http, String name) {
-    String value = text(http, name);
+    String value = filter(http, name);
     if (value == null) {
       return null;
     }

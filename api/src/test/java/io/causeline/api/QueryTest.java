@@ -25,6 +25,23 @@ class QueryTest {
     }
   }
 
+  @Test
+  void anEmptyFilterIsNotDropped(@TempDir Path dir) throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(List.of(Samples.withKey(1, ""), Samples.withKey(2, "other")));
+      assertThat(get(server, "reports?key=")).contains(Samples.id(1)).doesNotContain(Samples.id(2));
+      for (String filter : List.of("rule=", "actor=", "group=", "actor")) {
+        assertThat(get(server, "reports?" + filter))
+            .contains(" 200 ")
+            .doesNotContain(Samples.id(1), Samples.id(2));
+        assertThat(get(server, "groups?" + filter)).endsWith("[]");
+      }
+      assertThat(get(server, "reports?from=")).contains(" 400 ");
+      assertThat(get(server, "reports?page=")).contains(Samples.id(1), Samples.id(2));
+    }
+  }
+
   /** By hand, because the JDK's client sends no bad escape. */
   private static String get(ApiServer server, String path) throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
