@@ -24,6 +24,8 @@ public interface Backend {
    */
   CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes);
 
+  CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes);
+
   /** Takes the operator's word that the silent nodes of this name have stopped for good. */
   CompletableFuture<Void> nodeGone(String name, Changes changes);
 

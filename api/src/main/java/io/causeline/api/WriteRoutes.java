@@ -106,7 +106,7 @@ final class WriteRoutes {
       throw Refusal.badInput("the fleet is every node, so its name must be empty");
     }
     return switch (request.scope()) {
-      case RULE -> to.switchRule(request.name(), request.on()).thenAccept(rules -> {});
+      case RULE -> backend.switchRule(request.name(), request.on(), to).thenAccept(rules -> {});
       case NODE -> to.switchNode(knownNode(request.name()), request.on());
       case FLEET -> to.switchFleet(request.on());
     };

@@ -105,6 +105,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes) {
+    return changes.switchRule(name, on);
+  }
+
+  @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
     throw Refusal.notFound("no node has the name " + name);
   }

@@ -55,7 +55,17 @@ final class MonitorBackend implements Backend {
     }
   }
 
-  /** Rules that release 0.1.0 stored name no clauses, so an edit could not tell which it keeps. */
+  @Override
+  public CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes) {
+    return on
+        ? nameClauses().thenCompose(unused -> changes.switchRule(name, true))
+        : changes.switchRule(name, false);
+  }
+
+  /**
+   * Rules that release 0.1.0 stored name no clauses. An edit could not tell which it keeps, nor a
+   * switch when they begin again.
+   */
   private CompletableFuture<Void> nameClauses() {
     RuleSet stored = ledger().view().rules();
     try {
