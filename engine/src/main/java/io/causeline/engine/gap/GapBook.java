@@ -92,10 +92,11 @@ public final class GapBook {
 
   /** Takes a time that is put aside, in which nodes may have joined. */
   public void addUnreadJoins(long from, long to) {
+    Map<String, Long> installedAt = new LinkedHashMap<>();
+    plan.edition().rules().forEach(it -> installedAt.put(it.rule().name(), it.installedAt()));
     for (NodeState node : roster.all()) {
       if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {
-        Joins.gap(node, plan.edition().rules(), progress.skewSince(node.begunAt()))
-            .ifPresent(joins::add);
+        Joins.gap(node, installedAt, progress.skewSince(node.begunAt())).ifPresent(joins::add);
       }
     }
   }

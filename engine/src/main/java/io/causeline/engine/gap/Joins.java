@@ -1,11 +1,11 @@
 package io.causeline.engine.gap;
 
-import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,15 +21,15 @@ public final class Joins {
   }
 
   /** It is widened by {@code skew}, and is empty if no rule was on before the node joined. */
-  public static Optional<Gap> gap(NodeState node, List<InstalledRule> rules, long skew) {
-    return rules.stream()
-        .filter(rule -> since(node, rule) + 1 < node.joinedAt())
+  public static Optional<Gap> gap(NodeState node, Map<String, Long> installedAtByRule, long skew) {
+    return installedAtByRule.entrySet().stream()
+        .filter(rule -> since(node, rule.getValue()) + 1 < node.joinedAt())
         .map(
             rule ->
                 new Gap(
                     Ids.of("joined", node.id()),
-                    List.of(rule.rule().name()),
-                    Times.instant(since(node, rule) - skew),
+                    List.of(rule.getKey()),
+                    Times.instant(since(node, rule.getValue()) - skew),
                     Times.instant(node.joinedAt() + skew),
                     node.name()
                         + " joined while checking was put aside, and may have run unheard before",
@@ -40,7 +40,7 @@ public final class Joins {
         .reduce(Gap::mergedWith);
   }
 
-  private static long since(NodeState node, InstalledRule rule) {
-    return Math.max(node.begunAt(), rule.installedAt());
+  private static long since(NodeState node, long installedAt) {
+    return Math.max(node.begunAt(), installedAt);
   }
 }

@@ -18,7 +18,9 @@ import io.causeline.wire.CapturePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
 /** The ledger's rule file in compiled form. Compiling is slow, so it has a thread of its own. */
@@ -27,15 +29,23 @@ public final class Rulebook {
 
   private final Executor compiler;
   private final Counters counters;
+  private final Queue<View> waiting = new ConcurrentLinkedQueue<>();
   private int followed;
-  private volatile Edition current = new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode());
+  private volatile Edition current = new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode(), 0);
+
+  // The rest is the compiler thread's.
+  private final List<EndedRule> ended = new ArrayList<>();
+  private io.causeline.ledger.RuleSet latest = io.causeline.ledger.RuleSet.NONE;
+  private String compiledText = "";
+  private RuleSet compiledFile = RuleSet.EMPTY;
 
   /**
    * One version of the rules.
    *
    * @param plan what agents must capture for them, encoded
+   * @param latestAt a time at which it was still the ledger's latest
    */
-  public record Edition(RuleEdition rules, byte[] plan) {
+  public record Edition(RuleEdition rules, byte[] plan, long latestAt) {
     public int version() {
       return rules.version();
     }
@@ -56,62 +66,82 @@ public final class Rulebook {
   public void follow(View view) {
     if (view.rules().version() > followed) {
       followed = view.rules().version();
-      compiler.execute(() -> compile(view));
+      waiting.add(view);
+      compiler.execute(this::catchUp);
     }
   }
 
-  private void compile(View view) {
+  /** Of the versions that wait, only the last becomes an edition. */
+  private void catchUp() {
+    View last = null;
+    for (int left = waiting.size(); left > 0; left--) {
+      last = waiting.remove();
+      long checkedThrough = last.overallCheckedThrough();
+      ended.removeIf(rule -> rule.endedAt() <= checkedThrough);
+      last.earlierRules().forEach(version -> goOnTo(version, checkedThrough));
+      goOnTo(last.rules(), checkedThrough);
+    }
+    if (last != null) {
+      publish(last);
+    }
+  }
+
+  private void goOnTo(io.causeline.ledger.RuleSet next, long checkedThrough) {
+    if (next.version() > latest.version()) {
+      if (next.appliedAt() > checkedThrough) {
+        ended.addAll(0, endedBy(next));
+      }
+      latest = next;
+    }
+  }
+
+  private void publish(View view) {
     var stored = view.rules();
     try {
-      RuleSet compiled = RuleCompiler.compile(SOURCE, stored.text());
+      RuleSet compiled = compile(stored.text());
       Set<String> off =
           stored.rules().stream().filter(rule -> !rule.on()).map(Installed::name).collect(toSet());
       byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
-      var rules = new RuleEdition(stored.version(), switchedOn(compiled, stored), ended(view));
-      current = new Edition(rules, plan);
+      var rules =
+          new RuleEdition(stored.version(), switchedOn(compiled, stored), List.copyOf(ended));
+      current = new Edition(rules, plan, view.rosterTime());
     } catch (RuleException e) {
       // Another release accepted the file. This monitor checks nothing until there is a new one.
       counters.bug(e);
     }
   }
 
-  private List<EndedRule> ended(View view) {
-    List<EndedRule> ended = new ArrayList<>();
-    var next = view.rules();
-    for (int at = view.earlierRules().size() - 1;
-        at >= 0 && next.appliedAt() > view.overallCheckedThrough();
-        at--) {
-      var earlier = view.earlierRules().get(at);
-      Map<String, Rule> compiled = rulesOf(earlier.text());
-      for (Installed rule : earlier.rules()) {
-        Installed kept =
-            next.rules().stream()
-                .filter(later -> later.on() && later.name().equals(rule.name()))
-                .findAny()
-                .orElse(null);
-        Rule text = compiled.get(rule.name());
-        if (!rule.on() || (kept != null && kept.serial() == rule.serial())) {
-          continue;
-        }
-        if (text == null) {
-          ended.add(
-              new EndedRule(
-                  rule.name(),
-                  rule.serial(),
-                  rule.installedAt(),
-                  Clause.FOREVER,
-                  next.appliedAt()));
-        } else {
-          EndedRule.of(
-                  installed(text, rule),
-                  kept == null ? List.of() : kept.clauses(),
-                  next.appliedAt())
-              .ifPresent(ended::add);
-        }
-      }
-      next = earlier;
+  /** A switch leaves the text as it was. */
+  private RuleSet compile(String text) throws RuleException {
+    if (!text.equals(compiledText)) {
+      compiledFile = RuleCompiler.compile(SOURCE, text);
+      compiledText = text;
     }
-    return ended;
+    return compiledFile;
+  }
+
+  private List<EndedRule> endedBy(io.causeline.ledger.RuleSet next) {
+    Map<String, Installed> goingOn =
+        next.rules().stream().filter(Installed::on).collect(toMap(Installed::name, rule -> rule));
+    Set<Integer> serials = goingOn.values().stream().map(Installed::serial).collect(toSet());
+    List<Installed> changed =
+        latest.rules().stream().filter(it -> it.on() && !serials.contains(it.serial())).toList();
+    Map<String, Rule> compiled = changed.isEmpty() ? Map.of() : rulesOf(latest.text());
+    List<EndedRule> parts = new ArrayList<>();
+    for (Installed rule : changed) {
+      Installed kept = goingOn.get(rule.name());
+      Rule text = compiled.get(rule.name());
+      if (text == null) {
+        parts.add(
+            new EndedRule(
+                rule.name(), rule.serial(), rule.installedAt(), Clause.FOREVER, next.appliedAt()));
+      } else {
+        EndedRule.of(
+                installed(text, rule), kept == null ? List.of() : kept.clauses(), next.appliedAt())
+            .ifPresent(parts::add);
+      }
+    }
+    return parts;
   }
 
   /**
@@ -119,8 +149,7 @@ public final class Rulebook {
    */
   private Map<String, Rule> rulesOf(String text) {
     try {
-      return RuleCompiler.compile(SOURCE, text).rules().stream()
-          .collect(toMap(Rule::name, rule -> rule));
+      return compile(text).rules().stream().collect(toMap(Rule::name, rule -> rule));
     } catch (RuleException e) {
       counters.bug(e);
       return Map.of();

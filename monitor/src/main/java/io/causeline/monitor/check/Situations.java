@@ -29,14 +29,17 @@ final class Situations {
   /** Null until the time and the rules are known. */
   @Nullable Situation now() {
     // The rules are read first, so that they are never later than the view.
-    RuleEdition rules = rulebook.current().rules();
+    Rulebook.Edition edition = rulebook.current();
+    RuleEdition rules = edition.rules();
     View view = around.ledger().view();
     if (view.clusterId() == 0 || view.lineageId() != around.peers().lineage()) {
       return null;
     }
+    // The roster's time must not pass a change of the rules that is still being compiled.
     if (rules.version() == view.rules().version()) {
-      // The roster's time must not pass a change of the rules that is still being compiled.
       rosterTime = view.rosterTime();
+    } else if (rosterTime != 0) {
+      rosterTime = Math.max(rosterTime, edition.latestAt());
     }
     if (rosterTime == 0 || !around.clock().known()) {
       return null;

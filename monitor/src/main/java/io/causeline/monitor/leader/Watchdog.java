@@ -7,6 +7,7 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Standing;
@@ -24,7 +25,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The leader's duty of flagging what will not be checked in time. An engine that is too busy cannot
@@ -94,10 +94,7 @@ public final class Watchdog {
             && sinceOutage >= Timing.OVERDUE;
     writes.removeIf(CompletableFuture::isDone);
     long from = Math.max(checkedThrough(view), writes.isEmpty() ? 0 : flaggedThrough);
-    if ((skipping || ledgerWorks)
-        && now - from >= overdue
-        && writes.size() < WRITES_MAX
-        && rules.version() == view.rules().version()) {
+    if ((skipping || ledgerWorks) && now - from >= overdue && writes.size() < WRITES_MAX) {
       flag(view, rules, now - overdue + AHEAD_MICROS, overloaded ? OVERLOADED : LATE);
     }
   }
@@ -117,7 +114,7 @@ public final class Watchdog {
             .boxed()
             .toList();
     Map<Stretch, Set<String>> rulesByStretch = new LinkedHashMap<>();
-    for (EndedRule rule : inForceAfter(from, rules)) {
+    for (EndedRule rule : RulesInForce.after(from, view, rules)) {
       long openSince =
           late.stream().mapToLong(part -> view.openSince().get(rule.name(), part)).min().orElse(0);
       // What is known of open matches is of the rule's latest version.
@@ -135,32 +132,28 @@ public final class Watchdog {
     flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
     rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
-    gaps.addAll(unreadJoins(view, rules, to));
+    gaps.addAll(unreadJoins(view, to));
     writes.add(ledger.flag(gaps, to));
   }
 
   /** A partition that is late would say this only after the time had long been passed. */
-  private List<Gap> unreadJoins(View view, RuleEdition rules, long to) {
+  private List<Gap> unreadJoins(View view, long to) {
     long readThrough = view.overallCheckedThrough();
     List<NodeState> unread =
         view.roster().stream()
             .filter(node -> Joins.mayBeUnread(node, readThrough) && node.begunAt() < to)
             .toList();
+    Map<String, Long> installedAt = new LinkedHashMap<>();
+    view.rules().rules().stream()
+        .filter(Installed::on)
+        .forEach(rule -> installedAt.put(rule.name(), rule.installedAt()));
     List<Gap> gaps =
         unread.stream()
             .filter(node -> !joinsFlagged.contains(node.id()))
-            .flatMap(node -> Joins.gap(node, rules.rules(), Timing.CLOCK_ERROR_MAX).stream())
+            .flatMap(node -> Joins.gap(node, installedAt, Timing.CLOCK_ERROR_MAX).stream())
             .toList();
     joinsFlagged = unread.stream().map(NodeState::id).collect(Collectors.toSet());
     return gaps;
-  }
-
-  /** A rule that has ended gets its own gap from each partition's owner, which may stand still. */
-  private static List<EndedRule> inForceAfter(long time, RuleEdition rules) {
-    return Stream.concat(
-            rules.rules().stream().map(rule -> new EndedRule(rule, Long.MAX_VALUE)),
-            rules.ended().stream().filter(rule -> rule.endedAt() > time))
-        .toList();
   }
 
   private Gap gap(Set<String> rules, Stretch stretch, String reason, List<Integer> late) {

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.rules.Rule;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +44,34 @@ class RulebookTest {
     assertThat(rulebook.current().rules().ended())
         .extracting(EndedRule::serial, EndedRule::endedAt)
         .containsExactlyInAnyOrder(tuple(3, 300L), tuple(4, 400L));
+  }
+
+  @Test
+  void manySwitchesCostOneEditionAndNoCompilationOfTheSameText() {
+    Queue<Runnable> compiler = new ArrayDeque<>();
+    var rulebook = new Rulebook(compiler::add, new Counters());
+    List<Installed> rules = new ArrayList<>();
+    IntStream.range(0, 100).forEach(at -> rules.add(on("r" + at, at + 1)));
+    RuleSet latest = file(1, rules.toArray(Installed[]::new));
+    rulebook.follow(view(latest, List.of(), 0));
+    compiler.remove().run();
+    Rule untouched = rulebook.current().rules().rules().get(99).rule();
+
+    for (int at = 0; at < 99; at++) {
+      rules.set(at, new Installed("r" + at, "", at + 1, 1, 0, false, List.of()));
+      // The ledger keeps only so many earlier versions.
+      List<RuleSet> earlier = List.of(latest);
+      latest = file(at + 2, rules.toArray(Installed[]::new));
+      rulebook.follow(view(latest, earlier, 250));
+    }
+    compiler.remove().run();
+
+    RuleEdition edition = rulebook.current().rules();
+    assertThat(edition.version()).isEqualTo(100);
+    assertThat(edition.rules()).singleElement().extracting(InstalledRule::rule).isSameAs(untouched);
+    assertThat(edition.ended()).as("all but the one that ended at 200").hasSize(98);
+    compiler.forEach(Runnable::run);
+    assertThat(rulebook.current().rules()).isSameAs(edition);
   }
 
   private static Installed on(String name, int serial) {

@@ -1,0 +1,94 @@
+package io.causeline.monitor.leader;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Member;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.SimStore;
+import io.causeline.ledger.View;
+import io.causeline.monitor.check.Rulebook;
+import io.causeline.monitor.peer.Counters;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WatchdogTest {
+  private static final long SECOND = 1_000_000;
+  private static final long BORN = 1_000 * SECOND;
+
+  private final SimStore store = new SimStore(List.of(new Member("a", "", "a", "", "")));
+  private final List<Gap> gaps = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void itsGapDoesNotWaitForTheLatestRulesToBeCompiled() {
+    store.found(false, BORN);
+    apply(BORN, "kept", "removed");
+    store.registerNode("run", "shop", 0, BORN, BORN);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+    rulebook.follow(store.view());
+    store.flag(List.of(), BORN + 100 * SECOND, BORN + 100 * SECOND);
+    apply(BORN + 101 * SECOND, "kept", "brief");
+    apply(BORN + 103 * SECOND, "kept", "added");
+
+    watchAt(BORN + 120 * SECOND, rulebook.current().rules());
+
+    assertThat(gaps)
+        .filteredOn(gap -> gap.reason().contains("behind"))
+        .flatMap(
+            gap ->
+                gap.rules().stream()
+                    .map(
+                        rule ->
+                            rule
+                                + " "
+                                + second(gap.from())
+                                + " "
+                                + second(requireNonNull(gap.to())))
+                    .toList())
+        .containsExactlyInAnyOrder(
+            "kept 97.5 112.0", "removed 97.5 101.0", "brief 100.5 103.0", "added 102.5 112.0");
+  }
+
+  private void apply(long time, String... names) {
+    String text = "rule %s { when any sends A must be followed by any sends B within 2s }\n";
+    store.applyRules(
+        String.join("", Stream.of(names).map(text::formatted).toList()),
+        Stream.of(names).map(name -> new RuleSet.Definition(name, name)).toList(),
+        time);
+  }
+
+  private void watchAt(long now, RuleEdition compiled) {
+    store.assign(List.of("a"), now);
+    var ledger =
+        (Ledger)
+            Proxy.newProxyInstance(
+                Ledger.class.getClassLoader(),
+                new Class<?>[] {Ledger.class},
+                (self, flag, given) -> {
+                  ((List<?>) given[0]).forEach(gap -> gaps.add((Gap) gap));
+                  return CompletableFuture.completedFuture(null);
+                });
+    View view = SimStore.withHealth(store.view(), new View.Health("a", List.of("a"), null, null));
+    new Watchdog(ledger).watch(view, compiled, Map.of(), now, now, 0);
+  }
+
+  private static double second(Instant time) {
+    return (Times.micros(time) - BORN) / (double) SECOND;
+  }
+}
