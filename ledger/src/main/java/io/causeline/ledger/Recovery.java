@@ -100,12 +100,14 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     if (fromOutside && absent.isEmpty()) {
       present.remove(Collections.min(present, REACH));
     }
+    // While a majority of the disks is intact, the lost monitors keep their places.
+    boolean needsOthers = fromOutside || intact(present, best) <= seats / 2;
     List<Standing> enlisted =
         answers.stream()
             .filter(one -> !Membership.names(best.voters()).contains(one.self().name()))
             .filter(one -> one.clusterId() == 0 || one.position().equals(best.position()))
             .sorted(REACH.reversed())
-            .limit(seats - present.size())
+            .limit(needsOthers ? seats - present.size() : 0)
             .toList();
     List<Standing> founding = Stream.concat(present.stream(), enlisted.stream()).toList();
     if (founding.size() <= seats / 2) {
@@ -135,16 +137,16 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
             absent.keySet().stream().limit(enlisted.size()).collect(Collectors.toSet()),
             enlisted.stream().map(Standing::member).toList(),
             givenUp != null,
-            givenUp != null
-                && source.clusterId() != 0
-                && founding.stream()
-                        .filter(one -> !one.lostData() && !enlisted.contains(one))
-                        .filter(
-                            one -> one.position().generation() == source.position().generation())
-                        .count()
-                    <= seats / 2);
+            givenUp != null && source.clusterId() != 0 && intact(present, source) <= seats / 2);
     return new Recovery(
         true, proposal, "the monitors are starting from the data of " + source.self().name());
+  }
+
+  private static long intact(List<Standing> voters, Standing source) {
+    return voters.stream()
+        .filter(one -> !one.lostData())
+        .filter(one -> one.position().generation() == source.position().generation())
+        .count();
   }
 
   static Standing best(List<Standing> answers) {
