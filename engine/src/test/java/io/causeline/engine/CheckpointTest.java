@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,38 @@ class CheckpointTest {
     assertThat(chain(scene.reports().get(0)))
         .containsSubsequence("gateway SEND String", "Payment/7 SEND Ack", "Dock/1 SEND Release");
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void itKeepsNothingOfPastEditsThatItsRowsDoNotUse() throws RuleException {
+    int before = scene.engine.checkpoint(PARTITION, true).bytes().length;
+    int edits = 50;
+    for (int edit = 0; edit < edits; edit++) {
+      scene.apply(PAID + CONFIRMED + PAID.replace("paid", "other").replace("48h", edit + 1 + "s"));
+      scene.east.takePlan();
+      scene.west.takePlan();
+      scene.pass(ofSeconds(1));
+      scene.west.start("Payment", 100 + edit).wakes().sends(new Ack(100 + edit));
+      dock.wakes().sends(new Release(100 + edit));
+    }
+    scene.pass(ofSeconds(10));
+    int least =
+        IntStream.range(0, Keys.PARTITIONS)
+            .map(partition -> scene.engine.checkpoint(partition, true).bytes().length)
+            .min()
+            .orElseThrow();
+
+    assertThat(least).isLessThan(before + 20 * edits);
+    newMonitorsStillHaveTheAck();
+  }
+
+  private void newMonitorsStillHaveTheAck() {
+    long held = scene.counts("paid").held();
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(10));
+    assertThat(scene.counts("paid").held()).isEqualTo(held + 1);
   }
 
   @Test

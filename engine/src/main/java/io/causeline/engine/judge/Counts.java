@@ -8,6 +8,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * What one pass has counted. The totals are part of its state, so they go with it into a checkpoint
@@ -143,7 +145,13 @@ public final class Counts {
           out.text(rule).varint(total.installedAt);
           Arrays.stream(total.byKind).forEach(out::signed);
         });
-    for (Check check : plan.checksEver()) {
+    BitSet counted = new BitSet();
+    for (long[] counts : bySlice.values()) {
+      IntStream.range(0, counts.length)
+          .filter(at -> counts[at] != 0)
+          .forEach(at -> counted.set(at / KINDS));
+    }
+    for (Check check : counted.stream().mapToObj(plan.checksEver()::get).toList()) {
       out.text(check.trigger.name);
       bySlice.forEach(
           (end, counts) -> {

@@ -12,6 +12,7 @@ import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -60,7 +61,11 @@ final class Snapshots {
     out.int64(follows).int64(mark).varint(plan.edition().version());
     pass.writePosition(out);
     pass.scope.coverage.write(out);
-    Legend.write(out, types.all(), plan);
+    // Each version of the rules brings types of its own, so only those in use are named.
+    BitSet usedTypes = new BitSet();
+    BitSet usedSlots = new BitSet();
+    pass.rows.forEachToWrite(whole, scratch, row -> row.markNumbers(usedTypes, usedSlots));
+    Legend.write(out, usedTypes.stream().mapToObj(types::get).toList(), plan, usedSlots::get);
     pass.scope.output.counts.write(out, plan);
     pass.rows.write(out, whole, saves, scratch);
     pass.residences.write(out, whole, saves);

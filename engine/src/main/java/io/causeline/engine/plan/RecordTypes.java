@@ -7,7 +7,6 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +40,6 @@ public final class RecordTypes {
 
   public RecordType get(int number) {
     return byNumber[number];
-  }
-
-  public synchronized List<RecordType> all() {
-    return List.of(Arrays.copyOfRange(byNumber, 1, byParts.size() + 1));
   }
 
   /** Reads what {@link RecordType#write} wrote. Each thread needs a reader of its own. */

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 
 /** Turns the numbers that another engine gave to types and slots into this one's. */
 public final class Legend {
@@ -19,13 +20,16 @@ public final class Legend {
   private int[] slots = new int[0];
   private final Int2ObjectMap<String> triggerRules = new Int2ObjectOpenHashMap<>();
 
-  public static void write(ByteWriter out, Collection<RecordType> types, Plan plan) {
+  /** Of the slots that have retired, it names only those that {@code isUsed} takes, by their id. */
+  public static void write(
+      ByteWriter out, Collection<RecordType> types, Plan plan, IntPredicate isUsed) {
     out.varint(types.size());
     types.forEach(type -> type.write(out.varint(type.number)));
     out.varint(plan.slots().size());
     for (Slot slot : plan.slots()) {
-      Check check = slot.check;
-      out.text(slot.name);
+      boolean named = !slot.retired || isUsed.test(slot.id);
+      Check check = named ? slot.check : null;
+      out.text(named ? slot.name : "");
       out.text(slot.part == Slot.Part.TRIGGER && check != null ? check.rule.name() : "");
     }
   }

@@ -349,7 +349,7 @@ final class Linker {
             prints)
         .write(out);
     ByteWriter legend = new ByteWriter();
-    Legend.write(legend, routed, plan);
+    Legend.write(legend, routed, plan, retired -> false);
     return out.blob(legend.toArray()).toArray();
   }
 

@@ -8,6 +8,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -222,6 +223,17 @@ public final class Row {
     byte[] bytes = new byte[Cell.valueWords(words[cell]) * Long.BYTES];
     Cell.unpack(words, cell + Cell.valuesAt(words[cell]), Cell.valueWords(words[cell]), bytes);
     return bytes;
+  }
+
+  /** Sets the numbers of the types and slots that it uses. */
+  public void markNumbers(BitSet types, BitSet slots) {
+    parse();
+    for (int number = 0; number < cellCount; number++) {
+      types.set(Cell.type(words[cells[number]]));
+    }
+    for (int use = 0; use < useCount; use++) {
+      slots.set(slot(use));
+    }
   }
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */

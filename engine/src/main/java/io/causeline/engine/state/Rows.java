@@ -252,24 +252,35 @@ public final class Rows {
   public void write(ByteWriter out, boolean whole, boolean saves, Row scratch) {
     out.varint(blocks.size());
     out.varint(whole ? 0 : removed.size()).words(removed.elements(), 0, whole ? 0 : removed.size());
-    long[] keys = whole ? keys() : changed.toLongArray();
-    for (int at = 0; at < keys.length; at++) {
-      readAhead(keys, at, keys.length);
-      long key = keys[at];
-      int block = blocks.get(key);
-      long header = block == Arena.NONE ? 0 : arena.get(block);
-      if (whole || (header & CHANGED) != 0) {
-        scratch.reset(key, block, length(header));
-        arena.read(block + 1, scratch.words, scratch.length);
-        out.varint(scratch.length).int64(key).words(scratch.words, 0, scratch.length);
-        arena.put(block, saves ? header & ~FLAGS | SAVED : header);
-      }
-    }
+    forEachToWrite(
+        whole,
+        scratch,
+        row -> {
+          out.varint(row.length).int64(row.key).words(row.words, 0, row.length);
+          if (saves) {
+            arena.put(row.block, arena.get(row.block) & ~FLAGS | SAVED);
+          }
+        });
     out.varint(0);
     if (saves) {
       changed.clear();
       removed.clear();
       tracksChanges = true;
+    }
+  }
+
+  /** Loads each row that {@link #write} would write. */
+  public void forEachToWrite(boolean whole, Row scratch, Consumer<Row> visitor) {
+    long[] keys = whole ? keys() : changed.toLongArray();
+    for (int at = 0; at < keys.length; at++) {
+      readAhead(keys, at, keys.length);
+      int block = blocks.get(keys[at]);
+      long header = block == Arena.NONE ? 0 : arena.get(block);
+      if (whole || (header & CHANGED) != 0) {
+        scratch.reset(keys[at], block, length(header));
+        arena.read(block + 1, scratch.words, scratch.length);
+        visitor.accept(scratch);
+      }
     }
   }
 
