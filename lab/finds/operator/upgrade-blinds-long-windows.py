@@ -2,6 +2,7 @@
 """
 A cluster of release 0.2.0 with an archive is upgraded. A new JVM then breaks rules that look far back, with new keys.
 OLD may name a built checkout of f7636bf9. CONTROL=1 runs the present release from the start.
+An argument is a time in seconds for which the cluster runs on before the upgrade.
 """
 
 import sys
@@ -64,6 +65,7 @@ with Rig() as rig:
     rig.apply("".join(RULE % each for each in WINDOWS.items()))
     run_steps(rig, "before", ["pay 1", "release 1", "release 2"])
     before = len(rig.listed("reports"))
+    time.sleep(int(sys.argv[1]) if sys.argv[1:] else 0)
     rig.stop()
     rig.program, rig.home = present
     rig.start()

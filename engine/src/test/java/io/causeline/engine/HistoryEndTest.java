@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,6 +159,27 @@ class HistoryEndTest {
     scene.pass(ofSeconds(5));
 
     assertThat(scene.counts("r").held()).isEqualTo(1);
+  }
+
+  @Test
+  void aClocksErrorFromBeforeAHistoryDoesNotBlurItsEnd() throws RuleException {
+    Scene scene = scene("must not be concurrent with Gate sends Ack(shipment: s)");
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    Scene.Entity gate = scene.west.start("Gate", 1);
+    scene.pass(ofSeconds(2));
+    for (int round = 0; round < 5; round++) {
+      gate.wakes();
+      scene.west.statesClockError(ofMillis(400));
+      scene.pass(ofMillis(100));
+    }
+    scene.pass(ofMinutes(1));
+    send(yard, new Book(1), new Release(1));
+    scene.pass(ofMillis(300));
+    send(scene.west.start("Yard", 2), new Delivered(1));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("r").held()).isEqualTo(1);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   private static void addRule(Scene scene) throws RuleException {

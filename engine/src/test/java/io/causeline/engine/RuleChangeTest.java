@@ -52,6 +52,28 @@ class RuleChangeTest {
   }
 
   @Test
+  void anOpenMatchIsFlaggedWhenAnIdleNodeTurnsOutToLackItsRule() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.apply(
+        """
+        rule r {
+          when Dock sends Release(shipment: s)
+          must not be followed by Truck sends Confirm(shipment: s) within 1h
+        }
+        """);
+    scene.east.takePlan();
+    scene.pass(ofSeconds(3));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.east.associatesWith(scene.west);
+    scene.pass(ofSeconds(10));
+    scene.west.start("Truck", 7).receives(release).sends(new Confirm(7));
+    scene.pass(ofSeconds(8));
+
+    assertThat(scene.isUnderGap("r", 7, released)).isTrue();
+  }
+
+  @Test
   void aNodeThatIsSlowToTakeARuleCausesNoFalseReport() throws RuleException {
     Scene scene = new Scene("");
     Entity dock = scene.east.start("Dock", 1);

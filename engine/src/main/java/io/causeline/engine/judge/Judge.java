@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
@@ -136,7 +137,11 @@ final class Judge {
   }
 
   private long skew(Check check, long clock) {
-    return key.skewSince(clock - Math.min(clock, check.target.lookBack));
+    long since = clock - Math.min(clock, check.target.lookBack);
+    // A window with no length would otherwise keep the worst error of the whole run.
+    long started =
+        check.hasTime ? 0 : key.earliest(check, check.target, 2 * Timing.CLOCK_ERROR_MAX);
+    return key.skewSince(Math.max(since, Math.min(clock, started)));
   }
 
   private void frame(Trial trial) {
