@@ -16,3 +16,12 @@ That replaced the runs that ended within it, and the last one, but not 51 to 54.
 **Tests.** `DirectoryTest.itIsWholeThoughLackingRunsBeginAtEachOfItsSlices`, seen failing, and the seed in `EngineAgreesWithVerifierTest`.
 
 **Cost.** None.
+
+## Given up for lack of room (open)
+
+A late pass starts from a copy of its partition, which is on the heap. Once the state takes about a sixth of the heap, some partitions get no copy, and their late records are never checked.
+`lab/finds/run K10b` holds 800,000 open matches in a monitor of 384 MB: 13 of 40 violations stayed under their gap. It is expected to fail. The cure is a copy on disk, which was not tried.
+
+## The crawl (not reproduced)
+
+[Catching up](catching-up.md#still-open-a-late-pass-that-crawls) has what was seen. It was not seen in four later runs, and nothing new was tried.

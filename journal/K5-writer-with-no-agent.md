@@ -16,15 +16,47 @@ its print was never reached, or if its event is older than the first monitored w
 
 A `preceded by` whose window reaches back that far then needs a walk through the trigger's past. Each recovery there must be older than the window, or have its write. Otherwise the trigger is unchecked. `IncarnationsTest` shows it.
 
-The prints only ever prove a writer. So a monitored system gets no gap from them, and a writer that appears after some hundred thousand monitored writes is missed.
-Forward and concurrency clauses do not allow for one: an unmonitored JVM that only reads the journal leaves no trace at all.
+The prints only ever prove a writer, so a monitored system gets no gap from them.
+
+## The second attempt
+
+Those prints fill up, and forward and concurrency clauses did not allow for such a JVM at all. Each of these gave 20 false reports and 20 silent misses of 20 with 0.3.0, and now gives none.
+
+| Script | Run | Fix |
+|---|---|---|
+| K5b | Some actor has persisted 3,000 events at once | `RecentStates` keeps a long print of each recent state, once for each monitor and in no checkpoint. It speaks only of a time of which it has every write |
+| K5c | The other JVM recovers a booking, and takes its payment | `followed by` needs a walk that finds no write after the trigger. Concurrency is unchecked. A search says no only if no path can have left by a write and come back by such a recovery |
+| K5d | A removed member does the same | The same for `followed by`. Concurrency was unchecked already |
+
+A long window that forbids an event cannot wait for that walk, since its gap is due in 10 s. It is flagged at once. `UnmonitoredWriterTest` shows all of this, and was seen failing.
+The long print travels in the half of a word that 0.3.0 ignores, so no format changed.
+
+**Cost.** A thirty-second of the heap for slices, once journals are used, and up to 74 KB more in a slice's outline. After a persistent cluster has removed a dead member,
+a missing later event is mostly a suspect and `must not be followed by` mostly unchecked, until `nodes gone`.
+
+## What is still open (K5e)
+
+If no monitored actor recovers what the other JVM wrote, the monitors get the same records as when it does not exist. No monitor can tell these apart, and to doubt both would leave every persistent system unchecked.
+`lab/finds/run K5e` shows it, and is expected to fail.
+
+A write is also missed if it is recovered only after `RecentStates` has forgotten its time, or near a loss. That could be exact, by a question to the archives for each recovery. It was not built: one rebalance would ask hundreds of thousands.
 
 ## What it leaves unchecked at a first attach
 
-In the script, whose journal has no timestamps, all 40 triggers are unchecked, since each follows such a recovery. `IncarnationsTest` shows that a trigger is decided if its past has no such recovery, or if the event is older than the window.
-It was not measured under load. There the walk's budget and its allowance of 500 a second will leave most verdicts by absence unchecked, for one window after the last proof.
+A JVM with no agent gave 2,000 entities one event each, and exited. Its monitored successor then ran 50 flows a second for 40 s, each through one of those entities. One monitor judged five rules with 1,900 triggers each.
+These are the unchecked triggers, from one run each.
 
-The first run of the script passed for a wrong reason. An overloaded method made a hook fail, and that gap covered the triggers. `pekko-moving` showed it.
+| Clause | Decided by an absence | Events an hour old | Events of the last minute | No timestamps |
+|---|---|---|---|---|
+| `must be preceded by`, 10 s | 100 | 0 | 100 | 100 |
+| `must not be preceded by`, 10 s | 1,900 | 0 | 1,900 | 1,900 |
+| `must be followed by`, 2 s | 100 | 1 | 100 | 100 |
+| `must not be followed by`, 2 s | 1,900 | 8 | 1,899 | 1,899 |
+| `must not be concurrent with`, 2 s | 1,900 | 111 | 1,900 | 1,900 |
+
+Every trigger whose event was seen was decided. By the code, with timestamps the doubt ends one window and a minute after the last unmonitored write. Without them, as in durable state, it returns with each old state that is recovered.
+
+The first run of the script K5 passed for a wrong reason. An overloaded method made a hook fail, and that gap covered the triggers. `pekko-moving` showed it.
 
 ## A lost node's first entity
 

@@ -12,3 +12,6 @@ The absence of an event already asked this, and that covers `through`, `unless` 
 **Tests.** `RuleChangeTest.stepsThatANodeTookBeforeItHadTheRuleAreNotTakenForNone`, seen failing, and `lab/finds/run record-2`.
 
 **Cost.** A step window that opens before every node has its rule is unchecked, unless its event comes in time.
+
+The second look also cures a lead of the same tester: an open `must not` got its gap only at its deadline, if the node that lacked the rule had been idle.
+`RuleChangeTest.anOpenMatchIsFlaggedWhenAnIdleNodeTurnsOutToLackItsRule` fails without it.

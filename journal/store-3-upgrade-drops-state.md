@@ -14,3 +14,4 @@ checkpoint cannot know that an event is missing from its past.
 a reader of it would have to guess. We did not try one. The changelog's upgrade steps state the effect.
 
 **Test.** `PieceStoreTest.aSegmentThatAnEarlierReleaseBeganIsKept`, and `lab/finds/run store-3`. That has under a minute of history, which the log now replays.
+`lab/finds/run store-3b` runs for a minute more before the upgrade, and is expected to fail.
