@@ -78,6 +78,14 @@ final class LocalCluster {
   /** Keeps other {@code up} commands waiting until the result is closed. */
   static FileChannel lock(Path dir) throws IOException {
     OwnFolder.claim(dir);
+    Path moved = LocalMonitor.movedAwayFrom(dir.toRealPath()).orElse(null);
+    if (moved != null) {
+      throw Refusal.badInput(
+          "monitors that were started in "
+              + dir
+              + " still run, and would write there; stop them first: causeline down --dir "
+              + moved);
+    }
     FileChannel file =
         FileChannel.open(dir.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     file.lock();
@@ -124,13 +132,9 @@ final class LocalCluster {
     return processes().stream().anyMatch(monitor -> monitor.process().isPresent());
   }
 
-  /**
-   * Starts the monitors that are down or of another release, and returns their number once all are
-   * ready.
-   */
+  /** Starts the monitors that are down or outdated, and returns their number once all are ready. */
   int start(List<String> jvmOptions) throws IOException, InterruptedException {
-    Processes.stop(
-        processes().stream().flatMap(it -> it.processOfAnotherRelease().stream()).toList());
+    Processes.stop(processes().stream().flatMap(it -> it.outdatedProcess().stream()).toList());
     List<LocalMonitor> down = processes().stream().filter(it -> it.process().isEmpty()).toList();
     down.forEach(LocalMonitor::requireFreePorts);
     LocalMonitor stopped = firstToStop(down, jvmOptions, monitor -> true);

@@ -33,8 +33,21 @@ record LocalMonitor(Path dir, MonitorAddress address) {
         .findAny();
   }
 
-  Optional<ProcessHandle> processOfAnotherRelease() {
-    return process().filter(it -> !has(it, THIS_RELEASE));
+  /** Its process, if that is of another release, or still knows its folder by an earlier name. */
+  Optional<ProcessHandle> outdatedProcess() {
+    return process().filter(it -> !has(it, THIS_RELEASE) || !has(it, MARK + dir));
+  }
+
+  /** Where a cluster is now whose monitors were started in this folder, and still write to it. */
+  static Optional<Path> movedAwayFrom(Path cluster) {
+    return ProcessHandle.allProcesses()
+        .filter(
+            it ->
+                markOf(it).filter(marked -> marked.resolveSibling("").equals(cluster)).isPresent())
+        .flatMap(it -> folderOf(it).stream())
+        .map(now -> now.resolveSibling(""))
+        .filter(now -> !now.equals(cluster))
+        .findAny();
   }
 
   private static boolean has(ProcessHandle process, String argument) {
@@ -46,10 +59,14 @@ record LocalMonitor(Path dir, MonitorAddress address) {
   }
 
   private static Optional<Path> folderOf(ProcessHandle process) {
+    return markOf(process).map(marked -> afterRenames(marked, process));
+  }
+
+  private static Optional<Path> markOf(ProcessHandle process) {
     return arguments(process).stream()
         .filter(argument -> argument.startsWith(MARK))
         .findFirst()
-        .map(mark -> afterRenames(Path.of(mark.substring(MARK.length())), process));
+        .map(mark -> Path.of(mark.substring(MARK.length())));
   }
 
   /** If the cluster's folder has been renamed, the monitor's open log shows where it is now. */

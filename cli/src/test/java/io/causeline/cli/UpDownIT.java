@@ -70,6 +70,21 @@ class UpDownIT {
   }
 
   @Test
+  void upKeepsTheMonitorsOfARenamedFolderOutOfItsOldPlace() throws Exception {
+    Packaged.run("up", "--dir", dir, "--monitors=1", "--memory=256m").succeeded();
+    Path old = dir;
+    dir = Files.move(dir, scratch.resolve("renamed"));
+
+    Packaged.Result second = Packaged.run("up", "--dir", old, "--monitors=1", "--memory=256m");
+    Packaged.run("down", "--dir", old);
+
+    assertThat(second.err()).contains("causeline down --dir " + dir.toRealPath());
+    assertThat(Packaged.run("up", "--dir", dir).succeeded()).contains("1 monitor ready");
+    Packaged.run("up", "--dir", old, "--monitors=1", "--memory=256m").succeeded();
+    Packaged.run("down", "--dir", old).succeeded();
+  }
+
+  @Test
   void upDoesNotWaitForAMonitorThatWasRemoved() throws Exception {
     Packaged.run("up", "--dir", dir, "--monitors=3", "--memory=256m").succeeded();
     LocalCluster cluster = LocalCluster.open(dir);
