@@ -79,6 +79,10 @@ public final class SimStore implements AutoCloseable {
     apply(List.of(json.replace('"' + field + "\":", "\"spoilt\":").getBytes(UTF_8)), time);
   }
 
+  public void dismiss(String monitor, long time) {
+    apply(new Command.Dismiss(monitor), time);
+  }
+
   public void applyRules(String text, List<RuleSet.Definition> rules, long time) {
     apply(new Command.ApplyRules(text, rules), time);
   }

@@ -15,6 +15,11 @@ public interface Owners {
 
   boolean isLive(String monitor);
 
+  /** Whether it belongs to the cluster, live or not. */
+  default boolean isMember(String monitor) {
+    return true;
+  }
+
   /** The monitors whose archives can be asked. */
   List<String> live();
 

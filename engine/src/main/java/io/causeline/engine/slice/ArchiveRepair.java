@@ -24,9 +24,9 @@ import java.util.Set;
 /**
  * Gives a monitor the old slices of which the others have too few copies, newest first. Without it,
  * replacing the disks one after the other would lose all old time, and a lost message would lose a
- * copy for good. It counts all slices at its start and when a further monitor is heard, and
- * otherwise those that have been checked since. It asks one monitor at a time and at a set pace, so
- * checking hardly notices. One thread uses it.
+ * copy for good. It counts all slices at its start and when a monitor is first heard or removed,
+ * and otherwise those that have been checked since. It asks one monitor at a time and at a set
+ * pace, so checking hardly notices. One thread uses it.
  */
 final class ArchiveRepair {
   private static final long BATCH_BYTES = 8 << 20;
@@ -58,6 +58,8 @@ final class ArchiveRepair {
 
   /** The monitors that were live throughout the last round over all slices. */
   private final Set<String> consulted = new HashSet<>();
+
+  private final Set<String> everLive = new HashSet<>();
 
   /** The slice that was the present when that round began. */
   private long presentAtFullRound;
@@ -92,6 +94,11 @@ final class ArchiveRepair {
     if (live.size() < 2) {
       hasItsShare = live.size() == 1;
       return;
+    }
+    everLive.addAll(live);
+    if (everLive.removeIf(monitor -> !situation.owners().isMember(monitor))) {
+      // Its copies were counted, and will not come back.
+      consulted.clear();
     }
     boolean between = counted && sources.isEmpty();
     if (between && !consulted.containsAll(live)) {

@@ -95,6 +95,11 @@ public final class Assignment implements Owners {
     return owners.get(partition);
   }
 
+  @Override
+  public boolean isMember(String monitor) {
+    return partitions.members().contains(monitor);
+  }
+
   /** One that was taken out for being slow must not be asked about the slices that it linked. */
   @Override
   public boolean isLive(String monitor) {

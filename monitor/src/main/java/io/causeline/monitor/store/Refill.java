@@ -33,6 +33,8 @@ public final class Refill {
   /** The monitors that could be asked throughout the latest round. */
   private final Set<String> asked = new HashSet<>();
 
+  private final Set<String> everStoring = new HashSet<>();
+
   /** The slices of which it may lack pieces, and the next of them to look at. */
   private long first;
 
@@ -71,6 +73,13 @@ public final class Refill {
       return false;
     }
     notePresence(Slices.of(view.rosterTime()));
+    everStoring.addAll(storing);
+    if (everStoring.removeIf(monitor -> !assignment.get().isMember(monitor))) {
+      // Its share of every slice is now the others'.
+      first = 0;
+      last = presentIn;
+      asked.clear();
+    }
     if (!asked.containsAll(storing)) {
       asked.addAll(storing);
       next = last;

@@ -90,6 +90,11 @@ final class SimLedger implements AutoCloseable {
     readBack();
   }
 
+  void dismiss(String monitor) {
+    store.dismiss(monitor, timeline.now());
+    readBack();
+  }
+
   List<NodeState> roster() {
     return stored.roster();
   }

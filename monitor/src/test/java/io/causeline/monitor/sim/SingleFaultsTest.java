@@ -109,6 +109,21 @@ class SingleFaultsTest {
     assertThat(shortage()).isNull();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FETCH", "FOR_SLICE_OWNER"})
+  void theCopiesOfARemovedMonitorAreMadeAgain(Topic neededForCopies) {
+    SimMonitor removed = world.monitors.get(4);
+    world.lostTopics.add(neededForCopies);
+    removed.kill();
+    world.ledger.dismiss(removed.name);
+    pass(15 * SECOND);
+    assertThat(shortage()).contains("fetching their copies");
+
+    world.lostTopics.clear();
+    pass(40 * SECOND);
+    assertThat(shortage()).isNull();
+  }
+
   @Test
   void aMonitorThatWasPausedFetchesWhatItMissed() {
     world.monitors.get(0).pause(true);
@@ -227,7 +242,8 @@ class SingleFaultsTest {
 
   private @Nullable String shortage() {
     List<Standing> standings =
-        world.monitors.stream()
+        world.ledger.view().members().stream()
+            .map(member -> world.monitors.get(world.names().indexOf(member.name())))
             .map(it -> Objects.requireNonNull(it.process).stages.standing())
             .toList();
     return Copies.shortage(world.ledger.view(), standings, standings.size());
