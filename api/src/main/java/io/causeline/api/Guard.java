@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Recheck;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -26,6 +27,7 @@ final class Guard implements Handler {
   private static final String CONTENT_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src 'self' ";
   private static final String TRUSTED = "causeline.trusted";
+  private static final String RECHECK = "causeline.recheck";
 
   private final String ownHost;
   private final @Nullable RenewedCredentials tls;
@@ -39,6 +41,14 @@ final class Guard implements Handler {
 
   static boolean isLoopback(String host) {
     return LOOPBACK.matcher(host).matches();
+  }
+
+  /** For an answer that has no end. */
+  static void requireStillTrusted(Context http) throws SSLPeerUnverifiedException {
+    Recheck recheck = http.attribute(RECHECK);
+    if (recheck != null) {
+      recheck.require();
+    }
   }
 
   @Override
@@ -73,7 +83,7 @@ final class Guard implements Handler {
       throw Refusal.forbidden("a credential is needed");
     }
     try {
-      own.requireTrusted(chain);
+      http.attribute(RECHECK, own.requireTrusted(chain));
       return Credentials.accessOf(chain[0]);
     } catch (SSLPeerUnverifiedException e) {
       throw Refusal.forbidden(String.valueOf(e.getMessage()));

@@ -231,6 +231,7 @@ final class ReadRoutes {
     admitFollower();
     try (OutputStream out = http.contentType("text/event-stream").res().getOutputStream()) {
       for (boolean changed = true; ; changed = feed.await(HEARTBEAT)) {
+        Guard.requireStillTrusted(http);
         try (InputStream text = changed ? events(feed) : input(EventStream.text(List.of()))) {
           text.transferTo(out);
         }

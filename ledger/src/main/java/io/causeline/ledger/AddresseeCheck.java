@@ -33,10 +33,13 @@ final class AddresseeCheck implements ServerInterceptor {
         if (refused) {
           return;
         }
-        refused = request instanceof Message message && isForAnother(message);
-        if (refused) {
-          call.close(
-              Status.NOT_FOUND.withDescription("this address is now " + self), new Metadata());
+        Status refusal =
+            request instanceof Message message && isForAnother(message)
+                ? Status.NOT_FOUND.withDescription("this address is now " + self)
+                : ResumptionFilter.refusal(call.getAttributes());
+        if (refusal != null) {
+          refused = true;
+          call.close(refusal, new Metadata());
         } else {
           super.onMessage(request);
         }

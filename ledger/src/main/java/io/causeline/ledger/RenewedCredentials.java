@@ -11,7 +11,6 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -63,16 +62,9 @@ public final class RenewedCredentials {
     return new Trust();
   }
 
-  /** Checks the other end again. A session that is resumed never reaches a trust manager. */
-  public void requireTrusted(Certificate[] chain) throws SSLPeerUnverifiedException {
-    try {
-      trust()
-          .checkClientTrusted(
-              Arrays.copyOf(chain, chain.length, X509Certificate[].class), "UNKNOWN");
-    } catch (CertificateException e) {
-      throw new SSLPeerUnverifiedException(
-          "this credential has expired, or its authority was replaced");
-    }
+  /** Checks the other end now, and gives the means to do so while its connection lasts. */
+  public Recheck requireTrusted(Certificate[] chain) throws SSLPeerUnverifiedException {
+    return new Recheck(trust(), chain);
   }
 
   /** When the first certificate of the monitor's own chain expires. */

@@ -1,9 +1,6 @@
 package io.causeline.ledger;
 
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
-import java.util.Arrays;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509TrustManager;
@@ -12,15 +9,31 @@ import org.apache.ratis.thirdparty.io.grpc.Attributes;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.ServerTransportFilter;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * With TLS, ends a connection that has resumed a session under a credential that no longer counts.
  */
 final class ResumptionFilter extends ServerTransportFilter {
+  private static final Attributes.Key<Recheck> RECHECK = Attributes.Key.create("recheck");
+
   private final X509TrustManager trust;
 
   ResumptionFilter(GrpcTlsConfig tls) {
     trust = (X509TrustManager) tls.getTrustManager().getTrustManager();
+  }
+
+  /** Why a call's connection is no longer trusted; null if it is. */
+  static @Nullable Status refusal(Attributes transport) {
+    try {
+      Recheck recheck = transport.get(RECHECK);
+      if (recheck != null) {
+        recheck.require();
+      }
+      return null;
+    } catch (SSLPeerUnverifiedException e) {
+      return Status.PERMISSION_DENIED.withDescription(e.getMessage());
+    }
   }
 
   @Override
@@ -29,10 +42,8 @@ final class ResumptionFilter extends ServerTransportFilter {
       Certificate[] chain =
           Objects.requireNonNull(transport.get(Grpc.TRANSPORT_ATTR_SSL_SESSION))
               .getPeerCertificates();
-      trust.checkClientTrusted(
-          Arrays.copyOf(chain, chain.length, X509Certificate[].class), "UNKNOWN");
-      return transport;
-    } catch (SSLPeerUnverifiedException | CertificateException e) {
+      return transport.toBuilder().set(RECHECK, new Recheck(trust, chain)).build();
+    } catch (SSLPeerUnverifiedException e) {
       throw Status.PERMISSION_DENIED.withDescription(e.getMessage()).asRuntimeException();
     }
   }

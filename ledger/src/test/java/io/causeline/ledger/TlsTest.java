@@ -66,6 +66,32 @@ class TlsTest {
   }
 
   @Test
+  void anOpenConnectionEndsWithItsAuthority() throws Exception {
+    Path monitor = new TestAuthority(dir.resolve("old")).issue("monitor");
+    TestCluster.copy(monitor, dir.resolve("leaked"));
+    var leaked = MonitorTrust.mutualTls(new RenewedCredentials(dir.resolve("leaked")));
+    try (TestCluster cluster = new TestCluster(dir, 1);
+        Peers peers = new Peers(leaked, Format.CURRENT)) {
+      cluster.credentials = monitor;
+      String address = cluster.startAll().member(0).ledgerAddress();
+      peers.call(address, Peers.Call.OFFER, Peers.NOTHING).get();
+
+      Path fresh = new TestAuthority(dir.resolve("new")).issue("monitor");
+      for (Path file : DataFolder.list(fresh)) {
+        Files.write(monitor.resolve(file.getFileName()), Files.readAllBytes(file));
+      }
+
+      cluster.await(
+          "a call is refused",
+          () ->
+              peers
+                  .call(address, Peers.Call.STALLED, Peers.NOTHING)
+                  .handle((reply, failure) -> String.valueOf(failure).contains("was replaced"))
+                  .join());
+    }
+  }
+
+  @Test
   void listeningOffLoopbackNeedsCredentials() {
     Member self = new Member("m", "0.0.0.0:" + TestCluster.freePort(), "", "", "");
     assertThatThrownBy(

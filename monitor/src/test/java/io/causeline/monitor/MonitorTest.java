@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
@@ -127,6 +128,26 @@ class MonitorTest extends WithMonitors {
     assertThatThrownBy(oldAdmin::clearRules).isInstanceOf(Refusal.class);
     try (Socket resumed = oldAgent.createSocket(address.host(), address.agentPort())) {
       assertThatIOException().isThrownBy(() -> ask(resumed, ack));
+    }
+  }
+
+  @Test
+  void openConnectionsEndWhenTheAuthorityIsReplaced() throws Exception {
+    start(1);
+    String api = addresses.get(0).member().httpAddress();
+    try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT);
+        Socket stream = connect(Integer.parseInt(api.replaceAll(".*:", "")), Access.READER)) {
+      ask(agent, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
+      String request =
+          "GET /api/v1/stream HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+      stream.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      assertThat(stream.getInputStream().readNBytes(12)).asString().endsWith("200");
+
+      TestCredentials.issue(folder);
+
+      byte[] ping = Frames.encode(new Frame.Ping(1));
+      eventually().until(() -> catchIOException(() -> ask(agent, ping)) != null);
+      eventually().until(() -> stream.getInputStream().read(new byte[1024]) < 0);
     }
   }
 

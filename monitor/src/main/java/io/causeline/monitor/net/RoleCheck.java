@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.ledger.Recheck;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -10,13 +11,14 @@ import io.netty.util.ReferenceCountUtil;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** Lets nothing in until the other end has shown the right role, and then says so. */
 final class RoleCheck extends ChannelInboundHandlerAdapter {
   private final SSLEngine engine;
   private final Access role;
   private final RenewedCredentials own;
-  private boolean passed;
+  private @Nullable Recheck passed;
 
   RoleCheck(SSLEngine engine, Access role, RenewedCredentials own) {
     this.own = own;
@@ -31,28 +33,38 @@ final class RoleCheck extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
-    if (!(event instanceof SslHandshakeCompletionEvent handshake) || passed) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || passed != null) {
       return;
     }
     if (!handshake.isSuccess()) {
       throw new SSLException("no TLS: " + handshake.cause(), handshake.cause());
     }
-    own.requireTrusted(engine.getSession().getPeerCertificates());
+    Recheck trusted = own.requireTrusted(engine.getSession().getPeerCertificates());
     Access shown = Credentials.accessOf(engine.getSession());
     if (shown != role) {
       throw new SSLPeerUnverifiedException(
           "this port is for the role " + role.unit() + ", not " + shown.unit());
     }
-    passed = true;
+    passed = trusted;
     context.fireChannelActive();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    if (passed) {
+    if (passed != null && isStillTrusted(passed, context)) {
       context.fireChannelRead(bytes);
     } else {
       ReferenceCountUtil.release(bytes);
+    }
+  }
+
+  private static boolean isStillTrusted(Recheck other, ChannelHandlerContext context) {
+    try {
+      other.require();
+      return true;
+    } catch (SSLPeerUnverifiedException e) {
+      context.fireExceptionCaught(e);
+      return false;
     }
   }
 }
