@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import java.util.List;
+import java.util.Set;
 
 /** Tells an ordinary election from an outage, so that nobody is advised to recover during one. */
 final class Election {
@@ -22,6 +23,14 @@ final class Election {
   static boolean isUnderWay(List<Standing> answers, boolean hadLeader, long leaderlessMillis) {
     return (hadLeader && leaderlessMillis < UNANSWERED_MILLIS)
         || (hasMajority(answers) && leaderlessMillis < LONGEST_MILLIS);
+  }
+
+  /** A process that has just started is slow to connect, so a silent voter may well be up. */
+  static boolean awaitsFirstAnswers(List<Standing> answers, long askingMillis) {
+    Standing best = Recovery.best(answers);
+    Set<String> silent = Membership.names(best.voters());
+    answers.forEach(one -> silent.remove(one.self().name()));
+    return best.clusterId() != 0 && !silent.isEmpty() && askingMillis < UNANSWERED_MILLIS;
   }
 
   /** The asker may have missed the latest changes of voters, so the best answer names them. */

@@ -30,6 +30,7 @@ final class Observer {
   private volatile boolean asking;
   private volatile Store.@Nullable Summary latest;
   private volatile @Nullable Voter leader;
+  private RosterPages roster = RosterPages.NONE;
 
   Observer(
       String self, Peers peers, long session, Consumer<Store.Summary> onChange, Executor thread) {
@@ -93,7 +94,7 @@ final class Observer {
     if (asking) {
       var unused =
           peers
-              .call(source(), Call.WATCH, Codec.write(StateFeed.question(latest, session)))
+              .call(source(), Call.WATCH, Codec.write(StateFeed.question(latest, roster, session)))
               .thenAcceptAsync(this::take, thread)
               .whenCompleteAsync((done, failure) -> askAgain(failure == null), thread);
     }
@@ -101,13 +102,14 @@ final class Observer {
 
   private void take(byte[] json) {
     StateFeed.Answer answer = Codec.read(json, StateFeed.Answer.class);
-    Store.Summary next = StateFeed.completed(answer, latest);
+    roster = StateFeed.updated(roster, answer);
+    Store.Summary next = StateFeed.completed(answer, latest, roster);
     if (next != null && wanted) {
       latest = next;
       sources = next.membership().voters();
       onChange.accept(next);
     }
-    leader = latest == null ? null : answer.leader();
+    leader = latest == null || answer.lacksPages() ? null : answer.leader();
   }
 
   private void askAgain(boolean answered) {

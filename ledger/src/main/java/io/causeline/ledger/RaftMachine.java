@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RaftMachine extends BaseStateMachine {
   private final Replica replica;
   private final Function<String, CompletableFuture<?>> copyFrom;
+  private final BooleanSupplier keepsLog;
   private volatile @Nullable SnapshotInfo snapshot;
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
   private volatile @Nullable Throwable failure;
@@ -38,6 +40,13 @@ final class RaftMachine extends BaseStateMachine {
 
   /** {@code copyFrom} brings the replica up to the store at an address. */
   RaftMachine(Replica replica, Function<String, CompletableFuture<?>> copyFrom) {
+    this(replica, copyFrom, () -> false);
+  }
+
+  /** The same, but the log is not cut while {@code keepsLog} says so. */
+  RaftMachine(
+      Replica replica, Function<String, CompletableFuture<?>> copyFrom, BooleanSupplier keepsLog) {
+    this.keepsLog = keepsLog;
     this.replica = replica;
     this.copyFrom = copyFrom;
     resumeFromStore();
@@ -97,6 +106,9 @@ final class RaftMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() {
+    if (keepsLog.getAsBoolean()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
     TermIndex applied = getLastAppliedTermIndex();
     replica.sync();
     snapshot = new FileListSnapshotInfo(List.of(), applied.getTerm(), applied.getIndex());

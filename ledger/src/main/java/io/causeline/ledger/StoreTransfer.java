@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.util.FileUtils;
 
 /** Copies a store's files from one monitor to another. RocksDB's checksums vouch for them. */
@@ -18,16 +19,20 @@ final class StoreTransfer {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final long ABANDONED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** To check a copy and take the entries since, as a multiple of the time that copying took. */
+  private static final int TIME_TO_CATCH_UP = 3;
+
   private record Offer(String id, List<String> files) {}
 
   private record Chunk(String offer, int file, long offset) {}
 
-  private record Held(Path dir, List<Path> files, long usedAtNanos) {}
+  private record Held(Path dir, List<Path> files, long madeAtNanos, long usedAtNanos) {}
 
   private final Replica replica;
   private final DataFolder folder;
   private final Peers peers;
   private final Map<String, Held> offers = new ConcurrentHashMap<>();
+  private final AtomicLong logNeededUntilNanos = new AtomicLong(System.nanoTime());
 
   StoreTransfer(Replica replica, DataFolder folder, Peers peers) {
     this.replica = replica;
@@ -78,6 +83,11 @@ final class StoreTransfer {
             });
   }
 
+  /** Whether a monitor that copies this store, or has just done so, needs the entries since. */
+  boolean needsLog() {
+    return !offers.isEmpty() || logNeededUntilNanos.get() - System.nanoTime() > 0;
+  }
+
   /** Frees the files that were held for a monitor that stopped asking. */
   void releaseAbandoned() throws IOException {
     for (Map.Entry<String, Held> offer : offers.entrySet()) {
@@ -91,14 +101,15 @@ final class StoreTransfer {
     Path dir = replica.copy();
     List<Path> files = DataFolder.list(dir);
     String id = dir.getFileName().toString();
-    offers.put(id, new Held(dir, files, System.nanoTime()));
+    offers.put(id, new Held(dir, files, System.nanoTime(), System.nanoTime()));
     return new Offer(id, files.stream().map(file -> file.getFileName().toString()).toList());
   }
 
   private byte[] read(Chunk chunk) throws IOException {
     Held held =
         offers.computeIfPresent(
-            chunk.offer(), (id, old) -> new Held(old.dir(), old.files(), System.nanoTime()));
+            chunk.offer(),
+            (id, old) -> new Held(old.dir(), old.files(), old.madeAtNanos(), System.nanoTime()));
     if (held == null) {
       throw new IOException("the copy is no longer on offer");
     }
@@ -109,8 +120,12 @@ final class StoreTransfer {
   }
 
   private void release(String id) throws IOException {
-    Held held = offers.remove(id);
+    Held held = offers.get(id);
     if (held != null) {
+      long took = held.usedAtNanos() - held.madeAtNanos();
+      logNeededUntilNanos.accumulateAndGet(
+          held.usedAtNanos() + TIME_TO_CATCH_UP * took, (old, next) -> next - old > 0 ? next : old);
+      offers.remove(id);
       FileUtils.deleteFully(held.dir());
     }
   }

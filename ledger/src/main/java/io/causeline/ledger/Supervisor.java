@@ -71,6 +71,7 @@ final class Supervisor implements AutoCloseable {
   private boolean wasLed;
   private boolean hadLeader;
   private long ledAtNanos = System.nanoTime();
+  private @Nullable Long firstAskedAtNanos;
   private long calmAtNanos;
   private long waitedAtNanos;
 
@@ -310,7 +311,12 @@ final class Supervisor implements AutoCloseable {
 
   private void enter(Life current, List<Voter> voters) throws IOException {
     current.enter(
-        replica.group(), voters, new RaftMachine(replica, from -> copyInBackground(from, current)));
+        replica.group(),
+        voters,
+        new RaftMachine(
+            replica,
+            from -> copyInBackground(from, current),
+            () -> transfer.needsLog() && !room.low()));
     folder.syncLogOf(current.self(), replica.group());
     promised = folder.promised();
     endOutage();
@@ -413,6 +419,10 @@ final class Supervisor implements AutoCloseable {
   }
 
   private String explain(Recovery plan, List<Standing> answers) {
+    firstAskedAtNanos = Objects.requireNonNullElse(firstAskedAtNanos, System.nanoTime());
+    if (!hadLeader && Election.awaitsFirstAnswers(answers, millisSince(firstAskedAtNanos))) {
+      return survey.explain(Objects.requireNonNull(Views.STARTING.problem()));
+    }
     return !plan.possible() && Election.isUnderWay(answers, hadLeader, millisSince(ledAtNanos))
         ? Election.PROBLEM
         : survey.explain(plan.problem());

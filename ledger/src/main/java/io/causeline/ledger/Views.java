@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.Keys;
 import java.util.Collections;
@@ -96,13 +97,23 @@ final class Views {
 
   /** A view with its rules, its roster, and its members and workers each from another. */
   static View join(View state, View rules, View roster, View monitors, View.Health health) {
+    return join(state, rules, roster.roster(), roster.nodeByRun(), monitors, health);
+  }
+
+  static View join(
+      View state,
+      View rules,
+      List<NodeState> roster,
+      Map<String, Integer> nodeByRun,
+      View monitors,
+      View.Health health) {
     return new View(
         state.clusterId(),
         state.rosterTime(),
         rules.rules(),
         rules.earlierRules(),
-        roster.roster(),
-        roster.nodeByRun(),
+        roster,
+        nodeByRun,
         state.checkedThrough(),
         state.openSince(),
         state.counts(),

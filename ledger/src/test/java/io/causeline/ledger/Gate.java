@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 
 /** Stands before one monitor's port, so that a test can stop the calls that come in. */
 final class Gate implements AutoCloseable {
@@ -15,6 +16,7 @@ final class Gate implements AutoCloseable {
   private final ServerSocket listener;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean open = true;
+  private volatile long nanosPerByte;
 
   Gate(int port) throws IOException {
     listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
@@ -23,6 +25,11 @@ final class Gate implements AutoCloseable {
 
   void open() {
     open = true;
+  }
+
+  /** Lets the monitor's answers pass at about this rate, on each connection. */
+  void slowTo(int bytesPerSecond) {
+    nanosPerByte = 1_000_000_000L / bytesPerSecond;
   }
 
   /** The connections that exist go on. */
@@ -53,8 +60,8 @@ final class Gate implements AutoCloseable {
     try {
       if (open) {
         Socket monitor = new Socket(InetAddress.getAllByName(BEHIND)[0], listener.getLocalPort());
-        inBackground(() -> pump(caller, monitor));
-        inBackground(() -> pump(monitor, caller));
+        inBackground(() -> pump(caller, monitor, false));
+        inBackground(() -> pump(monitor, caller, true));
         sockets.add(caller);
         return;
       }
@@ -64,11 +71,15 @@ final class Gate implements AutoCloseable {
     caller.close();
   }
 
-  private void pump(Socket from, Socket to) throws IOException {
+  private void pump(Socket from, Socket to, boolean answers) throws IOException {
     try (from;
         to) {
       to.setTcpNoDelay(true);
-      from.getInputStream().transferTo(to.getOutputStream());
+      byte[] bytes = new byte[8192];
+      for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
+        to.getOutputStream().write(bytes, 0, count);
+        LockSupport.parkNanos(answers ? count * nanosPerByte : 0);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.causeline.report.Report;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -168,6 +169,20 @@ class RecoveryTest {
       cluster.startAll();
       held.get();
       cluster.assertAllServe(204);
+    }
+  }
+
+  @Test
+  void aMonitorThatHasJustStartedAdvisesNoRecovery() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      cluster.stop(0, 1, 2);
+      long started = System.nanoTime();
+      cluster.start(0);
+
+      cluster.awaitProblem(0, "monitors recover");
+
+      assertThat(Duration.ofNanos(System.nanoTime() - started))
+          .isGreaterThan(Duration.ofSeconds(5));
     }
   }
 
