@@ -77,6 +77,20 @@ class IncarnationsTest {
 
   @ParameterizedTest
   @CsvSource({"true, HELD", "false, UNCHECKED"})
+  void aPathMayPassTheTriggersNamesakeOnlyWithinOneCluster(boolean oneCluster, Verdict expected)
+      throws RuleException {
+    scene = running(PAID.replace("within", "through Bank within"), new EngineConfig(256 << 20));
+    scene.east.seesMember(SHOP, 1);
+    scene.west.seesMember(SHOP, oneCluster ? 1 : 2);
+    Entity namesake = scene.west.start("Order", 7, SHOP);
+    Sent word = paid(scene.east.start("Payment", 7, SHOP)).sends("paid");
+    Sent passedOn = namesake.receives(word).sends("paid");
+
+    assertThat(release(scene.east.start("Order", 7, SHOP).receives(passedOn))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, HELD", "false, UNCHECKED"})
   void twoSystemsOfOneJvmAreOrderedOnlyByAStop(boolean stops, Verdict expected) {
     scene.east.seesMember(SHOP, 1);
     scene.east.seesMember(SECOND_SHOP, 1);

@@ -11,6 +11,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Homes;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,22 @@ class StepWindowTest {
 
     assertThat(split.reports()).isEmpty();
     assertThat(split.counts("confirmed").unchecked()).isEqualTo(1);
+  }
+
+  @Test
+  void norAreThoseOfATwinInTheSameJvmWhoseOrderTakesAQuestion() throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    scene.delayMessages(ofMillis(100));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.west.start("Truck", 7, Homes.of(1, 0)).receives(release);
+    scene.pass(ofSeconds(5));
+    scene.west.start("Truck", 7, Homes.of(1, 1)).wakes().wakes().wakes().wakes().wakes();
+    for (int second = 0; second < 9; second++) {
+      scene.pass(ofSeconds(1));
+    }
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("confirmed").unchecked()).isEqualTo(1);
   }
 
   @Test

@@ -138,10 +138,15 @@ final class StepWindow {
       Vertex last = steps.isEmpty() ? null : steps.get(steps.size() - 1);
       long through = last != null && steps.size() == wanted ? last.clock : until;
       doubt = found.doubt() != null ? found.doubt() : uncountable(trial, from, through);
-      long counted = row.notes.get(trial.code(Trial.NoteKind.STEPPING_ACTOR, address));
-      doubt = doubt != null || last == null ? doubt : namesake(trial, counted, last);
+      long actorsNote = trial.code(Trial.NoteKind.STEPPING_ACTOR, address);
+      long counted = row.notes.get(actorsNote);
+      doubt = doubt != null || last == null ? doubt : namesake(counted, last);
       if (doubt == null && last != null && count.last != Stamp.NONE) {
         doubt = Steps.breakBetween(key.graph(), count.last, counted, trial.clock, steps.get(0));
+      }
+      // Only now can no question interrupt, after which the count would read its own note.
+      if (last != null) {
+        row.notes.put(trial.record, actorsNote, last.actor);
       }
       count =
           new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
@@ -170,9 +175,7 @@ final class StepWindow {
   }
 
   /** Two actors that have one name have no one count. */
-  private @Nullable Doubt namesake(Trial trial, long known, Vertex step) {
-    long code = trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.address());
-    row.notes.put(trial.record, code, step.actor);
+  private static @Nullable Doubt namesake(long known, Vertex step) {
     return known == Notes.ABSENT
             || known == step.actor
             || Identities.namesakes(known) == step.namesakes()

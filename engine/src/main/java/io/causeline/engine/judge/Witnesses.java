@@ -35,8 +35,7 @@ final class Witnesses {
         return false;
       } else if (parent == a) {
         return row.is(cell, Cell.CAUSED_BY_PARENT) || key.type(a).causesWhatFollows();
-      } else if (key.type(parent).kind == RecordKind.WAIT
-          || !admits(row.actor(parent), a, b, through)) {
+      } else if (key.type(parent).kind == RecordKind.WAIT || !admitsCell(parent, a, b, through)) {
         return false;
       }
       cell = parent;
@@ -65,14 +64,14 @@ final class Witnesses {
     if (mayChangeStrands(a, b, through)) {
       return false;
     }
-    for (int cell = b; cell != Row.NO_CELL && admits(row.actor(cell), a, b, through); ) {
+    for (int cell = b; cell != Row.NO_CELL && admitsCell(cell, a, b, through); ) {
       long head = row.words[cell];
       if (cell == a
           || test.passes((head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
         return true;
       }
       for (int at = cell + Cell.sendersAt(head); at < cell + Cell.valuesAt(head); at += 2) {
-        if (!admits(row.words[at + 1], a, b, through)) {
+        if (!admits(row.words[at], row.words[at + 1], a, b, through)) {
           return false;
         } else if (test.passes(row.words[at], row.words[at + 1])) {
           return true;
@@ -136,17 +135,32 @@ final class Witnesses {
     for (int at = cell + Cell.sendersAt(head);
         passes && through != null && at < cell + Cell.valuesAt(head);
         at += 2) {
-      passes = admits(row.words[at + 1], a, b, through);
+      passes = admits(row.words[at], row.words[at + 1], a, b, through);
     }
     return passes;
   }
 
-  private boolean admits(long actor, int a, int b, @Nullable Through through) {
-    if (through == null) {
-      return true;
+  private boolean admitsCell(int cell, int a, int b, @Nullable Through through) {
+    return admits(row.id(cell), row.actor(cell), a, b, through);
+  }
+
+  private boolean admits(long record, long actor, int a, int b, @Nullable Through through) {
+    return through == null
+        || isOwn(record, actor, a)
+        || isOwn(record, actor, b)
+        || through.namesEntity(actor);
+  }
+
+  /** An entity of another cluster can have the same identity. A spare sender has no record. */
+  private boolean isOwn(long record, long actor, int cell) {
+    if (actor != row.actor(cell)) {
+      return false;
     }
-    boolean own = actor == row.actor(a) || actor == row.actor(b);
-    return own || through.namesEntity(actor);
+    Role role = key.type(cell).role;
+    return record == Stamp.NONE
+        || role.nature() != Role.Nature.ENTITY
+        || key.coverage.shareCluster(
+            Stamp.node(Math.abs(record)), role.home(), Stamp.node(row.id(cell)), role.home());
   }
 
   /**

@@ -81,15 +81,15 @@ public final class Causes {
       return Order.along(path);
     }
     followOverruns();
-    boolean unknownId = passage != null && passage.metUnknownId;
-    if (whole && found == null && !unknownId) {
+    Doubt refused = passage == null ? null : passage.doubt;
+    if (whole && found == null && refused == null) {
       return Order.NO;
     }
     boolean expired = graph.isOld(a.clock);
     return Order.unknown(
         walk.size() > limit
             ? Doubt.SEARCH
-            : unknownId ? Doubt.ID : expired ? Doubt.EXPIRED : Doubt.ORDER);
+            : refused != null ? refused : expired ? Doubt.EXPIRED : Doubt.ORDER);
   }
 
   /** What set up a task that overran may or may not cause its later sends, so it is tried last. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
@@ -28,8 +29,8 @@ final class Passage {
   private boolean firstStrandIsWhole = true;
   private boolean lastStrandIsWhole = true;
 
-  /** Whether a record was refused only because an id is unknown. */
-  boolean metUnknownId;
+  /** Why a record was refused that a path may have been allowed to pass, or null. */
+  @Nullable Doubt doubt;
 
   /** With no {@code through}, every record may be passed. */
   Passage(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
@@ -81,7 +82,11 @@ final class Passage {
       own = Answer.UNKNOWN;
     }
     Answer admitted = own == Answer.YES ? own : own.or(through.names(record));
-    metUnknownId |= admitted == Answer.UNKNOWN;
+    if (admitted == Answer.UNKNOWN) {
+      boolean namesake =
+          record.namesakes() == from.namesakes() || record.namesakes() == to.namesakes();
+      doubt = namesake && !isThreads(record) ? Doubt.HAND_OFF : Doubt.ID;
+    }
     return admitted == Answer.YES;
   }
 
@@ -114,12 +119,15 @@ final class Passage {
   }
 
   /** An entity is known by its id, whose form may have changed between the two records. */
-  private static Answer sameActor(Vertex record, Vertex end) {
-    if (record.namesakes() == end.namesakes()) {
-      return Answer.YES;
-    }
+  private Answer sameActor(Vertex record, Vertex end) {
     Role one = record.type.role;
     Role other = end.type.role;
+    if (record.namesakes() == end.namesakes()) {
+      boolean same =
+          one.nature() != Role.Nature.ENTITY
+              || graph.coverage.shareCluster(record.node(), one.home(), end.node(), other.home());
+      return same ? Answer.YES : Answer.UNKNOWN;
+    }
     boolean comparable =
         one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
     boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;

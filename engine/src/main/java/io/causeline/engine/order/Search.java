@@ -292,7 +292,7 @@ public final class Search {
       }
       return handOffInDoubt || mayHaveMissedTwin(exhausted)
           ? Order.unknown(Doubt.HAND_OFF)
-          : passage.metUnknownId ? Order.unknown(Doubt.ID) : Order.NO;
+          : passage.doubt != null ? Order.unknown(passage.doubt) : Order.NO;
     }
     Doubt missing =
         old && (lostLink || forward.partial) && !graph.coverage.lacksLinks(from.clock, to.clock)
