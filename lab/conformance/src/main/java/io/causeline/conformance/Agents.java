@@ -56,6 +56,7 @@ final class Agents {
   private final Dice dice;
   private final long tickMicros;
   private final Disguise disguise;
+  private final Removal removal;
 
   /** By node, from 1: until when it reads events under an older plan, which names none of them. */
   private final long[] oldPlanUntil;
@@ -114,9 +115,11 @@ final class Agents {
     int drawn = 1 + dice.below(recording.nodes.size());
     faulty = Collections.disjoint(twists, STRIKE_LAST_NODE) ? drawn : recording.nodes.size();
     leaps = new Leaps(clocks);
+    removal =
+        twists.contains(Twist.RUNS_ON) ? Removal.longest(recording, end, clockError) : Removal.NONE;
     long frozenAt = twists.contains(Twist.FROZEN_NODES) ? firstLull(all) : Long.MAX_VALUE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
-      List<Arrival> batches = batches(node);
+      List<Arrival> batches = batches(node, new Systems(recording, node, twists, seed));
       if (frozenAt != Long.MAX_VALUE && dice.percent(70)) {
         long unsentFrom = frozenAt - tickMicros * dice.pick(0, 10, 40);
         long resumed = frozenAt + RandomRun.FREEZE_MICROS + dice.between(0, 1_000_000);
@@ -130,11 +133,24 @@ final class Agents {
         long unsentFrom = removedAt - tickMicros * dice.pick(0, 10, 40);
         batches.removeIf(sent -> sent.at > unsentFrom || BatchHeader.read(sent.batch).last());
       }
+      if (node == removal.node()) {
+        holdBack(batches, removal.from() - tickMicros * dice.pick(0, 10, 40));
+      }
       if (!batches.isEmpty()) {
         deliver(node, batches);
       }
     }
     arrivals.sort(Comparator.comparingLong(Arrival::at));
+  }
+
+  /** What cuts a node off from its cluster cuts it off from the monitors too. */
+  private void holdBack(List<Arrival> batches, long from) {
+    batches.replaceAll(
+        sent ->
+            sent.at < from
+                ? sent
+                : new Arrival(Math.max(sent.at, removal.until()), sent.node, sent.batch));
+    batches.removeIf(sent -> sent.at == Long.MAX_VALUE);
   }
 
   private long removalTime() {
@@ -196,7 +212,7 @@ final class Agents {
   }
 
   /** Each batch, timed by when it leaves. */
-  private List<Arrival> batches(int node) {
+  private List<Arrival> batches(int node, Systems systems) {
     List<Entry> entries = recording.nodes.get(node - 1);
     long[] earliestFrom = new long[entries.size() + 1];
     earliestFrom[entries.size()] = Long.MAX_VALUE;
@@ -205,7 +221,7 @@ final class Agents {
     }
     var writer = new BatchWriter(node);
     List<Arrival> batches = new ArrayList<>();
-    var associations = new Associations(recording, node);
+    var associations = new Associations(recording, node, systems, removal);
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);
@@ -222,7 +238,7 @@ final class Agents {
           Math.min(
               end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
       for (; earliestFrom[next] <= watermark; next++) {
-        write(writer, node, entries.get(next));
+        write(writer, node, entries.get(next), systems);
       }
       if (twists.contains(Twist.TIES)) {
         associations.tellIfDue(writer, watermark);
@@ -233,7 +249,7 @@ final class Agents {
     return batches;
   }
 
-  private void write(BatchWriter writer, int node, Entry entry) {
+  private void write(BatchWriter writer, int node, Entry entry, Systems systems) {
     boolean oldPlan = entry.clock <= oldPlanUntil[node];
     if (entry.sentAs == Stamp.UNKNOWN) {
       Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
@@ -241,18 +257,15 @@ final class Agents {
       return;
     }
     Recording.Who who = entry.who;
+    Role role =
+        edits != null
+            ? edits.role(node, entry)
+            : oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role();
     writer.begin(
         entry.kind,
         entry.clock,
         who.actor(),
-        disguise.role(
-            node,
-            entry,
-            edits != null
-                ? edits.role(node, entry)
-                : oldPlan
-                    ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan)
-                    : who.role()),
+        systems.role(entry, disguise.role(node, entry, role)),
         disguise.id(node, entry),
         entry.step,
         entry.onStrand,

@@ -3,7 +3,6 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Notice;
-import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,10 +11,14 @@ import java.util.TreeMap;
 final class Associations {
   private final Map<Integer, Long> since = new TreeMap<>();
   private final boolean hostsEntities;
+  private final Systems systems;
+  private final Removal removal;
   private int peersTold = -1;
   private long toldThrough;
 
-  Associations(Recording recording, int node) {
+  Associations(Recording recording, int node, Systems systems, Removal removal) {
+    this.systems = systems;
+    this.removal = removal;
     for (int receiver = 1; receiver <= recording.nodes.size(); receiver++) {
       for (Entry entry : recording.nodes.get(receiver - 1)) {
         int sender = Stamp.isRecord(entry.cause) ? Stamp.node(entry.cause) : receiver;
@@ -27,9 +30,7 @@ final class Associations {
       }
     }
     // The contract takes a node not to start its very first entity inside a loss.
-    hostsEntities =
-        recording.nodes.get(node - 1).stream()
-            .anyMatch(entry -> entry.who.role().nature() == Role.Nature.ENTITY);
+    hostsEntities = recording.nodes.get(node - 1).stream().anyMatch(Systems::isEntity);
   }
 
   void tellIfDue(BatchWriter writer, long watermark) {
@@ -39,8 +40,15 @@ final class Associations {
             .mapToInt(Map.Entry::getKey)
             .toArray();
     long period = Notice.Ties.REPEAT_MICROS;
-    if (peers.length != peersTold || watermark / period != toldThrough / period) {
+    boolean parted = removal.holdsAt(watermark);
+    if (peers.length != peersTold
+        || watermark / period != toldThrough / period
+        || parted != removal.holdsAt(toldThrough)) {
       writer.notice(new Notice.Ties(peers, hostsEntities));
+      systems.tell(writer);
+      if (parted && since.getOrDefault(removal.node(), Long.MAX_VALUE) <= watermark) {
+        writer.notice(new Notice.Parted(removal.node(), removal.from(), true));
+      }
     }
     peersTold = peers.length;
     toldThrough = watermark;

@@ -51,6 +51,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Set<Twist> twists = Twist.drawOfFaults(seed, dice);
     twists.addAll(Twist.drawOfApplication(seed));
     Twist.addSituation(seed, twists);
+    Twist.addUntidyLives(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -61,7 +62,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var dice = new Dice(seed, "case");
     Set<Twist> twists = drawTwists(seed, dice);
     // A slow run goes on well after its silent node has come back.
-    int slowest = twists.contains(Twist.SILENT_NODE) ? 100_000 : 1_000;
+    boolean silence = twists.contains(Twist.SILENT_NODE) || twists.contains(Twist.RUNS_ON);
+    int slowest = silence ? 100_000 : 1_000;
     long tickMicros = dice.pick(1_000, slowest, 10_000, 40_000);
     List<String> rules = RandomRules.draw(seed, twists, tickMicros);
     int events = twists.contains(Twist.HOT_KEY) ? 1_000 : dice.pick(40, 100, 200, 300);
@@ -248,8 +250,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   private Stream<Case> simpler() {
     List<Case> cases = new ArrayList<>();
     for (Twist twist : twists) {
-      // Without it, a node that dies is rightly taken to be tied to every other.
-      if (twist != Twist.TIES) {
+      // Without these, a node is rightly taken to be tied to every other, and in one cluster.
+      if (twist != Twist.TIES && twist != Twist.CLUSTERS) {
         cases.add(without(twist));
       }
     }

@@ -39,6 +39,7 @@ final class RandomRun {
           Twist.LOST_BATCHES,
           Twist.KILLED_NODE,
           Twist.REMOVED_NODE,
+          Twist.RUNS_ON,
           Twist.SILENT_NODE,
           Twist.SHEDDING,
           Twist.LATE_RULES);
@@ -54,6 +55,8 @@ final class RandomRun {
   private final Map<Long, Life> entities = new HashMap<>();
   private final Map<Integer, TruthLog> homes = new HashMap<>();
   private final Map<Long, Life> twins = new HashMap<>();
+  private final Map<Long, Life> namesakes = new HashMap<>();
+  private final List<Life> abandoned = new ArrayList<>();
   private final Map<Long, Life> latestLives = new HashMap<>();
   private final Map<Integer, Long> lastEventTimes = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
@@ -137,7 +140,7 @@ final class RandomRun {
 
   /** A log with no later event reads as that of a node which had ended before a twin started. */
   private void showThatTwinsLive() {
-    List<TruthLog> quiet = new ArrayList<>();
+    List<TruthLog> quiet = new ArrayList<>(abandoned.stream().map(life -> life.log).toList());
     for (Map<Long, Life> lives : List.of(entities, twins)) {
       lives.forEach(
           (id, life) -> {
@@ -282,8 +285,14 @@ final class RandomRun {
   }
 
   private Life entity(long id) {
+    if (twists.contains(Twist.OTHER_SERVICE) && dice.percent(30)) {
+      TruthLog last = logs.get(logs.size() - 1);
+      return namesakes.computeIfAbsent(id, it -> new Life(last, last.start(words.namesake(), id)));
+    }
     Life life = entities.get(id);
-    if (life == null || life.stopped || isDead(life.log)) {
+    if (life != null && !life.stopped && !isDead(life.log)) {
+      life = perhapsAbandon(life, id);
+    } else {
       // The log cannot show the order of two incarnations that start at one clock reading.
       now += life != null && life.startedAt == now ? 1 : 0;
       TruthLog log =
@@ -296,6 +305,26 @@ final class RandomRun {
       entities.put(id, life);
     }
     return twists.contains(Twist.SPLIT_BRAIN) && dice.percent(20) ? twinOf(life, id) : life;
+  }
+
+  /** An incarnation that is left behind never stops, and may still get a message. */
+  private Life perhapsAbandon(Life life, long id) {
+    boolean anywhere = twists.contains(Twist.TWINS_IN_ONE_JVM);
+    if (!(anywhere || twists.contains(Twist.NEVER_STOPPING)) || !dice.percent(15)) {
+      return life;
+    } else if (!abandoned.isEmpty() && dice.percent(25)) {
+      return dice.pick(abandoned);
+    }
+    TruthLog log = anywhere && dice.percent(60) ? life.log : dice.pick(living);
+    if (!topology.hostsEntities(logs.indexOf(log)) || (!anywhere && log.equals(life.log))) {
+      return life;
+    }
+    abandoned.add(life);
+    now++;
+    Life next = startEntity(log, id);
+    now++;
+    entities.put(id, next);
+    return next;
   }
 
   private static int shardOf(Object id) {

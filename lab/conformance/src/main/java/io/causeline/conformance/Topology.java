@@ -10,6 +10,11 @@ final class Topology {
 
   private final boolean[] hostsEntities;
 
+  /** Between so many events the last node talks to nobody. */
+  private final int cutAfter;
+
+  private final int cutUntil;
+
   Topology(int nodes, Set<Twist> twists, Dice dice) {
     linkedAfter = new int[nodes][nodes];
     hostsEntities = new boolean[nodes];
@@ -26,10 +31,17 @@ final class Topology {
         linkedAfter[other][node] = after;
       }
     }
+    boolean runsOn = twists.contains(Twist.RUNS_ON);
+    cutAfter = runsOn ? dice.pick(15, 30, 60) : Integer.MAX_VALUE;
+    cutUntil = runsOn ? dice.pick(cutAfter + 80, cutAfter + 160, Integer.MAX_VALUE) : cutAfter;
+    // The ground truth knows no removal, so it could not order that node's entities by one.
+    hostsEntities[nodes - 1] &= !runsOn && !twists.contains(Twist.OTHER_SERVICE);
   }
 
   boolean links(int node, int other, int events) {
-    return events >= linkedAfter[node][other];
+    int last = hostsEntities.length - 1;
+    boolean cut = events >= cutAfter && events < cutUntil && (node == last) != (other == last);
+    return !cut && events >= linkedAfter[node][other];
   }
 
   boolean hostsEntities(int node) {

@@ -93,7 +93,20 @@ enum Twist {
   /** Every rule is about one entity's own events. */
   ENTITY_RULES(false),
   /** A key with only a few events is already judged as a hot one. */
-  CROWDED(false);
+  CROWDED(false),
+  /** Entities run in actor systems, which say what cluster they are in. */
+  CLUSTERS(false),
+  /** An entity goes on elsewhere, and its last incarnation never stops. */
+  NEVER_STOPPING(false),
+  /** The same, and the next may be in another actor system of the same JVM. */
+  TWINS_IN_ONE_JVM(false),
+  /** The last node is in another cluster, whose entities have the same type and ids. */
+  OTHER_SERVICE(false),
+  /** The last node is removed and silent, but runs on. It may join again. */
+  RUNS_ON(true);
+
+  /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
+  static final long FIRST_UNTIDY = 10_000_000_000L;
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -109,7 +122,8 @@ enum Twist {
           NOTES,
           SHARDS,
           ENTITY_RULES,
-          CROWDED);
+          CROWDED,
+          CLUSTERS);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
   static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
@@ -217,6 +231,27 @@ enum Twist {
     twists.add(TIES);
     if (dice.percent(35)) {
       twists.add(NOTES);
+    }
+  }
+
+  /** Half are cleared of other faults, under whose gaps a guess could hide. */
+  static void addUntidyLives(long seed, Set<Twist> twists) {
+    if (seed < FIRST_UNTIDY) {
+      return;
+    }
+    var dice = new Dice(seed, "untidy");
+    if (dice.percent(50)) {
+      twists.retainAll(HARMLESS);
+    }
+    List<Twist> untidy =
+        List.of(CLUSTERS, NEVER_STOPPING, TWINS_IN_ONE_JVM, OTHER_SERVICE, RUNS_ON);
+    twists.addAll(List.of(TIES, CLUSTERS, dice.pick(untidy)));
+    if (dice.percent(30)) {
+      twists.add(dice.pick(untidy));
+    }
+    if (twists.contains(OTHER_SERVICE) || twists.contains(RUNS_ON)) {
+      // These give the last node another part.
+      twists.removeAll(Set.of(SPLIT_BRAIN, REMOVED_NODE, UNRELATED_DEATH));
     }
   }
 

@@ -17,6 +17,7 @@ record Vocabulary(
     MessageType close,
     List<MessageType> notes,
     ActorKind entity,
+    ActorKind namesake,
     ActorKind hub,
     ActorKind worker) {
   private static final String LAST_BUT_ONE_LONG = Long.toString(Long.MAX_VALUE - 1);
@@ -55,6 +56,7 @@ record Vocabulary(
             schema.message("app.B", List.of(MessageType.UNHANDLED), fields),
             schema.message("app.C", List.of("app.Base", MessageType.UNHANDLED), fields)),
         schema.entity("E", entityId),
+        schema.actor("E", entityId),
         schema.actor("Hub", Field.number("id")),
         schema.actor("W", Field.number("id")));
   }

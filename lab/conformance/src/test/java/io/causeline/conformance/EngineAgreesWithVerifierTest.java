@@ -19,6 +19,13 @@ class EngineAgreesWithVerifierTest {
     assertThat(campaign.underGap).isPositive();
   }
 
+  @Test
+  void onUntidyLives() {
+    Campaign campaign = Campaign.run(LongStream.range(0, 200).map(at -> Twist.FIRST_UNTIDY + at));
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
   /** A change to how cases are drawn gives these seeds other meanings. */
   @ParameterizedTest
   @ValueSource(
@@ -78,7 +85,9 @@ class EngineAgreesWithVerifierTest {
         3000032359L,
         5000042430L,
         5000057596L,
-        5000071838L
+        5000071838L,
+        10000002815L,
+        10000004932L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();
