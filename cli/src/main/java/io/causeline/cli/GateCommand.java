@@ -34,7 +34,8 @@ final class GateCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "The longest wait for verdicts after the command has ended. Default: 60.")
+      description =
+          "The longest wait for what the command leaves running, and for verdicts. Default: 60.")
   int waitSeconds = 60;
 
   @Option(
@@ -89,7 +90,13 @@ final class GateCommand implements Callable<Integer> {
     GatedJvms jvms = new GatedJvms();
     int exit = jvms.run(command, cluster.agentFlag());
     GateWait wait = new GateWait();
-    await(() -> wait.isOver(jvms.maySendMore(), client.status()));
+    await(
+        () -> {
+          boolean ended = jvms.left().isEmpty();
+          return wait.isOver(jvms.maySendMore(), client.status()) && ended;
+        });
+    List<ProcessHandle> left = jvms.left();
+    List<ProcessHandle> applications = left.stream().filter(GatedJvms::hasFramework).toList();
     Status status = wait.status();
 
     Search all = new Search(null, null, null, null, null, null);
@@ -101,6 +108,17 @@ final class GateCommand implements Callable<Integer> {
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog());
     CheckedRules.warn(unseen);
     List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
+    if (status.nodes().stream().noneMatch(GateResult::isLive)) {
+      applications.forEach(
+          jvm ->
+              failures.add(
+                  "process %d outlived the command, and may yet start an actor system"
+                      .formatted(jvm.pid())));
+    }
+    if (failures.isEmpty() && !left.isEmpty()) {
+      List<Long> pids = left.stream().map(ProcessHandle::pid).toList();
+      System.err.println("warning: waited in vain for the end of the processes " + pids);
+    }
     if (strict && !unseen.isEmpty()) {
       failures.add(Text.count(unseen.size(), "name") + " that no agent saw");
     }

@@ -3,17 +3,25 @@ package io.causeline.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 
-/** Runs the gate's command, and knows the agents' processes of its JVMs by a mark they inherit. */
+/** Runs the gate's command, and knows the processes that it leaves by a mark they inherit. */
 final class GatedJvms {
   private static final String MARK = "CAUSELINE_GATE";
   private static final String CALLERS = "CAUSELINE_CALLERS_";
-  private static final String SENDER = "io.causeline.recorder.Shipper";
+
+  /** The agent's jar has it in another package than its source. */
+  private static final String SENDER = ".recorder.Shipper";
+
+  private static final List<String> ACTOR_SYSTEMS =
+      List.of("org/apache/pekko/actor/ActorSystem.class", "akka/actor/ActorSystem.class");
 
   private final String token = UUID.randomUUID().toString();
 
@@ -38,13 +46,36 @@ final class GatedJvms {
     return builder.start().waitFor();
   }
 
+  /** The command's processes that still run. Any of them may yet start an actor system. */
+  List<ProcessHandle> left() {
+    return ProcessHandle.allProcesses()
+        .filter(process -> read(process, "environ").contains(token))
+        .toList();
+  }
+
   /** Whether an agent's process still runs. The monitor knows none that has yet to connect. */
   boolean maySendMore() {
-    return ProcessHandle.allProcesses()
-        .anyMatch(
-            process ->
-                read(process, "cmdline").contains(SENDER)
-                    && read(process, "environ").contains(token));
+    return left().stream().anyMatch(process -> read(process, "cmdline").contains(SENDER));
+  }
+
+  /**
+   * Tells an application from a build tool's daemon. A JVM opens every jar of its class path to
+   * find the agent, which comes last.
+   */
+  static boolean hasFramework(ProcessHandle process) {
+    try (Stream<Path> open = Files.list(Path.of("/proc", String.valueOf(process.pid()), "fd"))) {
+      return open.filter(Files::isRegularFile).anyMatch(GatedJvms::isFramework);
+    } catch (IOException | UncheckedIOException ended) {
+      return false;
+    }
+  }
+
+  private static boolean isFramework(Path file) {
+    try (ZipFile jar = new ZipFile(file.toFile())) {
+      return ACTOR_SYSTEMS.stream().anyMatch(name -> jar.getEntry(name) != null);
+    } catch (IOException noJar) {
+      return false;
+    }
   }
 
   private static String read(ProcessHandle process, String file) {

@@ -87,6 +87,37 @@ class GateIT {
   }
 
   @Test
+  void checksAJvmThatABackgroundJobStartsAfterTheCommand() throws Exception {
+    String script = "(sleep 5; \"$0\" -cp \"$1\" \"$2\") &";
+
+    assertThat(gateOfScript(60, APPLICATION, script).out()).contains("FAILED: 1 violation");
+  }
+
+  @Test
+  void failsOnAJvmThatMayStillStartAnActorSystem() throws Exception {
+    String waits =
+        """
+        public class Shop {
+          public static void main(String[] arguments) throws Exception {
+            new java.io.File(arguments[0] + ".begun").createNewFile();
+            while (new java.io.File(arguments[0]).exists()) {
+              Thread.sleep(50);
+            }
+          }
+        }
+        """;
+    String script =
+        "\"$0\" -cp \"%s\" \"$2\" \"$2\" >/dev/null 2>&1 &"
+            + " until rm \"$2.begun\" 2>/dev/null; do sleep 0.1; done";
+
+    assertThat(gateOfScript(1, waits, script.formatted("$1")).out())
+        .contains("may yet start an actor system");
+    assertThat(gateOfScript(1, waits, script.formatted("none")).out())
+        .as("a build tool's daemon")
+        .doesNotContain("may yet start an actor system");
+  }
+
+  @Test
   void optionsForTheCommandsJvmsReachThemAlone() throws Exception {
     Path rules = Files.writeString(dir.resolve("shop.rules"), HOLDS);
     String script = "echo \"<$JAVA_TOOL_OPTIONS|$_JAVA_OPTIONS>\"";
@@ -109,6 +140,23 @@ class GateIT {
     command.environment().keySet().removeIf(name -> name.matches("LC_.*|LANG.*"));
 
     assertThat(Packaged.run(command).out()).contains("<Zürich|none>");
+  }
+
+  /** The script gets the program {@code java}, a class path with Pekko, and the source file. */
+  private Packaged.Result gateOfScript(int wait, String source, String script) throws Exception {
+    String broken = HOLDS.replace("must be caused", "must not be caused");
+    return Packaged.run(
+        "gate",
+        "--wait=" + wait,
+        "--rules",
+        Files.writeString(dir.resolve("shop.rules"), broken),
+        "--",
+        "sh",
+        "-c",
+        script,
+        Home.java(),
+        "target/causeline/demo/causeline-dispatch.jar",
+        Files.writeString(dir.resolve("Shop.java"), source));
   }
 
   private Packaged.Result gate(String rules) throws Exception {
