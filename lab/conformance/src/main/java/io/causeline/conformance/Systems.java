@@ -19,7 +19,7 @@ import java.util.Set;
 final class Systems {
   private static final int REALM = 1;
 
-  private final Map<Actor, Integer> homes = new IdentityHashMap<>();
+  private final IdentityHashMap<Actor, Integer> homes = new IdentityHashMap<>();
   private final Map<List<Object>, Role> roles = new HashMap<>();
   private final List<Notice> clusters = new ArrayList<>();
 
