@@ -236,6 +236,11 @@ public final class Engine {
     checkedThrough.set(partition, through);
   }
 
+  /** As {@link KeyOwner#storeHasRoomFor}, on every monitor. */
+  public void storeHasRoomFor(int reports) {
+    monitors.forEach(monitor -> monitor.keys.storeHasRoomFor(reports));
+  }
+
   /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
     batches.forEach(batch -> pieces.add(new InMemory(batch)));

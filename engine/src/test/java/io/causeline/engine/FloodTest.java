@@ -13,6 +13,7 @@ import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A rule that is broken all the time. */
@@ -140,6 +141,49 @@ class FloodTest {
     }
 
     assertThat(scene.reports()).hasSize(3_000);
+  }
+
+  @Test
+  void searchesThatGiveNoReportLeaveRoomForLateChecking() throws RuleException {
+    config.skipsWhenLate = true;
+    Scene scene = new Scene(config, PAID.replace("48h", "1s"));
+    scene.engine.storeHasRoomFor(10);
+    scene.pass(ofSeconds(1));
+    breakIt(scene, 1, 3);
+    scene.skip(ofSeconds(2));
+    scene.delayMessages(ofMillis(50));
+
+    List<Scene.Sent> relayed = List.of();
+    for (int round = 1; round <= 100; round++) {
+      for (Scene.Sent sent : relayed) {
+        long shipment = ((Freight.Confirm) sent.message()).shipment();
+        scene.east.start("Dock", shipment).receives(sent).sends(new Release(shipment));
+      }
+      relayed =
+          LongStream.range(100L * round, 100L * round + 40)
+              .mapToObj(shipment -> relayAck(scene, shipment))
+              .toList();
+      scene.pass(ofMillis(100));
+      scene.showCheckedThrough();
+    }
+
+    assertThat(Freight.shipments(scene.reports())).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  /** No witness shows that the ack led to what is sent last. */
+  private static Scene.Sent relayAck(Scene scene, long shipment) {
+    Scene.Sent sent =
+        scene.west.start("Payment", shipment).wakes().sends(new Freight.Ack(shipment));
+    for (String kind : List.of("First", "Second", "Third")) {
+      sent =
+          scene
+              .west
+              .start(kind, shipment)
+              .receives(sent)
+              .wakes()
+              .sends(new Freight.Confirm(shipment));
+    }
+    return sent;
   }
 
   @Test

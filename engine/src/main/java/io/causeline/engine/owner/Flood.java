@@ -15,8 +15,8 @@ final class Flood {
   /** Progress usually takes up to this long to reach the ledger. */
   private static final long STORING_MICROS = Timing.RETRY;
 
-  /** A flood that has made it late holds back no slice again until it has been over for so long. */
-  private static final long WARY_MICROS = Timing.PROMISE;
+  /** A flood counts as over only after this long. */
+  private static final long REMEMBERED_MICROS = Timing.PROMISE;
 
   /** A slice is taken whole, however many violations it holds. */
   private static final int CHAINS_BEYOND_ROOM = 1_000;
@@ -24,9 +24,10 @@ final class Flood {
   private final Limits limits;
   private long room = Integer.MAX_VALUE;
   private long free = room;
+  private long floodedUntil;
 
-  /** 0 unless a flood has made it late. */
-  private long waryUntil;
+  /** Whether the present flood has made it late, and so may hold back no slice again. */
+  private boolean wary;
 
   private boolean hasTime = true;
   private boolean holdsBack;
@@ -43,10 +44,10 @@ final class Flood {
   void review(List<Partition> all, Situation situation) {
     long now = situation.now();
     long judged = now;
-    free = room;
+    long waiting = 0;
     for (Partition partition : all) {
-      free -= partition.pass.waitingKeys();
-      free -= partition.latePass == null ? 0 : partition.latePass.waitingKeys();
+      waiting += partition.pass.waitingKeys();
+      waiting += partition.latePass == null ? 0 : partition.latePass.waitingKeys();
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
     // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
@@ -54,11 +55,11 @@ final class Flood {
     long lag = Math.max(now - judged, stored == 0 ? 0 : now - stored - STORING_MICROS);
     boolean wellInTime = lag <= Timing.WELL_IN_TIME;
     boolean flooding = limits.isAnyFlooding(judged);
-    if ((flooding || free < 0) && (lag > Timing.GIVING_WAY || waryUntil > 0)) {
-      waryUntil = now + WARY_MICROS;
-    }
-    waryUntil = now < waryUntil ? waryUntil : 0;
-    boolean wary = waryUntil > 0;
+    floodedUntil = flooding || room <= 0 ? now + REMEMBERED_MICROS : floodedUntil;
+    boolean flooded = now < floodedUntil;
+    // At other times few of the keys that wait will have a report.
+    free = flooded ? room - waiting : room;
+    wary = flooded && (wary || lag > Timing.GIVING_WAY);
     hasTime = wary ? wellInTime && free > 0 : lag <= Timing.GIVING_WAY;
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
     limits.allowRetries(wellInTime ? free : 0);
@@ -71,6 +72,6 @@ final class Flood {
 
   /** A late pass has no allowance, so only this keeps its reports from holding up the present's. */
   boolean leavesRoomForLatePasses() {
-    return free > 0 && (hasTime || waryUntil == 0);
+    return free > 0 && (hasTime || !wary);
   }
 }
