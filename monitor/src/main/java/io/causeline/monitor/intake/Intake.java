@@ -199,6 +199,12 @@ public final class Intake implements FetchServer.Spools {
         .anyMatch(peer -> peer.latest().rosterTime() - view.rosterTime() > Timing.AGENT_RESENDS);
   }
 
+  /** A welcome may need a write, and the agent would wait for that in vain. */
+  private boolean onlyOthersCanWrite(View view) {
+    return !view.health().ready()
+        && around.peers().live().stream().anyMatch(peer -> peer.standing().able());
+  }
+
   @Override
   public boolean isConnected(int node) {
     return byNode.containsKey(node);
@@ -234,6 +240,7 @@ public final class Intake implements FetchServer.Spools {
     if (!started
         || !around.peers().inTouchFor(0)
         || lags(view)
+        || onlyOthersCanWrite(view)
         || view.lineageId() != around.peers().lineage()) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;

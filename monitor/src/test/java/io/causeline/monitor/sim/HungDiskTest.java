@@ -5,7 +5,10 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.Topic;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +46,26 @@ class HungDiskTest {
       assertThat(stages.standing().able()).isFalse();
       assertThat(ledger.gaps).isEmpty();
       assertThat(world.oracle.longestLag).isLessThan(6 * SECOND);
+    }
+  }
+
+  @Test
+  void aNewAgentIsNotKeptWaitingForAWriteThatCannotBeStored() {
+    World world = new World(1);
+    try (SimLedger ledger = world.ledger) {
+      world.monitors.forEach(SimMonitor::start);
+      world.addAgent();
+      pass(world, 10 * SECOND);
+      world.monitors.stream()
+          .filter(it -> !it.equals(ledger.leader()))
+          .limit(2)
+          .forEach(it -> it.cannotVote = true);
+      pass(world, 1_300 * MILLI);
+
+      List<SimAgent> joiners = Stream.generate(world::addAgent).limit(10).toList();
+      pass(world, SECOND);
+
+      assertThat(joiners).allMatch(SimAgent::running);
     }
   }
 
