@@ -23,4 +23,4 @@ The refill asks only for slices in which a node ran, and only for those nodes. T
 ## Cost, and what is left
 
 A restarted monitor is steady some seconds later, and a wiped one only once its archive is copied, at 40 MB a second.
-After `monitors remove` with no replacement, the archived slices that the removed monitor held keep two copies until another monitor restarts.
+A removed monitor's copies are [kept-10](kept-10-copies-after-a-removal.md).

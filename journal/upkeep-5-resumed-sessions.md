@@ -9,6 +9,6 @@ Found as upkeep-5 by a second tester of the operator's tools.
 **Fix.** The API checks the certificate against the present authority at each request, and the three other ports after each handshake. Turning tickets off would not have covered a connection
 to the API that stays open, and Ratis does not offer it.
 
-**What remains.** An agent's or a monitor's connection that was open before the change stays open, and so does a stream of the feed.
+Connections that were already open are [kept-8](kept-8-open-connections.md).
 
 **Test.** `MonitorTest.aSessionFromBeforeTheAuthorityWasReplacedAdmitsNoOne`, for the API and the agents' port. The ledger's port was checked by hand. **Cost.** One check of a certificate for each request.
