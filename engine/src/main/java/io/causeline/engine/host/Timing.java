@@ -16,6 +16,9 @@ public final class Timing {
   /** Short of processor time it flags sooner, since an election and a write then take seconds. */
   public static final long OVERDUE_WHILE_STARVED = PROMISE * 60 / 100;
 
+  /** Once that gap has opened it keeps further ahead, which leaves 5 s for the leader's death. */
+  public static final long OVERDUE_ONCE_FLAGGED = PROMISE * 45 / 100;
+
   /** A partition that is this late, and does not catch up, puts the time in between aside. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
 

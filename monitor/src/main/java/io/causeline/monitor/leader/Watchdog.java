@@ -52,6 +52,7 @@ public final class Watchdog {
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private long flaggedThrough;
   private long stalledAt;
+  private long overdueAt;
   private Set<Integer> joinsFlagged = Set.of();
 
   public Watchdog(Ledger ledger) {
@@ -79,24 +80,32 @@ public final class Watchdog {
     boolean skipping =
         live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < SKIPS_COUNT_MICROS);
     boolean overloaded = skipping || areSaturated(view.workers(), live);
-    // Under overload a gap is coming anyway, and this monitor's death must fit in the time left.
-    long overdue =
-        !overloaded
-            ? Timing.OVERDUE
-            : now - starvedAt < SKIPS_COUNT_MICROS
-                ? Timing.OVERDUE_WHILE_STARVED
-                : Timing.OVERLOADED;
+    long overdue = overloaded ? overdueUnderOverload(view, now, starvedAt) : Timing.OVERDUE;
     // A view that stands still says nothing of what has been checked, and what an outage has made
-    // late already gets the usual time from its end. But overload slows the ledger down too.
+    // late already gets the usual time from its end. But overload slows the ledger down too,
+    // and a gap that was open before a long election must go on at once.
+    boolean gapIsOpen = view.flaggedThrough() > view.overallCheckedThrough();
     boolean ledgerWorks =
         view.health().ready()
             && now - view.rosterTime() < Timing.AGENT_RESENDS
-            && sinceOutage >= Timing.OVERDUE;
+            && (gapIsOpen || sinceOutage >= Timing.OVERDUE);
     writes.removeIf(CompletableFuture::isDone);
     long from = Math.max(checkedThrough(view), writes.isEmpty() ? 0 : flaggedThrough);
     if ((skipping || ledgerWorks) && now - from >= overdue && writes.size() < WRITES_MAX) {
       flag(view, rules, now - overdue + AHEAD_MICROS, overloaded ? OVERLOADED : LATE);
     }
+  }
+
+  /** Under overload a gap is coming anyway, and this monitor's death must fit in the time left. */
+  private long overdueUnderOverload(View view, long now, long starvedAt) {
+    if (now - starvedAt >= SKIPS_COUNT_MICROS) {
+      return Timing.OVERLOADED;
+    } else if (now - view.overallCheckedThrough() >= Timing.OVERDUE_WHILE_STARVED) {
+      overdueAt = now;
+    }
+    return now - overdueAt < Timing.PROMISE
+        ? Timing.OVERDUE_ONCE_FLAGGED
+        : Timing.OVERDUE_WHILE_STARVED;
   }
 
   private static boolean areSaturated(List<String> workers, Map<String, Standing> live) {

@@ -277,8 +277,8 @@ final class SimLedger implements AutoCloseable {
       if (stored.clusterId() == 0) {
         found(leading.process);
       }
-      List<Write> done = List.copyOf(writes);
-      writes.clear();
+      List<Write> done = monitor.writesHang ? List.of() : List.copyOf(writes);
+      done.forEach(write -> writes.remove());
       for (Write write : done) {
         write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);
         readBack();

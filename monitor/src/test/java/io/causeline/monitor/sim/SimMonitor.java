@@ -60,6 +60,9 @@ final class SimMonitor {
   /** Its disk does not answer, so the thread for checkpoints takes no turn. */
   boolean checkpointsHang;
 
+  /** Its writes wait, though it sees those of the others. */
+  boolean writesHang;
+
   /** The engine's state cannot grow. */
   boolean outOfRoom;
 

@@ -16,10 +16,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -77,7 +80,7 @@ class SingleFaultsTest {
   }
 
   @ParameterizedTest(name = "starved: {0}, with an election of {1} ms")
-  @CsvSource({"false, 2000", "true, 3500"})
+  @CsvSource({"false, 2000", "true, 3500", "true, 5000"})
   void theLeadersDeathUnderOverloadMakesNoAnswerLate(boolean starved, long electionMillis) {
     faults.burst(60 * SECOND);
     pass(4 * SECOND);
@@ -227,6 +230,59 @@ class SingleFaultsTest {
 
   private List<Report> suspects() {
     return world.ledger.gaps.values().stream().flatMap(gap -> gap.suspects().stream()).toList();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aSlowElectionJustBeforeTheLeadersFirstGapMakesNoAnswerLate() {
+    faults.burst(60 * SECOND);
+    while (world.timeline.now() - world.ledger.checkedThrough() < 5_800 * MILLI) {
+      pass(10 * MILLI);
+    }
+    Objects.requireNonNull(world.ledger.leader()).kill();
+    world.ledger.electNoSoonerThan(4_500 * MILLI);
+    pass(20 * SECOND);
+
+    assertThat(world.oracle.longestLag).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  void whatAMonitorJudgedAndNeverStoredIsJudgedAgain() {
+    SimMonitor monitor = follower();
+    faults.burst(20 * SECOND);
+    pass(5 * SECOND);
+    monitor.writesHang = true;
+    pass(15 * SECOND);
+    monitor.kill();
+    pass(30 * SECOND);
+
+    assertThat(world.ledger.checkedThrough()).isGreaterThan(world.timeline.now() - 3 * SECOND);
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aGapThatWasLongOnItsWayIsNotStoredForTimeThatHasBeenPassed() {
+    SimMonitor monitor = follower();
+    monitor.writesHang = true;
+    monitor.outOfRoom = true;
+    for (int round = 0; round < 20; round++) {
+      IntStream.range(0, 50).forEach(unused -> world.workload.book());
+      pass(100 * MILLI);
+    }
+    pass(40 * SECOND);
+    Set<String> before = Set.copyOf(world.ledger.gaps.keySet());
+    monitor.writesHang = false;
+    pass(5 * SECOND);
+
+    assertThat(world.ledger.gaps.keySet()).isEqualTo(before);
+  }
+
+  private SimMonitor follower() {
+    return world.monitors.stream()
+        .filter(it -> !it.equals(world.ledger.leader()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
