@@ -21,6 +21,17 @@ starved monitors leave more of a burst under gaps than before. What lies under t
 With the first and third fixes alone, on cores that a build was using too, the script gave 10.1 s and 38 late. With all three, on quiet cores, it gave 9.6 s and none.
 `SingleFaultsTest.theLeadersDeathUnderOverloadMakesNoAnswerLate` and the ledger's `OutboxTest.theLeadersGapOvertakesAFloodOfReports` show the first two fixes. The third has no test of its own.
 
-The slack is 4 s at most, and 1.5 s when checking is late with no sign of overload. An election that takes longer still makes answers late.
+A later run told 3 violations late. Two more passed, with 9.4 s and 9.8 s at worst. In the second, the election took 2.0 s, the new leader's first writes 1.5 s more,
+and a reader waited 4.5 s in all, from a gap that was 6.1 s old.
 
-A later run, beside other clusters but on cores of its own, told 3 violations late, with `checkedThrough` at most 8.5 s old. So K11 is open.
+| Cause | Fix |
+|---|---|
+| 4 s of slack is less than a starved leader's death takes | Once the gap has opened at 6 s, it stays 4.5 s behind at most, until 10 s after checking was last that late |
+| An election of over 5 s counted as an outage, and the gap stopped for 8.5 s more. `checkedThrough` got 15 s old | A gap that was open goes on at once |
+
+The case with an election of 5 s in `theLeadersDeathUnderOverloadMakesNoAnswerLate` shows both, and was seen failing.
+
+**Cost.** Starved monitors have up to 1.5 s more of each checked stretch under the leader's gap. A run that had no gap still has none.
+
+**Still open.** Before the gap first opens the slack is 4 s on a starved leader, 2.5 s under other overload and 1.5 s with no sign of it. A longer election just then makes answers late,
+as `lab/finds/run K11-before-the-gap` shows. Opening it sooner would put gaps in runs that only warm up or take over, which get over 5 s behind on two cores.
