@@ -24,6 +24,7 @@ final class CompositionScenes(shared: Shared) {
     play("eitherOnExecutor")(eitherOnExecutor())
     play("eitherOvertaken")(eitherOvertaken("late"))
     play("eitherOvertakenByNull")(eitherOvertaken(null))
+    play("eitherPassedOver")(eitherPassedOver())
     play("gate")(gate())
     play("priorityPool")(priorityPool())
     play("eventLoop")(eventLoop())
@@ -160,6 +161,23 @@ final class CompositionScenes(shared: Shared) {
     take(tasks).run()
     val (taken, after) = take(marks)
     for ((value, note) <- sent) if (value == taken) Claims.before(note, after) else Claims.notBefore(note, after)
+  }
+
+  /** The first source completes just after the JDK has taken the second's value. */
+  private def eitherPassedOver(): Unit = {
+    val late = new CompletableFuture[Object]
+    val sent = new LinkedBlockingQueue[Note]
+    val early = new CompletableFuture[Object] {
+      override def toCompletableFuture: CompletableFuture[Object] = {
+        if (!isDone) sent.add(finish(this, "early"))
+        this
+      }
+    }
+    val marks = new LinkedBlockingQueue[Note]
+    step(late.acceptEitherAsync(early, (_: Object) => marks.add(mark()), (task: Runnable) => { sent.add(finish(late, "late")); task.run() }))
+    val after = take(marks)
+    Claims.before(take(sent), after)
+    Claims.notBefore(take(sent), after)
   }
 
   private def finish(future: CompletableFuture[Object], value: Object): Note =

@@ -1,12 +1,13 @@
 package io.causeline.agent.trace;
 
+import io.causeline.agent.weave.StandIns;
 import io.causeline.recorder.BuiltIn;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** A timer's task, wrapped so that each firing runs as a continuation. */
@@ -15,7 +16,8 @@ public final class Firing implements Runnable {
       List.of("actor.SchedulerTask", "actor.Scheduler$TaskRunOnClose");
 
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
-  private static final ClassFacts<Class<?>[]> MARKERS_OF = ClassFacts.from(Firing::markersOf);
+  private static final ClassFacts<Optional<StandIns>> DISGUISES =
+      ClassFacts.from(Firing::disguisesFor);
 
   private final SetUp setUp;
   private final Runnable task;
@@ -33,8 +35,8 @@ public final class Firing implements Runnable {
 
   static Runnable of(SetUp setUp, Runnable task) {
     Firing firing = new Firing(setUp, task);
-    Class<?>[] markers = MARKERS_OF.get(task.getClass());
-    return markers.length == 0 ? firing : firing.disguisedAs(markers);
+    Optional<StandIns> disguises = DISGUISES.get(task.getClass());
+    return disguises.isEmpty() ? firing : (Runnable) disguises.get().make(new Disguise(firing));
   }
 
   @Override
@@ -56,13 +58,8 @@ public final class Firing implements Runnable {
     }
   }
 
-  private Runnable disguisedAs(Class<?>[] markers) {
-    return (Runnable)
-        Proxy.newProxyInstance(markers[0].getClassLoader(), markers, new Disguise(this));
-  }
-
   static boolean isDisguised(Object task) {
-    return task instanceof Proxy && Proxy.getInvocationHandler(task) instanceof Disguise;
+    return task.getClass().getClassLoader() instanceof StandIns;
   }
 
   private record Disguise(Firing firing) implements InvocationHandler {
@@ -88,9 +85,11 @@ public final class Firing implements Runnable {
     }
   }
 
-  private static Class<?>[] markersOf(Class<?> type) {
+  private static Optional<StandIns> disguisesFor(Class<?> type) {
     Set<Class<?>> found = new LinkedHashSet<>();
     collectMarkers(type, found);
-    return found.toArray(new Class<?>[0]);
+    return found.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new StandIns(found.toArray(new Class<?>[0])));
   }
 }

@@ -93,11 +93,14 @@ public abstract class StageCallback {
       return null;
     }
     Object source = source();
-    // The JDK looks again as it runs the callback, and prefers the first's value if that has come
-    // since.
+    // The JDK looks at another moment than the hooks do, and the value shows which it has found.
+    Object rival = source == first ? second : first;
     boolean overtaken =
-        source != first && given && !Stages.holds(source, value) && Stages.holds(first, value);
-    return Stages.received(overtaken ? first : source, otherSource());
+        manner == Manner.TAKES_EITHER
+            && given
+            && !Stages.holds(source, value)
+            && Stages.holds(rival, value);
+    return Stages.received(overtaken ? Objects.requireNonNull(rival) : source, otherSource());
   }
 
   final @Nullable Frame begin(@Nullable Object input) {
