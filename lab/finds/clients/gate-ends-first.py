@@ -26,13 +26,13 @@ with Run() as run:
     passed = 0
     for name, (wait, job) in jobs.items():
         log = run.file("job.log", "")
-        script = f"({job}; echo ended) >{log} 2>&1 &\n{java} Shop 'good first'\n{'wait' if CONTROL else ''}"
+        script = f"({job}; echo job-is-over) >{log} 2>&1 &\n{java} Shop 'good first'\n{'wait' if CONTROL else ''}"
         gate = causeline(
             *["gate", "--rules", run.file("shop.rules", PAID), "--wait", wait],
             *["--port", PORT, "--memory", "512m", "--", "sh", "-c", script],
             check=False,
         )
-        until("the job's end", 90, lambda: "ended" in log.read_text())
+        until("the job's end", 90, lambda: "job-is-over" in log.read_text())
         print(f"{name}: gate exited {gate.returncode}: {gate.stdout.strip().splitlines()[-1]}")
         passed += gate.returncode == 0
 print(f"{passed} of {len(jobs)} gates passed a run whose job was to break the rule")

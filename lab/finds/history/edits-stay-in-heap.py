@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""Each edit of the rules leaves types of record in a monitor's heap, until it is restarted.
+
+CONTROL=1 applies the same text each time.
+"""
+
+import subprocess
+import sys
+import time
+
+sys.dont_write_bytecode = True
+from rig import CONTROL, REFERENCE, Cluster, say
+
+EDITS = 100
+
+
+def types(c):
+    command = ["jcmd", str(c.monitors[0].pid), "GC.class_histogram"]
+    lines = subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+    counts = [int(line.split()[1]) for line in lines if line.endswith(".plan.RecordType")]
+    if not counts:
+        sys.exit(print("the monitor's heap could not be read, so the run shows nothing") or 2)
+    return counts[0]
+
+
+with Cluster() as c:
+    c.start(*c.members)
+    c.await_ready()
+    c.sim("--nodes", 2, "--rate", 1000, "--actors", 500, "--seconds", 400, "--bug-rate", 0)
+    c.await_load()
+    time.sleep(10)
+    before = types(c)
+    for number in range(EDITS):
+        text = REFERENCE.read_text() + f"# {0 if CONTROL else number}\n"
+        c.call(0, "rules", {"name": "r", "text": text})
+        time.sleep(0.3)
+    time.sleep(60)
+    after = types(c)
+    say(f"a monitor held {before} types of record, and a minute after {EDITS} edits {after}")
+    sys.exit(1 if after > 10 * before else 0)
