@@ -13,14 +13,8 @@
 The same mistake had a second form, which we found by reading. A short JVM's agent's process can still be connecting when the command ends, and the
 monitor then knows nothing of it. `GatedJvms` puts a random mark into the command's environment, and the gate waits while any agent's process has it.
 
-**What was considered.**
-
-| Option | Why not |
-|---|---|
-| Wait for each node's own end time | The roster has no entry for a node that has not connected |
-| Wait for every process that the command left | A build tool's daemon has the agent too, and stays for hours. It has no actor system, and so no agent's process |
-
-So a JVM that starts its first actor system only after the gate has ended is still not seen. It has done nothing by then.
+Waiting for each node's own end time would not do: the roster has no entry for a node that has not connected.
+A JVM that has no actor system yet is [late-1](late-1-gate-ends-first.md).
 
 **Cost.** None that we measured. The gate ends later by as long as its JVMs take to exit.
 

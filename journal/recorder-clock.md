@@ -29,7 +29,7 @@ A freeze shorter than the round trip stays unseen. So does one whose batches rea
 disagreed by an amount that a slew could explain. That first disagreement is charged as a jump. While the leader's own clock is slewed,
 cluster time runs at its pace.
 
-**Two mistakes.** A stamp from more than 10 s ahead is treated as unknown. To avoid a second reading of the clock, that check
+**Two mistakes.** A stamp from [too far ahead](record-3-pushed-clock.md) is treated as unknown. To avoid a second reading of the clock, that check
 first compared the stamp with the floor. A profile showed the second reading anyway wherever no monitor answered, because the
 floor moved only with pings. The first fix raised the floor at every batch. That moved the clock of a stalled thread, and the
 watermark test caught it. The recent time is now a field of its own.
