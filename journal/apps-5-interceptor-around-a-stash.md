@@ -6,8 +6,12 @@
 
 **Cause.** The agent knew the message in hand only as the actor had been given it. The transformed object, once stashed, looked like a new send.
 
-**Fix.** Every interceptor hands on through `Behavior.interpretMessage`, and an application's message that passes there becomes the one in hand. That covers the application's own interceptors too.
+**Fix.** Every interceptor hands on through `Behavior.interpretMessage`, and a message that passes there stands for the one in hand if it is the first to be stashed. That covers the application's own interceptors too.
+If the step goes on to send or stash more, it is an ordinary step, and what the interceptor made is its send.
 
-**Test.** `lab/finds/run apps-5`, which CI repeats. It exits 1 without the fix.
+**A first fix that was wrong (turns-4, found by the tester of the agent's fixes).** It let each such message replace the one in hand. A batch whose two items were stashed was then received twice, and so was a
+message that was stashed after an adapted copy had been offered to an inner behavior: 10 false reports of 10 each.
+
+**Test.** `lab/finds/run apps-5 turns-4`, which CI repeats. Each exits 1 without its fix.
 
 **Cost.** One look at the thread's frame for each layer of a typed behavior, for each message.

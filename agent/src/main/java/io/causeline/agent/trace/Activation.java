@@ -44,8 +44,14 @@ public final class Activation {
   /** The object that the handler was given, which an adapter may have made from the payload. */
   private @Nullable Object delivered;
 
+  /** The latest message that an interceptor has made from that one. It may make several. */
+  private @Nullable Object intercepted;
+
   /** Where the current message waits, if it has been stashed. */
   private @Nullable Carrier stashed;
+
+  /** What waits there in its place, if an interceptor made it. */
+  private @Nullable Object stashedAs;
 
   Activation(Frame frame) {
     this.frame = frame;
@@ -70,10 +76,8 @@ public final class Activation {
 
   /** Notes what a behavior gets, which an interceptor may have made from the message in hand. */
   public void interpret(Object message) {
-    if (message != delivered
-        && inStep
-        && Messages.kindOf(Messages.unwrap(message)) == Kind.APPLICATION) {
-      delivered = message;
+    if (message != delivered && inStep) {
+      intercepted = Messages.unwrap(message);
     }
   }
 
@@ -91,6 +95,9 @@ public final class Activation {
     Kind kind = Messages.kindOf(content);
     if (kind == Kind.INTERNAL) {
       place.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
+    } else if (standsForCurrent(content)) {
+      stashCurrent(place);
+      stashedAs = stashed == null ? null : content;
     } else if (!(awaitsHandler && inStep)
         && !isCurrent(content)
         && (kind == Kind.APPLICATION || !inStep)) {
@@ -98,6 +105,10 @@ public final class Activation {
     } else {
       stashCurrent(place);
     }
+  }
+
+  private boolean standsForCurrent(Object content) {
+    return content == intercepted && !isCurrent(content) && owed == Owed.STEP && stashed == null;
   }
 
   /** Notes that the handler puts the message that it was given in a stash. */
@@ -109,6 +120,7 @@ public final class Activation {
     } else if (opening.presumeHandled(false)) {
       Stamps.copy(frame, place);
       stashed = place;
+      stashedAs = null;
     } else {
       // Its step has been shipped. It will go on with that step, so as to be received only once.
       withdraw();
@@ -314,7 +326,9 @@ public final class Activation {
     failed = false;
     awaitsHandler = false;
     delivered = null;
+    intercepted = null;
     stashed = null;
+    stashedAs = null;
   }
 
   void begin(Object actorCell, Object message) {
@@ -380,6 +394,7 @@ public final class Activation {
       frame.payload = payload;
     }
     delivered = message;
+    intercepted = null;
     inStep = true;
     failed = false;
     awaitsHandler = false;
@@ -400,7 +415,7 @@ public final class Activation {
     if (place != null) {
       // The handler both stashes and sends: an ordinary step, which sends the message to itself.
       stashed = null;
-      frame.send(payload, place);
+      frame.send(Objects.requireNonNullElse(stashedAs, payload), place);
     }
   }
 
