@@ -33,5 +33,8 @@ The case with an election of 5 s in `theLeadersDeathUnderOverloadMakesNoAnswerLa
 
 **Cost.** Starved monitors have up to 1.5 s more of each checked stretch under the leader's gap. A run that had no gap still has none.
 
-**Still open.** Before the gap first opens the slack is 4 s on a starved leader, 2.5 s under other overload and 1.5 s with no sign of it. A longer election just then makes answers late,
+**Still open.** The script ran twice more, on a machine whose other cores were overloaded. One run took 8.4 s at worst, of which the leader's death was 4.2 s.
+The other told 12 violations late, by up to 11.7 s. Its monitors had pauses of the collector of up to 1.7 s, and its logs were not kept.
+
+Before the gap first opens the slack is 4 s on a starved leader, 2.5 s under other overload and 1.5 s with no sign of it. A longer election just then makes answers late,
 as `lab/finds/run K11-before-the-gap` shows. Opening it sooner would put gaps in runs that only warm up or take over, which get over 5 s behind on two cores.

@@ -11,6 +11,7 @@ The simulation's oracle now checks the counts after every write, and at the end 
 The second never failed, also before the fix, so no trigger was found that counts twice.
 
 One rule of the reference load can show more triggers than the verifier does. `right-truck` has a sequence, and an event whose beginning lies in skipped time counts as an unchecked trigger,
-though it may be none. [The manual](../docs/alerts.md) says so. That is the likeliest source of the first sighting, but it is a guess.
+though it may be none. [The manual](../docs/alerts.md) says so. In two runs of K11's load with the leader killed, the other 19 rules had exactly the verifier's triggers, and `right-truck` had 0 and 2 more.
+That fits the first sighting, and is left as it is.
 
 **Test.** `SimulationTest` and two cases of `RoomTest`, all seen failing. [clients-2](clients-2-counts-as-totals.md) has the counts of a takeover.

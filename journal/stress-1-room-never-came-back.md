@@ -34,5 +34,6 @@ The tests of restores then passed once with pages of 7 bytes, and `PagesTest` cu
 
 With many rules a small heap links fewer slices at once. A partition that has forgotten its entities doubts every expired hand-off from then on, as one does after a skip that was never checked.
 The budgets still add up to more than the heap, since few are full at once: in the script's last run 173 MB were alive at most.
+With a ninefold burst and two monitors killed it was 211 MB, none exited, and a few slices were too large to read whole.
 
 **Test.** `RoomTest`, `ArenaTest` and `PagesTest`. Those of entities and histories were seen failing, and the others use what the fix added. `lab/finds/run stress-1` failed before and passes.
