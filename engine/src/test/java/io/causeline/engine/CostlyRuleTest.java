@@ -11,6 +11,8 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A rule whose searches take more time than the monitors have. */
@@ -32,6 +34,8 @@ class CostlyRuleTest {
   private final Scene scene;
   private final Entity dock;
   private final Entity yard;
+  private IntConsumer eachRound = round -> {};
+  private int gates;
   private int shipments;
   private long backlogMicros;
   private long questions;
@@ -42,11 +46,15 @@ class CostlyRuleTest {
     scene = new Scene(config, COSTLY + PAID);
     dock = scene.east.start("Dock", 1);
     yard = scene.west.start("Yard", 1);
-    // Every grant needs a search for each of these, and none is ordered before it.
+    closeGates(8);
+  }
+
+  /** Every grant needs a search for each of these, and none is ordered before it. */
+  private void closeGates(int secondsAfter) {
     for (int close = 0; close < 4 * BAYS; close++) {
-      scene.east.start("Gate", close).wakes().sends(new Close(close % BAYS));
+      scene.east.start("Gate", ++gates).wakes().sends(new Close(close % BAYS));
     }
-    for (int second = 0; second < 8; second++) {
+    for (int second = 0; second < secondsAfter; second++) {
       scene.pass(ofSeconds(1));
     }
   }
@@ -58,6 +66,36 @@ class CostlyRuleTest {
     assertThat(scene.gaps()).isNotEmpty().allMatch(gap -> gap.rules().equals(List.of("costly")));
     assertThat(oldest).isLessThan(ofSeconds(6));
     assertThat(scene.reports()).hasSize(shipments);
+  }
+
+  @Test
+  void doesNotGiveWayIfThereIsNoOtherRule() throws RuleException {
+    scene.apply(COSTLY);
+
+    run(6, 200);
+
+    assertThat(scene.gaps()).noneMatch(gap -> gap.reason().contains("its share"));
+  }
+
+  @Test
+  void itsReportsStillGainTheirLateMatches() throws RuleException {
+    scene.apply(COSTLY.replace("must not", "must").replace("1m", "20s") + PAID);
+    scene.east.takePlan();
+    scene.west.takePlan();
+    closeGates(21);
+    closeGates(1);
+    LongStream.range(0, 90).forEach(round -> yard.wakes().sends(new Grant(BAYS + round)));
+    scene.pass(ofMillis(500));
+    Entity gate = scene.east.start("Gate", -1);
+    eachRound = round -> gate.wakes().sends(new Close(BAYS + round));
+
+    run(9, 200);
+
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("its share"));
+    assertThat(scene.reports())
+        .filteredOn(report -> report.bindings().get("b") instanceof Long bay && bay >= BAYS)
+        .hasSize(90)
+        .allMatch(report -> report.matches().size() == 1);
   }
 
   @Test
@@ -91,6 +129,7 @@ class CostlyRuleTest {
       } else if (scene.judgesNothing) {
         break;
       }
+      eachRound.accept(round);
       scene.pass(ofMillis(100));
       long asked = scene.engine.questions() - questions;
       questions += asked;

@@ -16,7 +16,16 @@ final class Effort {
   private static final long WORK_PER_SECOND = 1_000_000;
 
   /** The part of a thread's time that one clause's searches and chains may take. */
-  private static final double TIME_SHARE = 0.3;
+  private static final double TIME_SHARE = 0.6;
+
+  /**
+   * A clause that has lately begun so many chains gives way sooner, and at half the time. Its
+   * reports have yet to be stored, which costs all monitors more than finding them did.
+   */
+  private static final int MANY_CHAINS = 40;
+
+  /** Any other gives way only on a monitor that is this late, since most delays pass. */
+  private static final long LAG_MAX = Timing.PROMISE * 35 / 100;
 
   /** A clause that has given way gets this much less of both. */
   private static final int CUT = 6;
@@ -49,14 +58,16 @@ final class Effort {
   private long work;
   private long micros;
   private long earned;
+  private double chains;
   private int sharers = 2;
 
-  /** 0 where time is simulated: then there are no reviews, and nothing is ever late. */
+  /** 0 if it need not give way: time is simulated, or there is no other rule. */
   private long reviewedAt;
 
   private long judgedAtReview;
   private long sampledAt;
   private long judgedAtSample;
+  private boolean reportsMuch;
   private boolean losesGround;
   private long suspectedUntil;
   private boolean isShortOfTime;
@@ -83,6 +94,7 @@ final class Effort {
 
   void addChain() {
     earned += WORK_PER_CHAIN;
+    chains++;
   }
 
   boolean isCostly() {
@@ -113,6 +125,13 @@ final class Effort {
     return isSuspected() && work > workShare(sharers);
   }
 
+  /** In place of {@link #review}, while no other rule would gain. It is then checked late. */
+  void exempt() {
+    reviewedAt = 0;
+    suspectedUntil = 0;
+    isShortOfTime = false;
+  }
+
   /**
    * Call it before each turn.
    *
@@ -129,11 +148,13 @@ final class Effort {
     earned = (long) ((double) earned * kept);
     work = Math.min((long) ((double) work * kept), 3 * workShare(sharers));
     micros = (long) ((double) micros * kept);
+    // A clause that has given way begins few chains, however often it is broken.
+    reportsMuch = chains >= MANY_CHAINS || (reportsMuch && isSuspected());
+    chains *= kept;
     measurePace(now, judged, covered);
+    long lagMax = reportsMuch ? Timing.GIVING_WAY : LAG_MAX;
     isShortOfTime =
-        isSuspected()
-            ? now - covered > Timing.WELL_IN_TIME
-            : now - covered > Timing.GIVING_WAY && losesGround;
+        isSuspected() ? now - covered > lagMax * 3 / 4 : now - covered > lagMax && losesGround;
   }
 
   /**
@@ -165,7 +186,7 @@ final class Effort {
 
   /** Of several clauses that take a little time each, none is to blame. */
   private long timeShare() {
-    return (long) (TIME_SHARE * REMEMBERED_MICROS) / cut();
+    return (long) (TIME_SHARE * REMEMBERED_MICROS) / (reportsMuch ? 2 : 1) / cut();
   }
 
   private int cut() {

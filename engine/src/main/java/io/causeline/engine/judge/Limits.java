@@ -136,9 +136,15 @@ public final class Limits {
   /** As {@link Effort#review}, for each of these clauses. */
   public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
     int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
+    boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
     for (Check check : checks) {
-      of(check).effort.review(now, judged, covered, costly);
-      of(check).lateEffort.review(now, judged, covered, costly);
+      for (Effort effort : List.of(of(check).effort, of(check).lateEffort)) {
+        if (severalRules) {
+          effort.review(now, judged, covered, costly);
+        } else {
+          effort.exempt();
+        }
+      }
     }
   }
 

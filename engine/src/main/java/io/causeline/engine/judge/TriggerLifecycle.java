@@ -76,7 +76,9 @@ final class TriggerLifecycle {
     if (state == TriggerState.NEW && !key.hasWaited) {
       effort.addTrigger();
     }
-    if (effort.mustNotJudge()) {
+    // No gap could say that a report lacks the matches that it should have gained.
+    boolean mayGiveWay = !state.isReported() || !check.clause.needsMatch();
+    if (mayGiveWay && effort.mustNotJudge()) {
       return giveWay(check, use, Doubt.COSTLY);
     }
     refused = false;
@@ -91,7 +93,7 @@ final class TriggerLifecycle {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
       if (floods && !limits.of(check).reports().admit(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
-      } else if (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier))) {
+      } else if (mayGiveWay && (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier)))) {
         return giveWay(check, use, Doubt.COSTLY);
       }
       throw question;
