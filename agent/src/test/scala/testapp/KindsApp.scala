@@ -38,10 +38,11 @@ object KindsApp {
     }
     system.spawnAnonymous(buysOnlyIf(false, system))
     system.spawnAnonymous(new BuyersShop().collapse())
+    system.spawnAnonymous(Stall())
     system.actorOf(Props(new Unmade(throwOnce())), "unmade")
     system.actorOf(Props[Actor](new Unmade(throwOnce())), "unknown")
     system.stop(system.actorOf(Props(new Dying), "dying"))
-    require(done.tryAcquire(typed.size + classic.size + 12, 60, SECONDS))
+    require(done.tryAcquire(typed.size + classic.size + 13, 60, SECONDS))
     Await.ready(system.terminate(), 60.seconds)
   }
 
@@ -96,6 +97,15 @@ object KindsApp {
       if (context != null) throw new ArithmeticException
       make(context)
     }
+  }
+
+  class Stall(limit: Int) {
+    def running(context: ActorContext[String]): Behavior[String] = Behaviors.receiveMessage(_ => step())
+  }
+
+  object Stall {
+    def limit(): Int = { done.release(); throw new NoSuchElementException }
+    def apply(): Behavior[String] = Behaviors.setup(context => new Stall(limit()).running(context))
   }
 
   class BuyersShop extends Shop {

@@ -68,6 +68,14 @@ class KindsIT {
   }
 
   @Test
+  void soHasOneThatCallsAnObjectWhichItMakes() {
+    assertThat(records.of(RecordKind.FAIL))
+        .filteredOn(failure -> failure.message().equals("NoSuchElementException"))
+        .map(failure -> failure.role().kind())
+        .containsExactly("Stall");
+  }
+
+  @Test
   void anEntityBehindAControllerOrASupervisorIsOneAndItsIdIsHidden() throws Exception {
     Records entities = play("WrappedEntitiesApp", "Hello");
     assertThat(entities.of(RecordKind.START))

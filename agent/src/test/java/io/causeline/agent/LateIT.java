@@ -84,6 +84,26 @@ class LateIT {
         .containsExactly("1 open", "2 early");
   }
 
+  @Test
+  void aStashAfterItsHoldHasEndedIsALossAlsoWhenTheMessageIsHandled() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS);
+        App app = new App(List.of(App.agent(monitor, "stuck")), App.classPath(), "StuckApp")) {
+      awaitRecords(monitor, sent -> !sent.of(RecordKind.STEP).isEmpty());
+      app.ask("stash");
+      awaitRecords(monitor, sent -> !sent.losses().isEmpty());
+      app.ask("unstash");
+      app.finish();
+      assertThat(monitor.records().losses()).hasSize(2);
+    }
+  }
+
+  private static void awaitRecords(FakeMonitor monitor, Predicate<Records> wanted)
+      throws Exception {
+    for (int look = 0; look < 4 * LOOKS_MAX && !wanted.test(monitor.recordsSoFar()); look++) {
+      Thread.sleep(100);
+    }
+  }
+
   private static Entry first(Predicate<Entry> wanted) {
     return records.all().stream().filter(wanted).findFirst().orElseThrow();
   }

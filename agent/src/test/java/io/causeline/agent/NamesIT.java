@@ -16,6 +16,8 @@ class NamesIT {
   /** Each send as its class's name, its id, and the names that match it. */
   private static List<String> sends;
 
+  private static String errors;
+
   @BeforeAll
   static void play() throws Exception {
     var captures =
@@ -24,7 +26,7 @@ class NamesIT {
             .toList();
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "names")), "NamesakesApp");
+      errors = App.run(List.of(App.agent(monitor, "names")), "NamesakesApp").errors();
       sends =
           monitor.records().all().stream()
               .filter(entry -> entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT)
@@ -39,6 +41,11 @@ class NamesIT {
     assertThat(sends)
         .contains("Done{id=own}[Done, Object]", "Done{}[pekko.Done, Object]")
         .contains("NotUsed{}[NotUsed, Object]");
+  }
+
+  @Test
+  void theAgentSaysOnceWhichMessageANamesakeHasHidden() {
+    assertThat(errors).containsOnlyOnce("causeline").contains("testapp.NamesakesApp$Done");
   }
 
   @Test

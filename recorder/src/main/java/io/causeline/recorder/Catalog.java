@@ -34,6 +34,7 @@ final class Catalog {
 
   private final @Nullable Sightings sightings;
   private final Set<String> ownClasses;
+  private final Set<String> saidHidden = ConcurrentHashMap.newKeySet();
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -247,12 +248,25 @@ final class Catalog {
     boolean traffic = isTraffic(type, role);
     for (Class<?> ancestor : Supertypes.of(type)) {
       String name = Supertypes.nameOf(ancestor);
-      if (TypeNames.matches(written, name, ownClasses)
-          && !(traffic && TypeNames.isPlatforms(name))) {
-        return true;
+      if (TypeNames.matches(written, name) && !(traffic && TypeNames.isPlatforms(name))) {
+        if (TypeNames.matches(written, name, ownClasses)) {
+          return true;
+        }
+        sayHidden(written, name);
       }
     }
     return false;
+  }
+
+  /** The application's class may be no message at all, and the rule may have meant the other. */
+  private void sayHidden(String written, String hidden) {
+    if (saidHidden.add(written)) {
+      List<String> own =
+          ownClasses.stream().filter(it -> TypeNames.matches(written, it)).sorted().toList();
+      Log.warn(
+          "in the rules, '%s' means %s, and does not match %s. Write the package of the one you mean"
+              .formatted(written, String.join(" or ", own), hidden));
+    }
   }
 
   /**

@@ -78,7 +78,7 @@ final class EarlyRecords {
   /** Lets the records go as they are, while the kind stays open. */
   void release() {
     for (Held record; (record = held.poll()) != null; ) {
-      record.hold.release();
+      record.hold.release(false);
       notePresumed(record);
     }
   }
@@ -92,7 +92,7 @@ final class EarlyRecords {
       if (!amend(record, finalRole(record), record.identity)) {
         notePresumed(record);
       }
-      record.hold.release();
+      record.hold.release(true);
     }
     long first = NEVER;
     for (var early : presumed.entrySet()) {

@@ -22,6 +22,9 @@ final class Encoder {
   /** No more of the ring than this waits behind a held record, so that a burst still fits. */
   private static final double HELD_SHARE_MAX = 0.2;
 
+  /** A second of the application's running. */
+  private static final int BEATS_MIN = 20;
+
   private final Segment segment;
   private final Assignment.Node node;
   private final Assignment.Follower application;
@@ -41,7 +44,7 @@ final class Encoder {
   private long completeThrough;
 
   /** Once so many slots are published, the records are complete through this time. */
-  private record Awaited(long count, long time) {}
+  private record Awaited(long count, long time, long beats) {}
 
   private final Deque<Awaited> awaited = new ArrayDeque<>();
   private boolean waitsForHolds = true;
@@ -150,7 +153,7 @@ final class Encoder {
     long time = clock.now() - 1;
     long claimed = ring.claimed();
     if (awaited.isEmpty() || awaited.getLast().count() < claimed) {
-      awaited.add(new Awaited(claimed, time));
+      awaited.add(new Awaited(claimed, time, beats()));
     }
     long complete = completeThrough;
     long published = ring.taken();
@@ -159,7 +162,7 @@ final class Encoder {
       while (!awaited.isEmpty() && awaited.getFirst().count() <= published) {
         complete = awaited.removeFirst().time();
       }
-    } while (published < claimed && ring.endHold(published, waited(published, claimed, time)));
+    } while (published < claimed && endHold(published, claimed, time));
     // Nothing is known of what an earlier node left in the ring.
     while (ring.taken() < Math.min(published, node.firstSlot())) {
       ring.load(ring.taken() + 1);
@@ -176,12 +179,21 @@ final class Encoder {
     }
   }
 
-  /** For how long the first slot that is not ready has held the others up. */
-  private long waited(long count, long claimed, long time) {
+  /** Takes the first slot that is not ready as it stands, if it has held the others up too long. */
+  private boolean endHold(long count, long claimed, long time) {
     double behindIt = Ring.fullness(segment) * (claimed - count) / (claimed - ring.taken());
-    return waitsForHolds && behindIt < HELD_SHARE_MAX
-        ? time - awaited.getFirst().time()
-        : Long.MAX_VALUE;
+    if (!waitsForHolds || behindIt >= HELD_SHARE_MAX) {
+      return ring.endHold(count, Long.MAX_VALUE);
+    }
+    Awaited first = awaited.getFirst();
+    long waited = time - first.time();
+    // A handler is not slow because its JVM was paused.
+    boolean hasRun = beats() == 0 || beats() - first.beats() >= BEATS_MIN;
+    return ring.endHold(count, hasRun ? waited : Math.min(waited, Hold.BRIEF_PATIENCE_MICROS));
+  }
+
+  private long beats() {
+    return segment.memory.getVolatile(Segment.BEATS);
   }
 
   /** From now on, it takes each held record as it stands. */

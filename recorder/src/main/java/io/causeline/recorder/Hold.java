@@ -77,9 +77,9 @@ public final class Hold {
     return word == 0 || handled == ((word & WITHDRAWN) == 0);
   }
 
-  /** Ends the hold, and leaves the record as it is. */
-  void release() {
-    change(word & ~(OPEN | KINDLESS));
+  /** Ends the hold. A record that needs a kind and has been given none is a loss. */
+  void release(boolean kindKnown) {
+    change(word & ~(kindKnown ? OPEN | KINDLESS : OPEN));
   }
 
   /** Gives the record another role, and goes on holding it. False if it is too late. */

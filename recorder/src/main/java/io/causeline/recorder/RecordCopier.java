@@ -118,7 +118,7 @@ final class RecordCopier {
       identity = ofActor.role.nature() == Role.Nature.PERSISTENT ? amendment.takeWord() : 0;
     }
     if (ring.has(Hold.KINDLESS)) {
-      losses.once("an actor's set-up took too long to show its kind");
+      losses.once("an actor's set-up threw or took too long before it showed its kind");
     }
     Role role = ofActor.role;
     boolean namedByFirst =

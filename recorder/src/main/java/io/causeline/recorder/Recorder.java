@@ -297,6 +297,14 @@ public final class Recorder implements AutoCloseable {
     context.leaveStamp(stampId, stampBits);
   }
 
+  /** Shows the sender that the JVM is not paused. One thread calls it, 20 times a second. */
+  public void beat() {
+    Registration registration = scribe.registration();
+    if (registration != null) {
+      registration.ring().beat();
+    }
+  }
+
   /** 0 until the node is registered. */
   public int nodeId() {
     Registration registration = scribe.registration();

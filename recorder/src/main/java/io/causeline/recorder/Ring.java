@@ -185,6 +185,10 @@ final class Ring {
     return seq;
   }
 
+  void beat() {
+    memory.setRelease(Segment.BEATS, memory.get(Segment.BEATS) + 1);
+  }
+
   /** Whether the sender has taken this record, so that its slot may hold another by now. */
   boolean isTaken(long position) {
     return count(memory.getVolatile(HEAD)) > count(position);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Segment {
+  /** A count that rises while the application runs. It stays 0 in a simulation. */
+  static final int BEATS = 8;
+
   static final int CLOCK = 16;
   static final int TIES = 32;
   static final int MEMBERS = TIES + Ties.WORDS;

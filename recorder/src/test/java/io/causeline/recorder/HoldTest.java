@@ -73,6 +73,23 @@ class HoldTest {
   }
 
   @Test
+  void aPauseOfTheWholeJvmDoesNotUseUpTheWait() {
+    recorder.beat();
+    holdStep(hold);
+    pass(4_000);
+    recorder.beat();
+    pass(100);
+    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
+
+    holdStep(hold);
+    for (int beat = 0; beat < 23; beat++) {
+      recorder.beat();
+      pass(100);
+    }
+    assertThat(recorder.settleStep(actor, hold, false)).as("a handler that hangs").isFalse();
+  }
+
+  @Test
   void oneThatHangsAfterItHasStashedLeavesNoStep() {
     holdStep(hold);
     hold.presumeHandled(false);
@@ -123,6 +140,13 @@ class HoldTest {
     assertThat(transcript.headers().get(0).notices())
         .hasOnlyElementsOfType(Notice.Loss.class)
         .hasSize(1);
+  }
+
+  @Test
+  void soIsOneThatASetUpHasThrownWithout() {
+    recorder.releaseEarly(setUp(Object.class));
+    node.flush();
+    assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
   }
 
   @Test

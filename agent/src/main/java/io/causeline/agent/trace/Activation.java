@@ -311,6 +311,7 @@ public final class Activation {
     if (frame.payload == null || Messages.kindOf(frame.payload) == Kind.INTERNAL) {
       enterBetweenSteps();
     } else if (Stamp.index(frame.tick) == Stamp.OWN) {
+      Node.recorder().loss("a message was unstashed whose step had been recorded too soon");
       goOnFrom(frame, BuiltIn.SIGNAL);
       delivered = message;
       inStep = true;

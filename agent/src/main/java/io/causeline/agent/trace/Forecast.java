@@ -56,7 +56,7 @@ final class Forecast {
 
   private final @Nullable ClassLoader loader;
 
-  /** The classes of the objects on which the set-up can be seen to call. */
+  /** The classes of the objects that the set-up has captured or made, on which it may call. */
   private final List<Class<?>> receivers;
 
   private final Set<String> methodsRead = new HashSet<>();
@@ -65,7 +65,7 @@ final class Forecast {
 
   private Forecast(@Nullable ClassLoader loader, List<Class<?>> receivers) {
     this.loader = loader;
-    this.receivers = receivers;
+    this.receivers = new ArrayList<>(receivers);
   }
 
   /**
@@ -192,6 +192,8 @@ final class Forecast {
     for (AbstractInsnNode step : method.instructions) {
       if (step instanceof MethodInsnNode call && takesContext(call)) {
         follow(call);
+      } else if (step instanceof TypeInsnNode creation && step.getOpcode() == Opcodes.NEW) {
+        receivers.add(load(creation.desc));
       } else if (isMadeUnseen(step)) {
         made.add(Object.class);
       } else if (returnsAnotherBehavior(step)) {

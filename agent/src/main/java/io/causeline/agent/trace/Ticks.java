@@ -40,6 +40,7 @@ public final class Ticks {
     for (int next = 1; ; next++) {
       try {
         Thread.sleep(TICK_MILLIS);
+        Node.recorder().beat();
       } catch (InterruptedException byTheApplication) {
         // An early tick does no harm.
       } catch (OutOfMemoryError theApplicationsTrouble) {
