@@ -22,6 +22,7 @@ import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Outage;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
@@ -58,6 +59,7 @@ public final class Engine {
   private OpenSince openSince = OpenSince.UNKNOWN;
   private Map<String, RuleCounts> counts = Map.of();
   private Set<String> openLosses = Set.of();
+  private List<Outage> outages = List.of();
   private long time;
   private final long[] vouchedThrough = new long[Keys.PARTITIONS];
 
@@ -223,6 +225,10 @@ public final class Engine {
     time = Math.max(time, rosterTime);
   }
 
+  public void outages(List<Outage> latest) {
+    outages = latest;
+  }
+
   /** Takes what the ledger has stored of the findings. Without it, all are taken to be stored. */
   public void stored(OpenSince since, Map<String, RuleCounts> ruleCounts, Set<String> losses) {
     openSince = since;
@@ -346,6 +352,7 @@ public final class Engine {
         time,
         roster,
         ForgottenNodes.NONE,
+        outages,
         rules,
         checkedThrough,
         0,

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +29,7 @@ final class Head implements Cloneable {
   /** The time that a recovery lost ends only when the ledger next learns the time. */
   boolean losingTime;
 
-  List<View.Outage> outages = List.of();
+  List<Outage> outages = List.of();
   Position applied = Position.NONE;
   long time;
   long sequence;

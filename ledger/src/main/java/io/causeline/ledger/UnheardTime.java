@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.Outage;
 import io.causeline.report.Times;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class UnheardTime {
     if (entry.format() < SINCE_FORMAT || passed <= (head.losingTime ? 0 : OUTAGE_MICROS)) {
       return;
     }
-    var outage = new View.Outage(head.time - MARGIN_MICROS, entry.time() + MARGIN_MICROS);
+    var outage = new Outage(head.time - MARGIN_MICROS, entry.time() + MARGIN_MICROS);
     head.outages =
         Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
     List<String> rules =

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import java.util.Collections;
 import java.util.Comparator;
@@ -135,9 +136,6 @@ public record View(
       return missed.getOrDefault(consumer, new Missed(0, 0));
     }
   }
-
-  /** In microseconds of cluster time, widened by the clocks' error. */
-  public record Outage(long from, long to) {}
 
   public record Missed(long reports, long gaps) {
     Missed plus(Missed more) {

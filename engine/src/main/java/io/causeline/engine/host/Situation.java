@@ -3,6 +3,7 @@ package io.causeline.engine.host;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public record Situation(
     long rosterTime,
     List<NodeState> roster,
     ForgottenNodes forgottenNodes,
+    List<Outage> outages,
     RuleEdition rules,
     List<Long> checkedThrough,
     long flaggedThrough,

@@ -5,6 +5,7 @@ import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Outage;
 import io.causeline.rules.Relation;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -296,9 +297,22 @@ public final class Coverage {
     long since = Math.max(from, blindThrough(check.installed.since()) + 1);
     Doubt doubt =
         touches(known.lostEvents, viewerFor(check, node), since, to)
+                || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);
     return doubt == null && since > from ? Doubt.BEFORE_RULE : doubt;
+  }
+
+  public void noteOutages(List<Outage> latest) {
+    known.outages = latest;
+  }
+
+  /** For a window of a set length, the leader states the gap. */
+  private boolean mayHaveRacedUnheard(Check check, Slot slot, long from, long to) {
+    return check.relation == Relation.CONCURRENT_WITH
+        && check.closesWithHistory
+        && slot.equals(check.target)
+        && known.outages.stream().anyMatch(outage -> outage.overlaps(from, to));
   }
 
   /** Concurrency and the end of a history need no order, so any node's event could settle them. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.report.Outage;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -30,6 +31,9 @@ final class KnownLosses {
 
   /** The nodes of which the last slice lacked a piece. */
   final IntSet lacking = new IntOpenHashSet(0);
+
+  /** The ledger has these, so no checkpoint does. */
+  List<Outage> outages = List.of();
 
   final Intervals unknownCauses = new Intervals();
   final Intervals abandonedEntities = new Intervals();

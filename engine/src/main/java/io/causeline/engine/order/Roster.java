@@ -2,6 +2,7 @@ package io.causeline.engine.order;
 
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
+import io.causeline.report.Outage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class Roster {
   private final Int2ObjectMap<NodeState> byId = new Int2ObjectOpenHashMap<>();
   private List<NodeState> nodes = List.of();
   private ForgottenNodes forgotten = ForgottenNodes.NONE;
+  private List<Outage> outages = List.of();
   private long firstJoin = Long.MAX_VALUE;
 
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
@@ -30,6 +32,15 @@ public final class Roster {
 
   public void setForgotten(ForgottenNodes those) {
     forgotten = those;
+  }
+
+  public void setOutages(List<Outage> latest) {
+    outages = latest;
+  }
+
+  /** When nodes may have run that are not here. */
+  public List<Outage> outages() {
+    return outages;
   }
 
   public List<NodeState> all() {

@@ -250,6 +250,7 @@ public final class KeyOwner {
 
   private void follow(Situation situation) {
     roster.set(situation.roster());
+    roster.setOutages(situation.outages());
     roster.setForgotten(situation.forgottenNodes());
     limits.holds(partitions.size());
     if (situation.rules().version() != plan.edition().version()) {

@@ -38,6 +38,7 @@ final class LossNotes {
     noteLosses(delivery.outline);
     noteFalls(delivery);
     Coverage coverage = scope.coverage;
+    coverage.noteOutages(roster.outages());
     coverage.noteUnmonitoredWrite(
         delivery.unmonitoredUntil(
             () -> states.take(delivery.outline, roster.firstJoin(), coverage)));

@@ -119,6 +119,7 @@ class SealerTest implements PieceSource {
             now,
             roster,
             ForgottenNodes.NONE,
+            List.of(),
             RuleEdition.NONE,
             List.of(),
             0,

@@ -168,6 +168,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
             now,
             roster,
             ForgottenNodes.NONE,
+            List.of(),
             rules,
             List.of(),
             0,

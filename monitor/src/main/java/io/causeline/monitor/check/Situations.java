@@ -49,6 +49,7 @@ final class Situations {
         rosterTime,
         view.roster(),
         view.storage().forgottenNodes(),
+        view.storage().outages(),
         rules,
         view.checkedThrough(),
         view.flaggedThrough(),

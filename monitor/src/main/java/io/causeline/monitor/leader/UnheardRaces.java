@@ -7,6 +7,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
+import io.causeline.report.Outage;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 public final class UnheardRaces {
   private final Ledger ledger;
   private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
-  private List<View.Outage> flagged = List.of();
+  private List<Outage> flagged = List.of();
 
   public UnheardRaces(Ledger ledger) {
     this.ledger = ledger;
@@ -43,7 +44,7 @@ public final class UnheardRaces {
   /** Each leader states them anew, which changes nothing, unless retention has deleted them. */
   static List<Gap> gaps(View view, RuleEdition rules) {
     List<Gap> gaps = new ArrayList<>();
-    for (View.Outage outage : view.storage().outages()) {
+    for (Outage outage : view.storage().outages()) {
       for (InstalledRule rule : rules.rules()) {
         long reach = reachOfRaces(rule, outage);
         long to = outage.to() + (reach == Clause.FOREVER ? 0 : reach);
@@ -68,7 +69,7 @@ public final class UnheardRaces {
   }
 
   /** Of the clauses that were there by the outage's end; -1 if none is about concurrency. */
-  private static long reachOfRaces(InstalledRule rule, View.Outage outage) {
+  private static long reachOfRaces(InstalledRule rule, Outage outage) {
     List<Clause> clauses = rule.rule().clauses();
     return IntStream.range(0, clauses.size())
         .filter(at -> clauses.get(at).relation() == Relation.CONCURRENT_WITH)
