@@ -195,7 +195,8 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
       return "nothing is acknowledged, because reports may have been lost with the empty or damaged"
           + " disks of "
           + names(present, bad)
-          + ". Restore one of them, or run `causeline monitors recover` to go on from what is left";
+          + ". Restore one of those very disks, or run `causeline monitors recover` to go on from"
+          + " what is left, or from a backup";
     }
     return null;
   }

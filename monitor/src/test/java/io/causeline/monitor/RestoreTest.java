@@ -134,6 +134,22 @@ class RestoreTest extends WithMonitors {
   }
 
   @Test
+  void aFolderOfAnEarlierReleaseIsNoBackupForLackOfItsLock() throws IOException {
+    ApiClient client = start(1);
+    monitors.get(0).close();
+    Files.delete(ledgerOf(0).resolve("paired"));
+    try (var added = Files.newDirectoryStream(config(0).dir(), "{lock,applied-by-*}")) {
+      for (Path file : added) {
+        Files.delete(file);
+      }
+    }
+
+    monitors.set(0, Monitor.start(config(0)));
+
+    eventually().until(client::allReady);
+  }
+
+  @Test
   void aNodeThatTheRosterLacksIsToldToJoinAnew() throws IOException {
     start(1);
     int port = addresses.get(0).agentPort();
