@@ -7,9 +7,10 @@
 **Cause.** The outage's gap is stated by the ledger, which does not know the rules' windows, so it covered only the outage.
 
 **Fix.** The ledger's view lists the latest outages, and the leader states a wider gap for each rule about concurrency (`UnheardRaces`). An earlier release ignores the list, so no format changes.
-If only `until` closes the window, the gap begins at the earliest match that was open, and ends with the outage.
+If only `until` closes the window, the gap begins at the earliest match that was open, and ends with the outage. The engine then leaves a later trigger unchecked if its key's history spans the outage (`Coverage`).
+Only `OutageTest` shows that part: on three cores, the restart of real monitors put the triggers under other gaps, with or without the fix.
 
-**Not chosen.** A loss in the engine would be exact, but would turn every missing event of a window that `until` closes into a suspect after each outage.
+**Not chosen.** A loss for every kind of clause would turn every missing event of a window that `until` closes into a suspect after each outage.
 
 **Test.** `UnheardRacesTest` and `lab/finds/run kept-3`.
 

@@ -8,6 +8,6 @@ and 470 correct flows were reported, with links between different flows.
 **Cause.** The backup counted as a disk that had lost nothing, as in [kept-2](kept-2-backup-on-many-disks.md).
 
 **Fix.** That of kept-2 was not enough: the script starts the empty monitor first, which left an empty mark outside, and the backup was not behind that. The mark now says that there is a store before the first one is
-put in place, so any store beside an empty mark was put there. A backup of an earlier release has no `paired` file, and is known by a data folder that has no `lock` yet.
+put in place, so any store beside an empty mark was put there. A backup of an earlier release has no `paired` file, and is known by a data folder that has neither `lock` nor `log/` yet.
 
 **Tests.** `SetBackTest`, `RestoreTest` and `lab/finds/run tools-1`. **Cost.** One sync at each start and each copy.
