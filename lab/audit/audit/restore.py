@@ -1,11 +1,14 @@
 """A restore from a backup, under load."""
 
+import json
 import shutil
 from pathlib import Path
 
 from .abuse import REFERENCE_RULES
 from .application import start_bystander
 from .cluster import wait_until
+from .history import unix
+from .timing import PROMISED_SECONDS
 from .trial import NODES, Trial, live_nodes
 from .upkeep import LIGHT
 
@@ -57,10 +60,27 @@ def restored(trial: Trial) -> None:
     lines = watched.read_text().splitlines(keepends=True)
     watched.write_text("".join(lines[:kept] + lines[lost:]))
     trial.judge()
+    late = late_reports(lines[0], lines[kept:lost])
+    trial.expect("lost-reports-were-prompt", not late, f"{len(late)} came late: {late[:3]}")
     installed = cluster.client(0).call("rules")[1]["text"]
     trial.expect("rules-are-restored", LOST_RULE not in installed, "the lost rule is installed")
     told = any("recovered" in gap["reason"] for gap in trial.history.last_gaps())
     trial.expect("lost-time-is-told", told, "no gap names the recovery")
+
+
+def late_reports(clocks: str, lines: list[str]) -> list[str]:
+    """`verify` judges only what is stored, so these are timed by their own `settledAt`."""
+    ahead = json.loads(clocks)["clusterAhead"]
+    first = {
+        seen["report"]["id"]: seen for seen in map(json.loads, lines[::-1]) if "report" in seen
+    }
+    if not first:
+        raise AssertionError("no report was lost")
+    return [
+        report_id
+        for report_id, seen in first.items()
+        if (seen["at"] + ahead) / 1e6 - unix(seen["report"]["settledAt"]) > PROMISED_SECONDS
+    ]
 
 
 def sightings(log: Path) -> int:
