@@ -14,6 +14,9 @@ The engines' time waits for the latest version, so each switch made the next one
 - The engines' time moves up to the last moment at which their edition was the latest, so a stream of changes cannot hold it still.
 - `RulesInForce` takes the rules of the leader's gap from the ledger. A clause that is not compiled yet is taken to reach back to its installation.
 
-**Tests.** `RulebookTest` and `WatchdogTest`, seen failing, and `lab/finds/run tools-2`, where `checkedThrough` was at most 2 s old.
+**A second cause.** With all 199 rules switched, 16 at a time, `checkedThrough` was still up to 9 s old. Each change wrote the ledger's 64 earlier versions again,
+text and all. A version whose time is checked now keeps only its number, time and key. The same run then took 17 s in place of 47, and the age was at most 3 s.
+
+**Tests.** `RulebookTest`, `WatchdogTest` and `EarlierRulesTest`, seen failing, and `lab/finds/run tools-2`, where `checkedThrough` was at most 2 s old.
 
 **Cost.** A gap that opens during a compilation can be wider than the new clauses' windows need.

@@ -76,6 +76,19 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
                     && rule.clauses().stream().allMatch(clause -> clause.since() == rule.since()));
   }
 
+  /**
+   * Each change writes the whole book, so versions that ended by the time that is checked keep only
+   * their numbers, times and keys.
+   */
+  RuleBook checkedThrough(long time) {
+    List<RuleSet> kept = new ArrayList<>(earlier);
+    for (int at = 0; at < kept.size() - 1 && kept.get(at + 1).appliedAt() <= time; at++) {
+      RuleSet old = kept.get(at);
+      kept.set(at, new RuleSet(old.version(), old.appliedAt(), "", List.of(), old.keyPrint()));
+    }
+    return new RuleBook(current, List.copyOf(kept), lastVersion, lastSerial);
+  }
+
   RuleBook skipping(int numbers) {
     return new RuleBook(current, earlier, lastVersion + numbers, lastSerial + numbers);
   }

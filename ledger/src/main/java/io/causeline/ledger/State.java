@@ -233,6 +233,7 @@ final class State {
     boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
     rules =
         mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
+    rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId random; 0 until this monitor has first caught up
  * @param rosterTime the time of the latest entry; any node not in the roster joins later
- * @param earlierRules the versions that were in force until shortly before the latest, oldest first
+ * @param earlierRules the versions that were in force until shortly before the latest, oldest
+ *     first. One that ended by the time that is checked may have no text and no rules
  * @param roster in the order of node ids; nodes that ended long ago may leave it
  * @param nodeByRun node ids by run token
  * @param checkedThrough by partition; starts at the cluster's birth
