@@ -28,4 +28,4 @@ No monitor can decide more. A store gives back only a value and a revision. So a
 `IncarnationsTest.aRecoveryFollowsWhatWasDoneBeforeItsSnapshotWasAskedFor`, and the three scripts.
 
 **Cost.** An order that passes only through durable state, or through a journal that drops the `writerUuid`, is unchecked where it was guessed before: across a restart of a whole cluster,
-between two clusters, and when an actor that is not sharded moves. A save takes two more records, and a recovery from a snapshot one. Snapshots of no event are now decided.
+between two clusters, and when an actor that is not sharded moves. The journal of the finds' programs drops it, so verdicts-7 and leads-7 now pass with a gap where they were decided. A save takes two more records, and a recovery from a snapshot one. Snapshots of no event are now decided.
