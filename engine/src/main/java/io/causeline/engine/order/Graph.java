@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
@@ -264,11 +265,17 @@ public final class Graph {
 
   /**
    * The record before one in its own order, or {@link Stamp#NONE} if that was lost before a time.
-   * One that was never recorded has no id, but lies in a loss of its node.
+   * One that was never recorded has no id, but lies in a loss of its node, or was made before its
+   * JVM joined as that node.
    */
   long previousSince(Vertex record, long notBefore) {
+    if (record.previous != Stamp.UNKNOWN) {
+      return record.previous;
+    }
+    NodeState node = roster.get(record.node());
     boolean lostEarlier =
-        record.previous == Stamp.UNKNOWN
+        node != null
+            && node.joinedAt() + skewSince(node.joinedAt()) < notBefore
             && !coverage.hasLost(record.node(), notBefore, record.clock)
             && !coverage.lacksState(notBefore, record.clock);
     return lostEarlier ? Stamp.NONE : record.previous;
