@@ -16,9 +16,9 @@
 
 Latches, semaphores, barriers and queues are the application's own locks, which the contract leaves out.
 
-A pool keeps 4,096 stamps. After that its waiter also has an unknown past. Folding the stamps into records would be exact, but would add a record to every task of every pool, and few pools are ever waited for.
+A pool keeps 4,096 stamps, and folds them into records 15 times. After those 65,000 tasks its waiter also has an unknown past. Folding for ever would be exact, but would add a record to every task of every pool, and few pools are ever waited for.
 An unknown past for every such wait would have been simpler, but leaves plain cases undecided.
 
 **Test.** `PoolScenes` in `OrderIT`: 13 scenes seen failing on JDK 17, and 10 more run on JDK 25. `lab/finds/run agent-20`.
 
-**Cost.** Up to 64 KB for each of the application's pools, and a short lock for each of its first 4,096 tasks. The first wait writes a record for each, and later ones share those. A published item takes a wrapper and up to three records. None of this was timed.
+**Cost.** Up to 64 KB for each of the application's pools, and a short lock for each of its first 65,000 tasks. The first wait writes a record for each, and later ones share those. A published item takes a wrapper and up to three records. None of this was timed.

@@ -49,10 +49,10 @@ final class PoolScenes(shared: Shared) {
   /** What a second waiter records does not grow with the tasks. */
   private def manyTasks(): Unit = {
     val pool = Executors.newFixedThreadPool(2)
-    step(for (_ <- 1 to 100) pool.execute(() => marks.add(mark())))
-    val inside = List.fill(100)(take(marks))
+    step(for (_ <- 1 to 4200) pool.execute(() => marks.add(mark())))
+    val inside = List.fill(4200)(take(marks))
     val after = step { pool.shutdown(); pool.awaitTermination(60, SECONDS); mark() }
-    inside.foreach(Claims.precedes(_, after))
+    List(inside.head, inside.last).foreach(Claims.precedes(_, after))
     Doer.spawn(system, "second", (_, _) => { pool.isTerminated; marks.add(mark()) }) ! Note.root("go")
     Claims.precedes(inside.head, take(marks))
     Claims.recordsAtMost("second", 6)

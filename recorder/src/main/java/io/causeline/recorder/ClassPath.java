@@ -29,8 +29,8 @@ final class ClassPath {
           if (url.getProtocol().equals("file")) {
             places.add(Path.of(url.toURI()));
           }
-        } catch (URISyntaxException unescaped) {
-          places.add(Path.of(url.getPath()));
+        } catch (URISyntaxException | IllegalArgumentException unescapedOrRelative) {
+          places.add(Path.of(url.getPath()).toAbsolutePath());
         }
       }
     }

@@ -14,9 +14,12 @@ public final class Pools {
 
   /** The last stamp of each task and callback that has ended on one pool's threads. */
   public static final class Work {
-    /** Few pools are ever waited for, so one that has done more than this costs nothing further. */
     private static final int STAMPS_MAX = 4096;
 
+    /** Few pools are ever waited for, so one that has done more than this costs nothing further. */
+    private static final int FOLDS_MAX = 15;
+
+    private int folds;
     private long[] stamps = new long[0];
     private int length;
     private volatile boolean full;
@@ -33,7 +36,12 @@ public final class Pools {
     private synchronized void add(long record, long tick) {
       if (full || (length > 0 && stamps[length - 2] == record)) {
         return;
-      } else if (length == stamps.length) {
+      }
+      if (length == 2 * (STAMPS_MAX - 1) && folds < FOLDS_MAX) {
+        folds++;
+        fold();
+      }
+      if (length == stamps.length) {
         stamps = Arrays.copyOf(stamps, Math.max(16, 2 * length));
       }
       full = length == 2 * (STAMPS_MAX - 1);
