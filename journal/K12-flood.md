@@ -19,3 +19,8 @@ We had expected the ledger to be the whole cause. With only the first four chang
 **Test.** `FloodTest.aFloodGivesWayWhileTheLedgerIsLateThoughItsMonitorIsNot`, and `lab/finds/run K12`.
 
 **Cost.** A flooding rule gets its gap sooner, and on monitors with little to spare fewer of its violations become reports.
+
+**What the fix broke at first.** Every waiting key counted against the room, flood or not. So a hundred ordinary searches would have stopped late checking for good. They now count only in a flood
+(`FloodTest.searchesThatGiveNoReportLeaveRoomForLateChecking`).
+
+**Still open (K12-flood).** The audit's `flood` meets cold monitors with the full load at once, and wants 8 cores. On 6, shared with the load, they skipped, and the simulator fell 9.7 s behind, so that run shows nothing. It has not been run on 8 since.

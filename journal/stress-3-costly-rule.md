@@ -8,7 +8,7 @@
 No fixed budget fits every machine either.
 
 **Fix.** Each monitor keeps each clause's `Effort`: events looked at, records reached and questions asked, charged after every call, also when the call ends in a wait. A clause may take any amount while the monitor keeps up.
-If the monitor is 2 s late and does not gain, a clause that is over its share gives way. Its triggers that need a search get a gap, and at twice its share all do. They are kept, and judged again as a flood's are.
+If the monitor is 3.5 s late and does not gain, a clause that is over its share gives way. Its triggers that need a search get a gap, and at twice its share all do. They are kept, and judged again as a flood's are.
 
 | Guard | Why |
 |---|---|
@@ -19,9 +19,16 @@ If the monitor is 2 s late and does not gain, a clause that is over its share gi
 
 The old budget stays, since it also bounds a replay, which is never late.
 
-**Test.** `CostlyRuleTest`, whose first case fails without the fix. Both scripts pass, with no trigger of the other rule under a gap. In stress-3 the longest lag fell from 12.0 s to 1.9 s.
+**Test.** `CostlyRuleTest`, whose first case fails without the fix. Both scripts pass, with no trigger of the other rule under a gap.
 
 **Cost.** Two readings of the clock for each trigger. A costly rule's triggers on a hot key are not kept, so those that give way stay unchecked. Before, late checking might have reached them.
 
 **Wrong guesses.** We first counted only work. That mended stress-3 and not [K12](K12-flood.md), where cold monitors took 10 ms for what warm ones do in 0.1 ms. So the time of searches and chains is measured too.
 Time alone would not do, since it leaves out what a question costs the monitor that answers. A clause that had given way also kept its whole share at first, and its retries made the monitor late again every 10 s.
+
+## What the fix broke at first
+
+`lab/check pekko-moving` on 3 cores then left 480 of 5,572 triggers unchecked, with one ordinary rule. Three of its reports also never gained their late match, since their triggers had given way.
+The first limits, 2 s and 30% of a thread, had come from the flood, and a starved monitor passes both in any short delay.
+
+Now they hold only for a clause that makes many reports, and others get 3.5 s and 60%. No clause gives way if there is no other rule, and no trigger whose report may still grow. `CostlyRuleTest` has a case for each of the last two.
