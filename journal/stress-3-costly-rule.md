@@ -8,7 +8,7 @@
 No fixed budget fits every machine either.
 
 **Fix.** Each monitor keeps each clause's `Effort`: events looked at, records reached and questions asked, charged after every call, also when the call ends in a wait. A clause may take any amount while the monitor keeps up.
-If the monitor is 3.5 s late and does not gain, a clause that is over its share gives way. Its triggers that need a search get a gap, and at twice its share all do. They are kept, and judged again as a flood's are.
+If the monitor is 2 s late and does not gain, a clause that is over its share gives way. Its triggers that need a search get a gap, and at twice its share all do. They are kept, and judged again as a flood's are.
 
 | Guard | Why |
 |---|---|
@@ -31,4 +31,4 @@ Time alone would not do, since it leaves out what a question costs the monitor t
 `lab/check pekko-moving` on 3 cores then left 480 of 5,572 triggers unchecked, with one ordinary rule. Three of its reports also never gained their late match, since their triggers had given way.
 The first limits, 2 s and 30% of a thread, had come from the flood, and a starved monitor passes both in any short delay.
 
-Now they hold only for a clause that makes many reports, and others get 3.5 s and 60%. No clause gives way if there is no other rule, and no trigger whose report may still grow. `CostlyRuleTest` has a case for each of the last two.
+Now they hold only for a clause that makes many reports, or whose counted work is over its share. One that only takes much time gets 3.5 s and 60%. We tried those for counted work too, and in stress-3 the leader then flagged 58 triggers of the other rule. No clause gives way if there is no other rule, and no trigger whose report may still grow. `CostlyRuleTest` has a case for each of the last two.

@@ -34,7 +34,7 @@ public final class Timing {
   /** An archive that has not answered by now is taken to hold nothing. */
   public static final long ARCHIVE_AWAITED = PROMISE * 25 / 100;
 
-  /** On a monitor that is this late, a clause that floods it with reports gives way. */
+  /** On a monitor that is this late, a clause that floods it or overspends gives way. */
   public static final long GIVING_WAY = PROMISE * 20 / 100;
 
   /** One that is no later than this has time for such a clause again. */

@@ -24,7 +24,7 @@ final class Effort {
    */
   private static final int MANY_CHAINS = 40;
 
-  /** Any other gives way only on a monitor that is this late, since most delays pass. */
+  /** A clause that only takes much time gives way at this lag, since most such delays pass. */
   private static final long LAG_MAX = Timing.PROMISE * 35 / 100;
 
   /** A clause that has given way gets this much less of both. */
@@ -67,7 +67,10 @@ final class Effort {
   private long judgedAtReview;
   private long sampledAt;
   private long judgedAtSample;
-  private boolean reportsMuch;
+
+  /** Whether its chains or its work are too much, and not only the time that they take here. */
+  private boolean isHeavy;
+
   private boolean losesGround;
   private long suspectedUntil;
   private boolean isShortOfTime;
@@ -149,10 +152,10 @@ final class Effort {
     work = Math.min((long) ((double) work * kept), 3 * workShare(sharers));
     micros = (long) ((double) micros * kept);
     // A clause that has given way begins few chains, however often it is broken.
-    reportsMuch = chains >= MANY_CHAINS || (reportsMuch && isSuspected());
+    isHeavy = chains >= MANY_CHAINS || (isSuspected() ? isHeavy : work > workShare(sharers));
     chains *= kept;
     measurePace(now, judged, covered);
-    long lagMax = reportsMuch ? Timing.GIVING_WAY : LAG_MAX;
+    long lagMax = isHeavy ? Timing.GIVING_WAY : LAG_MAX;
     isShortOfTime =
         isSuspected() ? now - covered > lagMax * 3 / 4 : now - covered > lagMax && losesGround;
   }
@@ -186,7 +189,7 @@ final class Effort {
 
   /** Of several clauses that take a little time each, none is to blame. */
   private long timeShare() {
-    return (long) (TIME_SHARE * REMEMBERED_MICROS) / (reportsMuch ? 2 : 1) / cut();
+    return (long) (TIME_SHARE * REMEMBERED_MICROS) / (isHeavy ? 2 : 1) / cut();
   }
 
   private int cut() {
