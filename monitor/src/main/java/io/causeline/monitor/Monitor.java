@@ -145,7 +145,7 @@ public final class Monitor implements AutoCloseable {
   private void lockFolder() throws IOException {
     Path lock = Files.createDirectories(config.dir()).resolve("lock");
     if (!Files.exists(lock) && !Files.exists(config.dir().resolve("log"))) {
-      // No monitor has run here. A backup from before 0.3.1 would otherwise pass for an upgrade.
+      // No monitor has run here. A backup from before 0.4.0 would otherwise pass for an upgrade.
       RaftLedger.noteCopied(config.dir().resolve("ledger"));
     }
     FileChannel file =
