@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME
+"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [decided]
 
 A case is cases/NAME.scala, with cases/NAME.rules or else cases/paid.rules. It runs under the agent
 against one monitor. The program prints the right verdict for each trigger, and this script compares
 those with the reports and gaps. A program that looks for harm is first run with no agent, where it must
 find none. The ports are PORT to PORT+9. CONTROL=1 leaves the trigger out, and SHOW=1 prints the reports.
+A gap may stand in for a verdict, unless `decided` is given.
 
 The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case could not be run.
 """
@@ -120,7 +121,7 @@ def covers(gap, rule, key):
     )
 
 
-def compare(expected, reports, gaps):
+def compare(expected, reports, gaps, decided):
     reported = {(report["rule"], report["bindings"].get("k")) for report in reports}
     outcomes = collections.defaultdict(collections.Counter)
     for rule, key, verdict in expected:
@@ -141,10 +142,10 @@ def compare(expected, reports, gaps):
     print(
         f"{total['false reports']} false reports and {total['silent misses']} silent misses in {len(expected)} verdicts"
     )
-    return total["false reports"] + total["silent misses"]
+    return total["false reports"] + total["silent misses"] + decided * total["under a gap"]
 
 
-def run(name, port, work):
+def run(name, decided, port, work):
     class_path = build(name, work)
     looks_for_harm = "extends Harm" in (HERE / f"cases/{name}.scala").read_text()
     if looks_for_harm and play("no agent", class_path)[1]:
@@ -176,16 +177,17 @@ def run(name, port, work):
         wait_until_checked(cluster)
         if os.environ.get("SHOW"):
             print(must("./causeline", "reports", *cluster), must("./causeline", "gaps", *cluster))
-        return compare(expected, listed("reports", cluster), listed("gaps", cluster))
+        return compare(expected, listed("reports", cluster), listed("gaps", cluster), decided)
     finally:
         subprocess.run(["./causeline", "down", *cluster], capture_output=True, check=False)
 
 
 def main():
-    if len(sys.argv) != 2 or not os.environ.get("PORT", "").isdigit():
+    decided = sys.argv[2:] == ["decided"]
+    if len(sys.argv) != 2 + decided or not os.environ.get("PORT", "").isdigit():
         give_up(__doc__)
     with tempfile.TemporaryDirectory(prefix="agent-case-") as work:
-        return 1 if run(sys.argv[1], int(os.environ["PORT"]), pathlib.Path(work)) else 0
+        return 1 if run(sys.argv[1], decided, int(os.environ["PORT"]), pathlib.Path(work)) else 0
 
 
 if __name__ == "__main__":

@@ -133,10 +133,32 @@ public final class LifecycleHooks {
     }
   }
 
-  /** The framework only logs what is thrown as an actor recovers, stops or is about to restart. */
+  /** A suspended parent takes a failure up later, within some other signal. */
+  @Hook(in = "actor.dungeon.FaultHandling", method = "handleFailure")
+  public static final class ChildFailure {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Carrier failure) {
+      Arrivals.supervise(failure);
+    }
+  }
+
+  /** Persistence only logs these. Any other throw may yet be caught by the actor's own override. */
+  @Hook(in = "actor.Actor", method = "aroundReceive")
+  public static final class RecoveryFailure {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Argument(1) Object message, @Thrown @Nullable Throwable failure) {
+      if (failure != null
+          && (Framework.isA(message.getClass(), "persistence.PersistentRepr")
+              || Framework.isA(message.getClass(), "persistence.SnapshotOffer"))) {
+        fail(failure);
+      }
+    }
+  }
+
+  /** The framework only logs what is thrown as an actor stops or is about to restart. */
   @Hook(
       in = {"actor.Actor", TypedActor.ADAPTER},
-      method = {"aroundReceive", "aroundPostStop", "aroundPreRestart"})
+      method = {"aroundPostStop", "aroundPreRestart"})
   public static final class LastFailure {
     @OnMethodExit(onThrow = true)
     public static void exit(@Thrown @Nullable Throwable failure) {

@@ -236,6 +236,10 @@ public final class Activation {
       open();
       failed = true;
       Node.recorder().fail(frame.context, cell(), failure);
+      if (!inStep) {
+        // The restart that follows belongs to this, as to a failure that it has escalated.
+        reached();
+      }
     }
   }
 

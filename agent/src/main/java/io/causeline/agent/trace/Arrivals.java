@@ -77,6 +77,15 @@ public final class Arrivals {
     return frame;
   }
 
+  /** Makes a child's failure the cause of what its parent, the running actor, does about it. */
+  public static void supervise(Carrier failure) {
+    Frame frame = Frames.current().top();
+    if (frame.mode == Mode.ACTOR) {
+      Stamps.copy(failure, frame);
+      frame.activation.enterForMessage();
+    }
+  }
+
   /** Enters an actor whose {@code Props} have thrown, if nothing has shown its class yet. */
   public static void failedToBeMade(Frame frame) {
     Cell cell = frame.cell;
