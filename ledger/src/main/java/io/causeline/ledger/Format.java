@@ -6,10 +6,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The version of everything that the ledger stores and sends. The data folder, the database and
  * each Raft entry carry it, and so does each call between monitors. A release reads what earlier
- * ones stored, but works only beside monitors of its own format.
+ * ones stored, but works only beside monitors of its own format. It must also rise whenever an
+ * entry does something else than before, or two releases would store different things for one log.
  */
 public final class Format {
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   /** Data from a later release, which this one could only misread. */
   static final class TooNew extends RuntimeException {

@@ -62,6 +62,19 @@ public final class RenewedCredentials {
     return new Trust();
   }
 
+  /**
+   * The same for BoringSSL, which would name the authorities of its start to every client. A client
+   * sends no certificate of an authority that is not named, unless none is.
+   */
+  public X509TrustManager trustNamingNone() {
+    return new Trust() {
+      @Override
+      public X509Certificate[] getAcceptedIssuers() {
+        return new X509Certificate[0];
+      }
+    };
+  }
+
   /** Checks the other end now, and gives the means to do so while its connection lasts. */
   public Recheck requireTrusted(Certificate[] chain) throws SSLPeerUnverifiedException {
     return new Recheck(trust(), chain);
@@ -144,7 +157,7 @@ public final class RenewedCredentials {
     }
   }
 
-  private final class Trust implements X509TrustManager {
+  private class Trust implements X509TrustManager {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type)
         throws CertificateException {

@@ -31,7 +31,7 @@ class StoredFormatTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-2.zip"})
+  @ValueSource(strings = {"format-1.zip", "format-2.zip", "format-3.zip"})
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
         var zip = FileSystems.newFileSystem(KEPT.resolveSibling(kept))) {
@@ -76,7 +76,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-3")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-4")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -92,16 +92,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 3"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 4"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-4"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-5"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 4, from release 9.9");
+          .hasMessageContaining("has stored format 5, from release 9.9");
     }
   }
 
@@ -148,7 +148,7 @@ class StoredFormatTest {
     ledger
         .submit(
             new Findings(
-                Samples.reports(2 * round, 2 * round + 3).reports(),
+                Samples.reports(2 * round, 2 * round + 2).reports(),
                 List.of(
                     Samples.gap("g", null, Samples.report(8), Samples.report(9)),
                     Samples.keyedGap("k", round, round + 2)),
@@ -157,6 +157,7 @@ class StoredFormatTest {
                 Map.of(),
                 OpenSince.of("r" + round, 7, 5 + round)))
         .get();
-    ledger.deleteReports(List.of(Samples.id(2 * round + 2))).get();
+    ledger.submit(Samples.reports(20 + round, 21 + round)).get();
+    ledger.deleteReports(List.of(Samples.id(20 + round))).get();
   }
 }

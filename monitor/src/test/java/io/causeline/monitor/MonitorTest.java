@@ -152,6 +152,17 @@ class MonitorTest extends WithMonitors {
   }
 
   @Test
+  void anAgentOfANewAuthorityGetsInWithNoRestart() throws Exception {
+    start(1);
+
+    TestCredentials.issue(folder);
+
+    try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {
+      assertThat(ask(agent, Frames.encode(new Frame.Ack(1)))).isInstanceOf(Frame.Refused.class);
+    }
+  }
+
+  @Test
   void aConnectedAgentHearsOfANewMonitor() throws IOException {
     ApiClient client = start(1);
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {

@@ -6,6 +6,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 
 /** Credentials for tests. */
 public final class TestCredentials {
@@ -15,7 +16,7 @@ public final class TestCredentials {
   public static void issue(Path folder) throws Exception {
     X509Bundle authority =
         new CertificateBuilder()
-            .subject("CN=test")
+            .subject("CN=" + UUID.randomUUID())
             .setIsCertificateAuthority(true)
             .buildSelfSigned();
     for (Access role : Access.values()) {

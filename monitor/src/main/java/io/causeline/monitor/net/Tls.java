@@ -38,6 +38,6 @@ final class Tls {
 
   private static SslContext finish(SslContextBuilder builder, RenewedCredentials own)
       throws SSLException {
-    return builder.trustManager(own.trust()).protocols("TLSv1.3").build();
+    return builder.trustManager(own.trustNamingNone()).protocols("TLSv1.3").build();
   }
 }

@@ -20,7 +20,7 @@ public enum Topic {
   CHAIN_PART_WANTED,
   CHAIN_PART;
 
-  public static final int PROTOCOL_VERSION = 3;
+  public static final int PROTOCOL_VERSION = 4;
 
   private static final Topic[] ALL = values();
 

@@ -1,0 +1,12 @@
+# ops-2: a new authority locked every agent out
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** The authority was changed by the manual's steps. The agents were cut off once the old one was taken out, and never got back in: `certificate_required`, until the monitors were restarted.
+
+**Cause.** BoringSSL names the authorities of its start in each request for a certificate, and the JDK's client sends none that is not of those. Monitors ignore that list, and agents did not.
+No test saw it, since all the tests' authorities had one name. [The fix of kept-8](kept-8-open-connections.md) made it show at once, and not at the next reconnection.
+
+**Fix.** The ports for agents and monitors name no authority. That also lets in agents that are deployed already.
+
+**Tests.** `MonitorTest.anAgentOfANewAuthorityGetsInWithNoRestart`, seen failing, and `lab/finds/run ops-2`. **Cost.** None.

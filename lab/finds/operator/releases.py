@@ -1,0 +1,88 @@
+"""Earlier releases, a webhook's receiver and each monitor's feed, for the scripts about upgrades."""
+
+import glob
+import http.server
+import json
+import os
+import pathlib
+import subprocess
+import threading
+
+from rig import ROOT, until
+
+COMMITS = {"0.1.0": "b2c270c", "0.2.0": "f7636bf9", "0.3.0": "336f6892"}
+
+
+def release(rig, name):
+    """Its program and its folder. OLD_030 may name a checkout of 0.3.0; otherwise one is built."""
+    checkout = pathlib.Path(os.environ.get("OLD_" + name.replace(".", "")) or rig.work / name)
+    if not checkout.exists():
+        subprocess.run(["git", "clone", "-q", ROOT, checkout], check=True)
+        subprocess.run(["git", "-C", checkout, "checkout", "-q", COMMITS[name]], check=True)
+    subprocess.run([checkout / "causeline", "--version"], check=True, stdout=subprocess.DEVNULL)
+    home = pathlib.Path(max(glob.glob(f"{checkout}/build/[0-9]*"), key=os.path.getmtime))
+    return str(home / "causeline"), home
+
+
+def fetch(rig, index, path):
+    answer = until(lambda: rig.get(index, path), 30)
+    if answer is None:
+        raise SystemExit(print(f"monitor {index} does not answer {path}") or 2)
+    return answer
+
+
+def leader(rig):
+    monitors = fetch(rig, next(iter(rig.monitors)), "status")["monitors"]
+    (name,) = [one["name"] for one in monitors if one["leader"]]
+    return next(index for index in rig.monitors if rig.address(index) == name)
+
+
+def feed(rig, index, after=0):
+    """Each item by its position, as its kind and its body."""
+    items = {}
+    while True:
+        page = fetch(rig, index, f"changes?after={after}&limit=500")
+        for change in page["changes"]:
+            kind = "report" if "report" in change else "gap"
+            items[change["position"]] = kind, change[kind]
+        after = page["next"]
+        if not page["more"]:
+            return items
+
+
+def equal_feeds(rig, limit=20):
+    """Whether all monitors give one feed. It asks again, since the feed may be moving."""
+
+    def equal():
+        feeds = [feed(rig, index) for index in rig.monitors]
+        return all(one == feeds[0] for one in feeds)
+
+    return bool(until(equal, limit))
+
+
+class Receiver:
+    """Notes the ids of the reports that it takes. It answers 503 while it is not `open`."""
+
+    def __init__(self, port):
+        self.url, self.open, self.ids = f"http://127.0.0.1:{port}/hook", True, []
+        receiver = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                taken = receiver.open
+                if taken:
+                    receiver.ids += [one for group in body["reports"] for one in group["ids"]]
+                self.send_response(200 if taken else 503)
+                self.send_header("Content-Length", "0")
+                self.end_headers()
+
+            def log_message(self, *_):
+                pass
+
+        self.server = http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler)
+        threading.Thread(target=self.server.serve_forever, daemon=True).start()
+
+    def close(self):
+        self.server.shutdown()
+        self.server.server_close()
