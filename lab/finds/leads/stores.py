@@ -1,9 +1,9 @@
-"""Starts programs/Stores.java as harness.Run.start does Fleet."""
+"""Starts another of the programs as harness.Run.start does Fleet."""
 
 from harness import Program
 
 
-def start(run, name, number, seeds=(0,), system="shop", options=()):
+def start(run, name, number, seeds=(0,), system="shop", options=(), main="Stores"):
     (run.work / "journal").mkdir(exist_ok=True)
     command = [
         "java",
@@ -15,7 +15,7 @@ def start(run, name, number, seeds=(0,), system="shop", options=()):
         *options,
         "-cp",
         run.class_path,
-        "Stores",
+        main,
         name,
         system,
         run.address(number),
@@ -23,6 +23,6 @@ def start(run, name, number, seeds=(0,), system="shop", options=()):
     ]
     program = Program(name, command, run.work / f"{name}-{len(run.programs)}.log")
     run.programs.append(program)
-    program.wait_for("stores")
+    program.wait_for(main.lower())
     program.wait_for("up")
     return program

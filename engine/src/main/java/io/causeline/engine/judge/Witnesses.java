@@ -151,16 +151,21 @@ final class Witnesses {
         || through.namesEntity(actor);
   }
 
-  /** An entity of another cluster can have the same identity. A spare sender has no record. */
+  /**
+   * An actor of another cluster, or with another journal, can have the same identity. A spare
+   * sender has no record.
+   */
   private boolean isOwn(long record, long actor, int cell) {
     if (actor != row.actor(cell)) {
       return false;
     }
     Role role = key.type(cell).role;
+    int node = Stamp.node(Math.abs(record));
+    int own = Stamp.node(row.id(cell));
     return record == Stamp.NONE
-        || role.nature() != Role.Nature.ENTITY
-        || key.coverage.shareCluster(
-            Stamp.node(Math.abs(record)), role.home(), Stamp.node(row.id(cell)), role.home());
+        || node == own
+        || (role.nature() == Role.Nature.ENTITY
+            && key.coverage.shareCluster(node, role.home(), own, role.home()));
   }
 
   /**

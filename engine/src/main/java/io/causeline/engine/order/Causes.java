@@ -26,12 +26,12 @@ public final class Causes {
   private Reached.@Nullable Visit found;
 
   private Causes(
-      Graph graph, @Nullable Vertex from, Vertex to, @Nullable Through through, int limit) {
+      Graph graph, @Nullable Vertex from, Vertex to, @Nullable Passage passage, int limit) {
     this.graph = graph;
     this.from = from;
     this.limit = limit;
     lastClock = to.clock;
-    passage = from == null ? null : new Passage(graph, from, to, through);
+    this.passage = passage;
     walk.add(to, null);
   }
 
@@ -43,7 +43,15 @@ public final class Causes {
     if (to == null) {
       return graph.isLost(b, a.clock) ? Order.unknown(Doubt.ORDER) : Order.NO;
     }
-    return new Causes(graph, a, to, through, graph.budget).decide(a);
+    return OwnActors.prove(
+        graph,
+        a,
+        to,
+        through,
+        own -> {
+          Passage passage = new Passage(graph, a, to, through, own);
+          return new Causes(graph, a, to, passage, graph.budget).decide(a);
+        });
   }
 
   /** A record and its nearest causes, as far as they can be found. */

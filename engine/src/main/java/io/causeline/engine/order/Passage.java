@@ -22,6 +22,7 @@ final class Passage {
   private final Vertex from;
   private final Vertex to;
   private final @Nullable Through through;
+  private final OwnActors ownActors;
 
   /** The records between the two events on their own threads' strands. */
   private final LongSet ownStrands = new LongOpenHashSet(0);
@@ -33,11 +34,12 @@ final class Passage {
   @Nullable Doubt doubt;
 
   /** With no {@code through}, every record may be passed. */
-  Passage(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
+  Passage(Graph graph, Vertex from, Vertex to, @Nullable Through through, OwnActors ownActors) {
     this.graph = graph;
     this.from = from;
     this.to = to;
     this.through = through;
+    this.ownActors = ownActors;
     if (through != null && isThreads(from)) {
       Cone strand =
           graph.resume(
@@ -77,7 +79,7 @@ final class Passage {
     Answer own =
         isThreads(record)
             ? isOnOwnStrand(record, mayAsk)
-            : sameActor(record, from).or(sameActor(record, to));
+            : ownActors.include(graph, record, from).or(ownActors.include(graph, record, to));
     if (own == Answer.NO && (mayBeOne(record, from) || mayBeOne(record, to))) {
       own = Answer.UNKNOWN;
     }
@@ -116,22 +118,6 @@ final class Passage {
       }
     }
     return Answer.UNKNOWN;
-  }
-
-  /** An entity is known by its id, whose form may have changed between the two records. */
-  private Answer sameActor(Vertex record, Vertex end) {
-    Role one = record.type.role;
-    Role other = end.type.role;
-    if (record.namesakes() == end.namesakes()) {
-      boolean same =
-          one.nature() != Role.Nature.ENTITY
-              || graph.coverage.shareCluster(record.node(), one.home(), end.node(), other.home());
-      return same ? Answer.YES : Answer.UNKNOWN;
-    }
-    boolean comparable =
-        one.idComparable() && other.idComparable() && one.idScheme() == other.idScheme();
-    boolean entities = one.nature() == Role.Nature.ENTITY && other.nature() == Role.Nature.ENTITY;
-    return !comparable && entities && one.kind().equals(other.kind()) ? Answer.UNKNOWN : Answer.NO;
   }
 
   /** A long task may or may not act for the actor that gave it. */

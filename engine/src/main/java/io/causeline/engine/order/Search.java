@@ -51,7 +51,7 @@ public final class Search {
   private static final int LIMIT_MAX = 4096;
   private static final int ROUNDS_MAX = 400;
 
-  private record Key(long a, long b, @Nullable Through through) {}
+  private record Key(long a, long b, @Nullable Through through, OwnActors own) {}
 
   /** A record that the backward side has yet to reach, from one that it has. */
   private record Link(long record, Reached.Visit from) {}
@@ -100,13 +100,13 @@ public final class Search {
   private boolean extended;
   private @Nullable Order result;
 
-  private Search(Graph graph, Vertex from, Vertex to, @Nullable Through through) {
+  private Search(Graph graph, Vertex from, Vertex to, @Nullable Through through, OwnActors own) {
     this.graph = graph;
     this.from = from;
     this.to = to;
     skew = graph.skewSince(Math.min(from.clock, to.clock));
     fall = graph.fallSince(Math.min(from.clock, to.clock));
-    passage = new Passage(graph, from, to, through);
+    passage = new Passage(graph, from, to, through, own);
     since = from.clock - skew;
     earliest = from.clock - fall;
     old = graph.isOld(since);
@@ -133,9 +133,16 @@ public final class Search {
     if (a.clock > later.clock + graph.fallSince(later.clock)) {
       return Order.NO;
     }
-    return graph
-        .resume(new Key(a.id, b, through), () -> new Search(graph, a, later, through))
-        .run();
+    return OwnActors.prove(
+        graph,
+        a,
+        later,
+        through,
+        own ->
+            graph
+                .resume(
+                    new Key(a.id, b, through, own), () -> new Search(graph, a, later, through, own))
+                .run());
   }
 
   private Order run() {
