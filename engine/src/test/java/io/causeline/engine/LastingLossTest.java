@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A loss that a node declares in batch after batch is one gap, which is open while it lasts. */
@@ -104,6 +105,67 @@ class LastingLossTest {
     end(scene.east, "exits");
 
     assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null && gap.nodes() == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "exits, before",
+    "is killed, before",
+    "leaves its cluster, before",
+    "falls silent, before",
+    "exits, meanwhile",
+    "is killed, meanwhile",
+    "leaves its cluster, meanwhile"
+  })
+  void soItDoesIfThatNodeEndsInTimeThatIsPutAside(String how, String met) {
+    scene.west.hasPeerWithNoAgent(met.equals("before"));
+    scene.pass(ofSeconds(3));
+    scene.judgesNothing = true;
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(4));
+    end(scene.west, how);
+    scene.skip(ofSeconds(1));
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lives on", "exits", "knows it until later"})
+  void aPeerThatGoesInTimeThatIsPutAsideLeavesNoOpenGap(String witness) {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.judgesNothing = true;
+    scene.pass(ofSeconds(3));
+    scene.west.hasPeerWithNoAgent(witness.endsWith("later"));
+    scene.pass(ofSeconds(3));
+    if (witness.equals("exits")) {
+      end(scene.west, witness);
+    }
+    scene.skip(ofSeconds(1));
+    scene.pass(ofSeconds(10));
+    if (witness.endsWith("later")) {
+      assertThat(scene.gaps()).noneMatch(gap -> gap.reason().contains("nodes gone"));
+      scene.west.hasPeerWithNoAgent(false);
+    }
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"is killed", "falls silent"})
+  void aPeerStaysAGapIfTheMonitorsRestartWhileTheyWaitForTheNodeThatKnewIt(String how) {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.west.delayed = true;
+    scene.pass(ofSeconds(3));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    end(scene.west, how);
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class GapBook {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final NodeGaps nodeGaps;
+  private final PeerWitnesses witnesses;
   private final Map<TriggerGaps.Subject, TriggerGaps> triggers = new LinkedHashMap<>();
   private final Incidents incidents = new Incidents();
   private final PassedTime passed = new PassedTime();
@@ -46,7 +47,8 @@ public final class GapBook {
   public GapBook(Plan plan, Roster roster) {
     this.plan = plan;
     this.roster = roster;
-    nodeGaps = new NodeGaps(gaps, progress, roster, incidents);
+    witnesses = new PeerWitnesses(progress, roster);
+    nodeGaps = new NodeGaps(gaps, progress, roster, incidents, witnesses);
   }
 
   public void rulesChanged() {
@@ -69,6 +71,7 @@ public final class GapBook {
         addUnreadableTriggers(slot.check, remark);
       }
     }
+    witnesses.add(outline.extent(), outline.remarks(), false);
     progress.reach(end);
   }
 
@@ -77,6 +80,7 @@ public final class GapBook {
    * cannot read needs a gap. So does a loss that reaches back from a slice that the first lacked.
    */
   public void addLate(Outline outline) {
+    witnesses.add(outline.extent(), outline.remarks(), true);
     boolean whole = outline.extent().whole();
     for (Remark remark : outline.remarks()) {
       boolean isLoss =
@@ -90,8 +94,9 @@ public final class GapBook {
     }
   }
 
-  /** Takes a time that is put aside, in which nodes may have joined. */
+  /** Takes a time that is put aside, in which nodes may have joined or lost sight of a peer. */
   public void addUnreadJoins(long from, long to) {
+    witnesses.skipTo(to);
     Map<String, Long> installedAt = new LinkedHashMap<>();
     plan.edition().rules().forEach(it -> installedAt.put(it.rule().name(), it.installedAt()));
     for (NodeState node : roster.all()) {

@@ -48,14 +48,15 @@ final class NodeGaps {
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
 
-  NodeGaps(Gaps gaps, Progress progress, Roster roster, Incidents incidents) {
+  NodeGaps(
+      Gaps gaps, Progress progress, Roster roster, Incidents incidents, PeerWitnesses witnesses) {
     this.incidents = incidents;
     this.gaps = gaps;
     this.progress = progress;
     this.roster = roster;
     declared = new DeclaredLosses(progress::reached);
     peers = new UnmonitoredPeers(declared);
-    leftPeers = new LeftPeers(gaps, progress, roster);
+    leftPeers = new LeftPeers(gaps, witnesses, roster);
   }
 
   /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
@@ -146,7 +147,6 @@ final class NodeGaps {
         addTimeBeforeJoining(remark, reason);
       }
       case UNMONITORED_PEER -> {
-        leftPeers.add(remark);
         if (!remark.reason().equals(Notice.Loss.LOST_SIGHT)) {
           peers.add(remark);
         }

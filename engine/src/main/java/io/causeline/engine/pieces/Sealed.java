@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param pieces by node and number
  * @param holes the times of the nodes whose pieces are not all here
- * @param foretold the losses in its time that a piece of a later slice declares
+ * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
  */
 public record Sealed(

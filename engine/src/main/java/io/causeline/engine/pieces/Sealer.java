@@ -48,6 +48,7 @@ public final class Sealer {
     long latestEarlier = 0;
     List<NodeState> missing = new ArrayList<>();
     List<BatchHeader> later = new ArrayList<>();
+    List<Remark> foretold = new ArrayList<>();
     for (NodeState node : situation.roster()) {
       if (node.joinedAt() > Slices.lastMicro(slice)) {
         lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);
@@ -65,6 +66,7 @@ public final class Sealer {
           BatchHeader newest = index.newest(node.id());
           if (newest != null && newest.slice() < slice) {
             latestEarlier = Math.max(latestEarlier, latestOfNode(newest));
+            foretold.addAll(lastWordOfPeer(newest, slice));
           }
           lastSlice = isSilentIn(node, slice) ? lastSlice : slice;
         }
@@ -85,12 +87,22 @@ public final class Sealer {
       holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
     }
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Remark::node));
+    foretold.addAll(lossesIn(slice, lastSlice, later));
     return new Sealed(
-        extent(slice, lastSlice, lacking, latestEarlier, pieces),
-        pieces,
-        holes,
-        lossesIn(slice, lastSlice, later),
-        changes);
+        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, foretold, changes);
+  }
+
+  /** A monitor may have restarted while it waited here, and no checkpoint has that word. */
+  private static List<Remark> lastWordOfPeer(BatchHeader last, long slice) {
+    List<Remark> words = new ArrayList<>();
+    for (Notice notice : last.notices()) {
+      if (notice instanceof Notice.Loss loss
+          && loss.scope() == Notice.Scope.PEER
+          && loss.to() + Timing.RETRY >= Slices.firstMicro(slice)) {
+        words.add(Remark.of(last.node(), loss));
+      }
+    }
+    return words;
   }
 
   /**

@@ -19,7 +19,8 @@ class NodeGapsTest {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final Roster roster = new Roster();
-  private final NodeGaps nodeGaps = new NodeGaps(gaps, progress, roster, new Incidents());
+  private final NodeGaps nodeGaps =
+      new NodeGaps(gaps, progress, roster, new Incidents(), new PeerWitnesses(progress, roster));
 
   @Test
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {
