@@ -81,7 +81,7 @@ final class Collector {
         checkedThrough.put(partition.number, through);
         openSince = openSince.mergedWith(partition.census(plan, visit));
       }
-      lateChecking.review(partition, situation.rosterTime(), checkedLate);
+      lateChecking.review(partition, all, situation.rosterTime(), checkedLate);
     }
     return new Findings(
         reports,

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.state.Stash;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -7,6 +8,7 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ final class Copy {
     IN_AN_EARLIER_ONE
   }
 
-  final Pages snapshot;
+  final Stash snapshot;
   final long slice;
 
   /** The nodes whose pieces were missing, and whether any slice was put aside. */
@@ -45,7 +47,7 @@ final class Copy {
 
   private boolean saved;
 
-  Copy(Pages snapshot, long slice) {
+  Copy(Stash snapshot, long slice) {
     this.snapshot = snapshot;
     this.slice = slice;
   }
@@ -75,14 +77,14 @@ final class Copy {
   }
 
   static void write(@Nullable Copy copy, boolean whole, ByteWriter out) {
-    if (copy == null) {
+    if (copy == null || copy.snapshot.isLost()) {
       out.int8(Stored.NONE.ordinal());
       return;
     }
     if (copy.saved && !whole) {
       out.int8(Stored.IN_AN_EARLIER_ONE.ordinal());
     } else {
-      out.int8(Stored.HERE.ordinal()).blob(copy.snapshot);
+      out.int8(Stored.HERE.ordinal()).blob(copy.snapshot.read());
     }
     copy.saved = true;
     out.varint(copy.slice).varint(copy.lastLackAt).int8(copy.skipped ? 1 : 0);
@@ -94,7 +96,7 @@ final class Copy {
   }
 
   /** {@code earlier} is what the checkpoint before this one held. */
-  static @Nullable Copy read(@Nullable Copy earlier, ByteReader in) {
+  static @Nullable Copy read(@Nullable Copy earlier, ByteReader in, Function<Pages, Stash> keep) {
     Stored stored = in.oneOf(Stored.values());
     if (stored == Stored.NONE) {
       return null;
@@ -103,7 +105,9 @@ final class Copy {
     }
     Copy copy =
         new Copy(
-            stored == Stored.HERE ? in.pages(in.count()) : Objects.requireNonNull(earlier).snapshot,
+            stored == Stored.HERE
+                ? keep.apply(in.pages(in.count()))
+                : Objects.requireNonNull(earlier).snapshot,
             in.varint());
     copy.lastLackAt = in.varint();
     copy.skipped = in.int8() != 0;

@@ -30,7 +30,7 @@ enum HeapUse {
 
   /** Past the allowance, the use that takes the most gives way, where it is largest. */
   static void bound(List<Pass> all, long keysMax) {
-    double excess = Stream.of(values()).mapToDouble(use -> use.of(all)).sum() - keysMax;
+    double excess = inAll(all) - keysMax;
     if (excess <= 0) {
       return;
     }
@@ -43,6 +43,11 @@ enum HeapUse {
         most.giveUp.accept(pass);
       }
     }
+  }
+
+  /** What the passes take together, counted in keys. */
+  static double inAll(List<Pass> all) {
+    return Stream.of(values()).mapToDouble(use -> use.of(all)).sum();
   }
 
   private double of(Pass pass) {

@@ -20,6 +20,7 @@ import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.protocol.VertexReader;
+import io.causeline.engine.state.Chunks;
 import io.causeline.report.Findings;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
@@ -74,8 +75,10 @@ public final class KeyOwner {
     this.config = config;
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
-    passes = new Passes(config, roster, new Snapshots(plan, types));
-    lateChecking = new LateChecking(config, plan, roster, passes);
+    var memory = new Chunks(config.stateMemory);
+    var room = new LateRoom(config, memory);
+    passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
+    lateChecking = new LateChecking(config, plan, roster, passes, room);
     supply = new Supply(Request.Purpose.CHECKING, config);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
@@ -178,12 +181,12 @@ public final class KeyOwner {
     }
     questions.review(situation);
     List<Partition> all = List.copyOf(partitions.values());
+    lateChecking.keepWithinRoom(all);
     if (config.skipsWhenLate) {
       skipWhereLate(all, situation.rosterTime());
       flood.review(all, situation);
       reviewEfforts(all, situation.now());
     }
-    passes.boundKeys(allPasses().toList());
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation, config.checkedThrough.getAsLong());
     overlaps.answerAll(situation.now());
@@ -208,8 +211,7 @@ public final class KeyOwner {
 
   /** Puts aside, for late checking, all slices before this one that have not been taken. */
   public void skipTo(long slice) {
-    List<Partition> all = List.copyOf(partitions.values());
-    all.forEach(partition -> skip(partition, slice, all));
+    partitions.values().forEach(partition -> skip(partition, slice));
   }
 
   private void reviewEfforts(List<Partition> all, long now) {
@@ -224,24 +226,21 @@ public final class KeyOwner {
 
   private void skipWhereLate(List<Partition> all, long present) {
     for (Partition partition : all) {
-      skip(
-          partition,
-          partition.lateness.review(present, partition.covered, partition.frontier()),
-          all);
+      skip(partition, partition.lateness.review(present, partition.covered, partition.frontier()));
     }
     skips.follow(skips.ownTarget());
     for (Partition partition : all) {
       Lateness lateness = partition.lateness;
-      skip(partition, lateness.follow(present, partition.frontier(), skips.anyTarget()), all);
+      skip(partition, lateness.follow(present, partition.frontier(), skips.anyTarget()));
       partition.pass.answersOverdueBefore =
           lateness.answersOverdueBefore(
               partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
     }
   }
 
-  private void skip(Partition partition, long slice, List<Partition> all) {
+  private void skip(Partition partition, long slice) {
     if (partition.pass.nextSlice < slice) {
-      lateChecking.beforeSkipping(partition, slice, all);
+      lateChecking.beforeSkipping(partition, slice);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice, LackGaps.SKIPPED);
       skips.skipped(slice);
@@ -291,7 +290,7 @@ public final class KeyOwner {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
         skips.took(1.0 / all.size(), situation.rosterTime());
-        lateChecking.beforeTaking(partition, next.outline, all);
+        lateChecking.beforeTaking(partition, next.outline);
         if (!next.noted) {
           next.noted = true;
           gaps.add(next.outline);

@@ -33,20 +33,39 @@ final class LateChecking {
   private final Plan plan;
   private final Roster roster;
   private final Passes passes;
+  private final LateRoom room;
 
-  LateChecking(EngineConfig config, Plan plan, Roster roster, Passes passes) {
+  LateChecking(EngineConfig config, Plan plan, Roster roster, Passes passes, LateRoom room) {
     this.config = config;
     this.plan = plan;
     this.roster = roster;
     this.passes = passes;
+    this.room = room;
+  }
+
+  /** Call it before each turn. */
+  void keepWithinRoom(List<Partition> all) {
+    all.forEach(this::dropLostCopies);
+    room.tidy(all);
+    room.boundKeys(all).forEach(this::stop);
+  }
+
+  private void dropLostCopies(Partition partition) {
+    if (partition.parked != null && partition.parked.snapshot.isLost()) {
+      partition.parked = null;
+    }
+    if (partition.copy != null && partition.copy.snapshot.isLost()) {
+      stop(partition);
+      partition.copy = null;
+    }
   }
 
   /** Call it before a partition's pass takes a slice. */
-  void beforeTaking(Partition partition, Outline outline, List<Partition> all) {
+  void beforeTaking(Partition partition, Outline outline) {
     long until = Slices.lastMicro(outline.extent().lastSlice());
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.MISSING_PIECES && mayStillCome(remark)) {
-        noteHole(partition, remark.node(), until, all);
+        noteHole(partition, remark.node(), until);
       }
     }
     long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
@@ -71,7 +90,7 @@ final class LateChecking {
         && (node.status() != NodeState.Status.GONE || hole.to() < node.since() - CALM_MICROS);
   }
 
-  private void noteHole(Partition partition, int node, long until, List<Partition> all) {
+  private void noteHole(Partition partition, int node, long until) {
     if (awaits(partition.copy, node) || awaits(partition.parked, node)) {
       return;
     }
@@ -79,7 +98,7 @@ final class LateChecking {
     stop(partition);
     Copy copy = partition.copy;
     if (copy == null || !copy.nodes.contains(node)) {
-      copy = lack(partition, until, all);
+      copy = lack(partition, until);
     }
     NodeState state = roster.get(node);
     if (copy != null && state != null) {
@@ -98,38 +117,30 @@ final class LateChecking {
     return copy != null && copy.awaited.contains(node);
   }
 
-  void beforeSkipping(Partition partition, long toSlice, List<Partition> all) {
-    Copy copy = lack(partition, Slices.firstMicro(toSlice), all);
+  void beforeSkipping(Partition partition, long toSlice) {
+    Copy copy = lack(partition, Slices.firstMicro(toSlice));
     if (copy != null) {
       copy.skipped = true;
     }
   }
 
   /** Returns null if there is no copy, and no room for one. */
-  private @Nullable Copy lack(Partition partition, long until, List<Partition> all) {
+  private @Nullable Copy lack(Partition partition, long until) {
     Copy copy = partition.copy;
     // From a copy that only waits, a late pass would have to go through all of that silence again.
     boolean wanted = copy == null || (!copy.isDue() && copy.slice < partition.pass.nextSlice);
-    if (wanted && hasRoom(partition, all)) {
+    Copy fresh = wanted ? passes.copyOf(partition.pass) : null;
+    if (fresh != null) {
       if (copy != null) {
         partition.parked = partition.parked == null ? copy.moved() : partition.parked.absorb(copy);
       }
-      copy = new Copy(passes.copyOf(partition.pass), partition.pass.nextSlice);
+      copy = fresh;
       partition.copy = copy;
     }
     if (copy != null) {
       copy.lastLackAt = until;
     }
     return copy;
-  }
-
-  private boolean hasRoom(Partition partition, List<Partition> all) {
-    long taken =
-        all.stream()
-            .flatMap(other -> other.copies().stream())
-            .mapToLong(copy -> copy.snapshot.length())
-            .sum();
-    return taken + partition.pass.rows.arena().bytesHeld() <= config.sliceBytes / 2;
   }
 
   /** Makes a late pass due for each awaited node that has returned or ended. */
@@ -175,7 +186,8 @@ final class LateChecking {
   }
 
   /** Starts or ends the partition's late pass, if either is due. Its end adds to the gaps. */
-  void review(Partition partition, long present, List<Gap> checked) {
+  void review(Partition partition, List<Partition> all, long present, List<Gap> checked) {
+    dropLostCopies(partition);
     followAwaited(partition);
     Copy copy = partition.copy;
     Pass late = partition.latePass;
@@ -208,7 +220,7 @@ final class LateChecking {
       return;
     } else if (!copy.isDue()
         || !isCalm(frontier - copy.lastLackAt, present - frontier)
-        || !memory.canSpare(copy.snapshot.length() * 3L / 2)) {
+        || !room.mayStart(partition, copy, all)) {
       return;
     }
     partition.latePass = passes.restoreLate(partition, copy);

@@ -9,6 +9,7 @@ import io.causeline.engine.order.Roster;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.ShownSuspects;
+import io.causeline.engine.state.Stash;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -17,6 +18,7 @@ import io.causeline.wire.WireException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes passes, and shares the memory among them. */
 final class Passes {
@@ -24,13 +26,15 @@ final class Passes {
   private final Roster roster;
   private final Snapshots snapshots;
   private final Chunks chunks;
+  private final LateRoom room;
   private final RecentStates states;
 
-  Passes(EngineConfig config, Roster roster, Snapshots snapshots) {
+  Passes(EngineConfig config, Roster roster, Snapshots snapshots, Chunks chunks, LateRoom room) {
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
-    chunks = new Chunks(config.stateMemory);
+    this.chunks = chunks;
+    this.room = room;
     states = new RecentStates(config.sliceBytes / 32);
   }
 
@@ -63,8 +67,8 @@ final class Passes {
     Partition partition = new Partition(pass, checkedThrough);
     try {
       for (ByteReader in : readers) {
-        partition.copy = Copy.read(partition.copy, in);
-        partition.parked = Copy.read(partition.parked, in);
+        partition.copy = Copy.read(partition.copy, in, room::keep);
+        partition.parked = Copy.read(partition.parked, in, room::keep);
       }
     } catch (WireException unreadable) {
       close(pass);
@@ -74,7 +78,7 @@ final class Passes {
   }
 
   Pass restoreLate(Partition partition, Copy copy) {
-    List<ByteReader> readers = List.of(new ByteReader(copy.snapshot));
+    List<ByteReader> readers = List.of(new ByteReader(copy.snapshot.read()));
     return read(readers, partition.number, partition.suspects, (rule, clock) -> {});
   }
 
@@ -99,8 +103,13 @@ final class Passes {
     }
   }
 
-  Pages copyOf(Pass pass) {
-    return snapshots.write(pass, true, false).toPages();
+  /** Null if there is no room for it. */
+  @Nullable Copy copyOf(Pass pass) {
+    if (!room.mayKeep(pass.rows.arena().bytesHeld())) {
+      return null;
+    }
+    Stash snapshot = room.keep(snapshots.write(pass, true, false).toPages());
+    return snapshot.isLost() ? null : new Copy(snapshot, pass.nextSlice);
   }
 
   Checkpoint checkpoint(Partition partition, boolean whole) {
@@ -119,10 +128,6 @@ final class Passes {
 
   void close(Pass pass) {
     pass.close();
-  }
-
-  void boundKeys(List<Pass> all) {
-    HeapUse.bound(all, config.keysMax);
   }
 
   private Pass make(

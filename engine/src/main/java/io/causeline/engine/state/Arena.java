@@ -114,10 +114,11 @@ public final class Arena {
     long reserved = Arrays.stream(chunks).mapToLong(LongBuffer::capacity).sum();
     long doubled = Math.min(SMALL_CHUNK, FIRST_CHUNK + reserved);
     long step = Math.max(doubled, Long.highestOneBit(reserved / GROWTH_DIVISOR));
-    LongBuffer more =
-        chunks.length == CHUNKS_MAX || (givesWay && !memory.canSpare(0))
-            ? null
-            : memory.take((int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words)), words + 1);
+    if (chunks.length == CHUNKS_MAX || (givesWay && !memory.canSpare(0))) {
+      return false;
+    }
+    int wanted = (int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words));
+    LongBuffer more = givesWay ? memory.take(wanted, words + 1) : memory.claim(wanted, words + 1);
     if (more != null) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = more;

@@ -3,8 +3,10 @@ package io.causeline.engine.state;
 import io.causeline.engine.host.StateMemory;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chunks {
   private final StateMemory memory;
   private final NavigableMap<Integer, ArrayDeque<LongBuffer>> spareBySize = new TreeMap<>();
+  private final Set<Stash> stashes = new LinkedHashSet<>();
   private long words;
   private long spareWords;
   private boolean hostIsOut;
@@ -52,6 +55,24 @@ public final class Chunks {
     }
     giveBack(chunk.slice(wanted, chunk.capacity() - wanted));
     return chunk.slice(0, wanted);
+  }
+
+  /** As {@link #take}, but stashes are dropped if there is no other room. */
+  synchronized @Nullable LongBuffer claim(int wanted, int least) {
+    LongBuffer chunk = take(wanted, least);
+    while (chunk == null && !stashes.isEmpty()) {
+      stashes.iterator().next().drop();
+      chunk = take(wanted, least);
+    }
+    return chunk;
+  }
+
+  synchronized void lentTo(Stash stash) {
+    stashes.add(stash);
+  }
+
+  synchronized void returnedBy(Stash stash) {
+    stashes.remove(stash);
   }
 
   private @Nullable LongBuffer fromHost(int wanted) {

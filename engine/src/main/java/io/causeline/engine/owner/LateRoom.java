@@ -1,0 +1,102 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.state.Chunks;
+import io.causeline.engine.state.Stash;
+import io.causeline.wire.Pages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The memory that late checking may take, beside what the present needs. */
+final class LateRoom {
+  private final EngineConfig config;
+  private final Chunks memory;
+  private final List<Stash> stashes = new ArrayList<>();
+
+  LateRoom(EngineConfig config, Chunks memory) {
+    this.config = config;
+    this.memory = memory;
+  }
+
+  boolean mayKeep(long bytes) {
+    return fitsHeap(bytes) || memory.canSpare(bytes);
+  }
+
+  /** The stash is lost if there is no room for it. */
+  Stash keep(Pages snapshot) {
+    Stash stash = new Stash(snapshot);
+    if (!fitsHeap(stash.length())) {
+      stash.leaveHeap(memory);
+    }
+    stashes.add(stash);
+    return stash;
+  }
+
+  private boolean fitsHeap(long bytes) {
+    return stashes.stream().mapToLong(Stash::heapBytes).sum() + bytes <= config.sliceBytes / 2;
+  }
+
+  /** Frees what no partition's copy holds any more. */
+  void tidy(List<Partition> all) {
+    if (!stashes.isEmpty()) {
+      Set<Stash> held =
+          all.stream()
+              .flatMap(partition -> partition.copies().stream())
+              .map(copy -> copy.snapshot)
+              .collect(Collectors.toSet());
+      stashes.stream().filter(stash -> !held.contains(stash)).forEach(Stash::drop);
+      stashes.removeIf(Stash::isLost);
+    }
+  }
+
+  /**
+   * One late pass may always run. More do only while their keys fit the heap, and while restoring
+   * them all in one turn would not hold the present up.
+   */
+  boolean mayStart(Partition partition, Copy copy, List<Partition> all) {
+    List<Pass> late = latePasses(all);
+    long bytes = late.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
+    double keys = HeapUse.inAll(firstPasses(all)) + HeapUse.inAll(late);
+    return memory.canSpare(copy.snapshot.length() * 3L / 2)
+        && (late.isEmpty()
+            || (bytes + copy.snapshot.length() <= config.sliceBytes / 2
+                && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875));
+  }
+
+  /** Bounds the keys on the heap. Returns the partitions whose late passes must stop for that. */
+  List<Partition> boundKeys(List<Partition> all) {
+    List<Pass> first = firstPasses(all);
+    HeapUse.bound(first, config.keysMax);
+    double left = config.keysMax - HeapUse.inAll(first);
+    List<Partition> stopping = new ArrayList<>();
+    boolean leads = true;
+    for (Partition partition : all) {
+      if (partition.latePass == null) {
+        continue;
+      }
+      List<Pass> late = List.of(partition.latePass);
+      if (leads) {
+        // It may take what it could once it has taken the first pass's place.
+        double most = Math.max(0, left) + HeapUse.inAll(List.of(partition.pass));
+        HeapUse.bound(late, (long) Math.max(most, config.keysMax / 8.0));
+      } else if (HeapUse.inAll(late) > left) {
+        stopping.add(partition);
+        continue;
+      }
+      leads = false;
+      left -= HeapUse.inAll(late);
+    }
+    return stopping;
+  }
+
+  private static List<Pass> firstPasses(List<Partition> all) {
+    return all.stream().map(partition -> partition.pass).toList();
+  }
+
+  private static List<Pass> latePasses(List<Partition> all) {
+    return all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList();
+  }
+}
