@@ -40,7 +40,21 @@ final class Entries {
 
   /** Joins commands that are already JSON into a {@link Command.Batch}. */
   static byte[] batch(long session, long number, List<byte[]> commands) {
-    return join("{\"session\":" + session + ",\"number\":" + number + ",\"commands\":", commands);
+    return batch(session, number, Long.MAX_VALUE, commands);
+  }
+
+  /** {@code goodThrough} is only for the leader, and the store ignores it. */
+  static byte[] batch(long session, long number, long goodThrough, List<byte[]> commands) {
+    String start = goodThrough == Long.MAX_VALUE ? "{" : "{\"goodThrough\":" + goodThrough + ",";
+    return join(
+        start + "\"session\":" + session + ",\"number\":" + number + ",\"commands\":", commands);
+  }
+
+  static long goodThrough(byte[] batch) throws IOException {
+    try (JsonParser start = Json.MAPPER.createParser(batch)) {
+      start.nextToken();
+      return "goodThrough".equals(start.nextFieldName()) ? start.nextLongValue(0) : Long.MAX_VALUE;
+    }
   }
 
   /** Joins batches that are already JSON into a {@link Command.Entry}. */

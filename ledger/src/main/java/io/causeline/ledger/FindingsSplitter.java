@@ -27,11 +27,14 @@ final class FindingsSplitter {
 
   private FindingsSplitter() {}
 
-  static List<byte[]> split(Findings findings) {
+  /** The reports go first, so that no suspect is cleared or shown ahead of its own report. */
+  record Commands(List<byte[]> reports, List<byte[]> rest) {}
+
+  static Commands split(Findings findings) {
+    List<byte[]> reports = new ArrayList<>();
     List<byte[]> commands = new ArrayList<>();
     try {
-      // Reports first, so that no suspect is cleared or shown ahead of its own report.
-      List<Gap> gaps = new ArrayList<>(addReports(findings.reports(), commands));
+      List<Gap> gaps = new ArrayList<>(addReports(findings.reports(), reports));
       for (Gap gap : findings.gaps()) {
         if (gap.suspects().isEmpty()) {
           gaps.add(gap);
@@ -45,7 +48,7 @@ final class FindingsSplitter {
       commands.add(
           Codec.write(new Command.Lost(true, "see the log of the monitor that found them")));
     }
-    return commands;
+    return new Commands(reports, commands);
   }
 
   /** Returns the gaps that stand for those that cannot be stored. */

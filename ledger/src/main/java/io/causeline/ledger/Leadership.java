@@ -39,6 +39,10 @@ final class Leadership {
   private static final int WAITING_MAX = 4 * Membership.MEMBERS_MAX;
   static final long ROUTINE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The answer to a batch that is not taken, since its gaps have been too long on their way. */
+  static final byte[] TOO_LATE = {1};
+
+  final LateGaps lateGaps = new LateGaps();
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
   private final Timers timers;
@@ -70,6 +74,8 @@ final class Leadership {
     Life current = life.get();
     if (current == null || !current.leading() || waiting.size() >= WAITING_MAX) {
       throw new IOException("not the leader, or too busy");
+    } else if (lateGaps.areLate(Entries.goodThrough(batch), clock.getAsLong())) {
+      return TOO_LATE;
     }
     waitingSinceNanos = waiting.isEmpty() ? System.nanoTime() : waitingSinceNanos;
     waiting.add(batch);

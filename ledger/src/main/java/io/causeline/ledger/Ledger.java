@@ -47,7 +47,15 @@ public interface Ledger extends Changes, AutoCloseable {
    * never refused: a gap takes the place of whatever cannot be stored, and of all reports while the
    * disks are full.
    */
-  CompletableFuture<Void> submit(Findings findings);
+  default CompletableFuture<Void> submit(Findings findings) {
+    return submit(findings, new Series(), Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, but the series is refused if {@code checkedThrough} has long been beyond {@code
+   * goodThrough} when these findings reach the leader. They may then have been stored in part.
+   */
+  CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough);
 
   /**
    * Adds a node to the roster. The same {@code run} token always gives the same node.

@@ -4,6 +4,7 @@ import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.Head.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * put them in one entry.
  */
 final class Outbox {
+  static final byte[] BARRIER = Codec.write(new Command.Barrier());
   static final int BATCH_BYTES = 1 << 20;
   static final int COMMAND_BYTES_MAX = 3 << 20;
   static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(165);
@@ -33,10 +35,29 @@ final class Outbox {
   interface Courier {
     @Nullable Voter leader();
 
-    CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency);
+    CompletableFuture<byte[]> send(Voter leader, byte[] batch, Urgency urgency);
   }
 
-  private record Write(byte[] json, Urgency urgency, CompletableFuture<Long> result) {}
+  /** {@code series} is null for a write that depends on no other. */
+  record Write(
+      byte[] json,
+      Urgency urgency,
+      CompletableFuture<Long> result,
+      @Nullable Series series,
+      long goodThrough) {
+
+    Write(byte[] json, Urgency urgency, CompletableFuture<Long> result) {
+      this(json, urgency, result, null, Long.MAX_VALUE);
+    }
+
+    boolean failIfRefused() {
+      boolean refused = series != null && series.isRefused();
+      if (refused) {
+        result.completeExceptionally(new RefusedException("gaps were too long on their way"));
+      }
+      return refused;
+    }
+  }
 
   final long session = ThreadLocalRandom.current().nextLong();
   private final Courier courier;
@@ -52,7 +73,7 @@ final class Outbox {
   private boolean full;
   private long heldUntilNanos;
   private boolean waitingForHold;
-  private CompletableFuture<?> delivery = CompletableFuture.completedFuture(null);
+  private CompletableFuture<byte[]> delivery = CompletableFuture.completedFuture(Peers.NOTHING);
   private volatile long outSinceNanos;
 
   Outbox(Courier courier, Timers timers, LongSupplier nanos) {
@@ -63,8 +84,8 @@ final class Outbox {
   }
 
   /** A write whose result is completed by someone else before it is sent is dropped. */
-  void add(byte[] command, Urgency urgency, CompletableFuture<Long> result) {
-    Write write = new Write(command, urgency, result);
+  void add(Write write) {
+    Urgency urgency = write.urgency();
     if (urgency == Urgency.FIRST) {
       queued.addFirst(write);
     } else {
@@ -112,6 +133,9 @@ final class Outbox {
       queued.removeIf(write -> write.result().isDone());
       return;
     }
+    if (!out.isEmpty() && isTooLate()) {
+      withdrawLateGaps();
+    }
     if (out.isEmpty() && !queued.isEmpty()) {
       if (holdLeftNanos() <= 0 || full || urgencyOf(queued).compareTo(Urgency.NOW) >= 0) {
         fill();
@@ -129,7 +153,9 @@ final class Outbox {
             || nanos.getAsLong() - sentAtNanos
                 > resendNanos + (sentWith == Urgency.ROUTINE ? Leadership.ROUTINE_NANOS : 0);
     if (due && !out.isEmpty()) {
-      byte[] batch = Entries.batch(session, number, out.stream().map(Write::json).toList());
+      long goodThrough = out.stream().mapToLong(Write::goodThrough).min().orElseThrow();
+      byte[] batch =
+          Entries.batch(session, number, goodThrough, out.stream().map(Write::json).toList());
       // A leader that took the batch is most likely slow, and each copy makes it slower.
       boolean taken = leader.equals(sentTo) && !delivery.isCompletedExceptionally();
       resendNanos = taken ? Math.min(2 * resendNanos, RESEND_NANOS_MAX) : RESEND_NANOS;
@@ -156,6 +182,24 @@ final class Outbox {
     queued.forEach(write -> write.result().completeExceptionally(cause));
   }
 
+  private boolean isTooLate() {
+    return !delivery.isCompletedExceptionally()
+        && Arrays.equals(delivery.getNow(Peers.NOTHING), Leadership.TOO_LATE);
+  }
+
+  /** An earlier copy of the batch may yet be stored, so it keeps its number and its places. */
+  private void withdrawLateGaps() {
+    for (Write write : out) {
+      if (write.series() != null && write.goodThrough() != Long.MAX_VALUE) {
+        write.series().refuse();
+      }
+    }
+    out.replaceAll(
+        write ->
+            write.failIfRefused() ? new Write(BARRIER, write.urgency(), write.result()) : write);
+    sentTo = null;
+  }
+
   private long holdLeftNanos() {
     return heldUntilNanos - nanos.getAsLong();
   }
@@ -176,7 +220,7 @@ final class Outbox {
   private void fill() {
     for (int bytes = 0; bytes < BATCH_BYTES && !queued.isEmpty(); ) {
       Write write = queued.remove();
-      if (!write.result().isDone()) {
+      if (!write.failIfRefused() && !write.result().isDone()) {
         out.add(write);
         bytes += write.json().length;
       }

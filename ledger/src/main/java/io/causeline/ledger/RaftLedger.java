@@ -8,6 +8,7 @@ import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,6 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
-  private static final byte[] BARRIER = Codec.write(new Command.Barrier());
   private static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */
@@ -156,15 +156,19 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> submit(Findings findings) {
+  public CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough) {
     long fullSince = view().storage().fullSince();
-    List<byte[]> commands =
+    FindingsSplitter.Commands commands =
         FindingsSplitter.split(
             fullSince == 0 ? findings : SubstituteGaps.forFullDisks(findings, fullSince));
-    return CompletableFuture.allOf(
-        commands.stream()
-            .map(json -> enqueue(json, Urgency.of(findings)))
-            .toArray(CompletableFuture<?>[]::new));
+    Urgency urgency = Urgency.of(findings);
+    List<CompletableFuture<Long>> results = new ArrayList<>();
+    commands.reports().forEach(json -> results.add(enqueue(json, urgency)));
+    for (byte[] json : commands.rest()) {
+      results.add(
+          enqueue(new Outbox.Write(json, urgency, new CompletableFuture<>(), series, goodThrough)));
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -290,7 +294,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
         && System.nanoTime() - readyAtNanos > TimeUnit.MILLISECONDS.toNanos(READ_MILLIS)) {
       throw unavailable();
     }
-    return enqueue(BARRIER, urgency).orTimeout(READ_MILLIS, TimeUnit.MILLISECONDS);
+    return enqueue(Outbox.BARRIER, urgency).orTimeout(READ_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void await(CompletableFuture<?> barrier) {
@@ -353,9 +357,13 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   private CompletableFuture<Long> enqueue(byte[] json, Urgency urgency) {
-    CompletableFuture<Long> result = new CompletableFuture<>();
+    return enqueue(new Outbox.Write(json, urgency, new CompletableFuture<>()));
+  }
+
+  private CompletableFuture<Long> enqueue(Outbox.Write write) {
+    CompletableFuture<Long> result = write.result();
     try {
-      events.execute(() -> outbox.add(json, urgency, result));
+      events.execute(() -> outbox.add(write));
     } catch (RejectedExecutionException closed) {
       result.completeExceptionally(new UnavailableException("this monitor is stopping"));
     }
@@ -414,6 +422,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     events.execute(
         () -> {
           views.onStored(summary.view(), outbox.isKnownTo(summary.sessions()));
+          supervisor.leadership().lateGaps.follow(unconfirmed());
           outbox.onApplied(summary.sessions());
         });
   }
@@ -425,7 +434,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     if (problem == null && !Objects.equals(life, provenLife)) {
       problem = "this monitor is catching up";
       if (proof.isDone()) {
-        proof = enqueue(BARRIER, Urgency.NOW).thenRun(() -> provenLife = life);
+        proof = enqueue(Outbox.BARRIER, Urgency.NOW).thenRun(() -> provenLife = life);
       }
     } else if (problem == null && outbox.stalledMillis() > READ_MILLIS) {
       problem = "the leader is not storing this monitor's writes";
@@ -468,7 +477,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     }
 
     @Override
-    public CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency) {
+    public CompletableFuture<byte[]> send(Voter leader, byte[] batch, Urgency urgency) {
       Life life = supervisor.life();
       if (life == null || !leader.equals(life.self())) {
         return peers.call(

@@ -96,6 +96,11 @@ public record View(
     return Collections.min(checkedThrough);
   }
 
+  /** The time up to which every violation has a report or a gap. */
+  public long promisedThrough() {
+    return Math.max(overallCheckedThrough(), flaggedThrough());
+  }
+
   /**
    * How much room the voters have, and what they keep.
    *

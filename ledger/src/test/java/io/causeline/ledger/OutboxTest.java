@@ -43,10 +43,11 @@ class OutboxTest implements Outbox.Courier {
     outbox.onApplied(Map.of());
     byte[] large = Codec.write(new Command.Assign(List.of("x".repeat(Outbox.BATCH_BYTES))));
     for (int write = 0; write < 3; write++) {
-      outbox.add(large, Urgency.SOON, new CompletableFuture<>());
+      outbox.add(new Outbox.Write(large, Urgency.SOON, new CompletableFuture<>()));
     }
     var flagged = new CompletableFuture<Long>();
-    outbox.add(Codec.write(new Command.Flag(List.of(), 1)), Urgency.FIRST, flagged);
+    outbox.add(
+        new Outbox.Write(Codec.write(new Command.Flag(List.of(), 1)), Urgency.FIRST, flagged));
     outbox.onApplied(Map.of(outbox.session, new Head.Receipt(1, Map.of())));
 
     assertThat(flagged).isCompleted();
@@ -70,15 +71,14 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Override
-  public CompletableFuture<?> send(Voter leader, byte[] batch, Urgency urgency) {
+  public CompletableFuture<byte[]> send(Voter leader, byte[] batch, Urgency urgency) {
     batchSizes.add(Codec.read(batch, Command.Batch.class).commands().size());
     return new CompletableFuture<>();
   }
 
   private void add(boolean urgent) {
     outbox.add(
-        Codec.write(new Command.Barrier()),
-        urgent ? Urgency.NOW : Urgency.SOON,
-        new CompletableFuture<>());
+        new Outbox.Write(
+            Outbox.BARRIER, urgent ? Urgency.NOW : Urgency.SOON, new CompletableFuture<>()));
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -27,6 +28,7 @@ public final class SimStore implements AutoCloseable {
   private final Path dir;
   private final Store store;
   private final List<Member> members;
+  private final LateGaps lateGaps = new LateGaps();
   private long generation;
   private long entries;
 
@@ -70,7 +72,19 @@ public final class SimStore implements AutoCloseable {
   }
 
   public void submit(Findings findings, long time) {
-    apply(FindingsSplitter.split(findings), time);
+    FindingsSplitter.Commands commands = FindingsSplitter.split(findings);
+    apply(Stream.concat(commands.reports().stream(), commands.rest().stream()).toList(), time);
+  }
+
+  /** Does as the leader does with findings that have been too long on their way. */
+  public boolean refuses(Findings findings, Series series, long goodThrough, long time) {
+    if (lateGaps.areLate(goodThrough, time)) {
+      series.refuse();
+    }
+    if (series.isRefused()) {
+      apply(FindingsSplitter.split(findings).reports(), time);
+    }
+    return series.isRefused();
   }
 
   /** Submits findings with a field renamed throughout, so that the store refuses them. */
@@ -130,5 +144,6 @@ public final class SimStore implements AutoCloseable {
     var data =
         StateMachineLogEntryProto.newBuilder().setLogData(UnsafeByteOperations.unsafeWrap(json));
     store.apply(LogEntryProto.newBuilder().setIndex(entries).setStateMachineLogEntry(data).build());
+    lateGaps.follow(view());
   }
 }

@@ -9,9 +9,12 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
+import io.causeline.report.Findings;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the half of the engine that judges keys, and takes its findings to the ledger. One thread
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the engine: restore the partition's latest checkpoint, and take the slices since then again.
  */
 public final class KeyStage {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyStage.class);
+
   /** After so many failures in a row the checkpoints are suspect, and are left out under a gap. */
   private static final int FAILURES_WITH_CHECKPOINTS = 3;
 
@@ -90,6 +95,12 @@ public final class KeyStage {
     Situation situation = situations.now();
     boolean idle = Surroundings.isIdle(view);
     boolean more = false;
+    if (outbox.isRefused()) {
+      LOG.warn("findings were too long on their way to the ledger, and are made again");
+      dropEngine();
+      outbox.startAfresh();
+      partitions.dropUnsaved();
+    }
     // Out of touch, it would go on with partitions that have moved, and flag what others check.
     if (situation != null && around.isCurrent(view) && situation.now() >= failedAt + Timing.RETRY) {
       try {
@@ -124,7 +135,8 @@ public final class KeyStage {
           .forEach(peer -> engine.anotherSkippedTo(peer.standing().judging().skippedTo()));
       engine.storeIsBehind(outbox.isFull());
       engine.storeHasRoomFor(outbox.room());
-      outbox.add(engine.tick(situation));
+      Findings findings = engine.tick(situation);
+      outbox.add(findings, around.ledger().view().promisedThrough());
       partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
       outbox.follow(now, view.overallCheckedThrough());
     }
@@ -146,11 +158,15 @@ public final class KeyStage {
   }
 
   private void abandon(long now) {
-    owner = null;
-    skipsCounted = 0;
+    dropEngine();
     failures++;
     failedAt = now;
-    judging = Standing.Judging.NONE;
     around.counters().add(Counters.Count.ENGINE_RESTARTS);
+  }
+
+  private void dropEngine() {
+    owner = null;
+    skipsCounted = 0;
+    judging = Standing.Judging.NONE;
   }
 }

@@ -2,11 +2,13 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.Series;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
 import io.causeline.report.Totals;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
@@ -72,6 +74,11 @@ final class Outbox {
   private OpenSince openSince = OpenSince.UNKNOWN;
   private final Queue<Write> writes = new ArrayDeque<>();
   private final Queue<Stored> latelyStored = new ArrayDeque<>();
+  private Series series = new Series();
+
+  /** The unsent gaps are right while {@code checkedThrough} has not gone beyond this. */
+  private long goodThrough = Long.MAX_VALUE;
+
   private long unsentBytes;
   private long sentBytes;
   private long writesStored;
@@ -83,7 +90,7 @@ final class Outbox {
   private boolean gathers;
   private boolean secondBegins;
 
-  private record Write(CompletableFuture<Void> done, long startedAt, long bytes) {
+  private record Write(CompletableFuture<Void> done, Series series, long startedAt, long bytes) {
     boolean isStored() {
       return done.isDone() && !done.isCompletedExceptionally();
     }
@@ -96,12 +103,14 @@ final class Outbox {
     this.bytesMax = Math.min(WAITING_BYTES_MAX, bytesMax);
   }
 
-  void add(Findings findings) {
+  /** {@code told} is the {@code checkedThrough} that their gaps were held against. */
+  void add(Findings findings, long told) {
     for (Report report : findings.reports()) {
       unsentBytes -= bytes(reports.get(report.id()));
       unsentBytes += bytes(reports.merge(report.id(), report, Report::grownBy));
     }
     for (Gap gap : findings.gaps()) {
+      goodThrough = Math.min(goodThrough, Math.max(told, Times.micros(gap.from())));
       keysNamed += gap.keys() == null ? 0 : gap.keys().size();
       unsentBytes -= bytes(gaps.get(gap.id()));
       unsentBytes += bytes(gaps.merge(gap.id(), gap, Gap::mergedWith));
@@ -120,6 +129,18 @@ final class Outbox {
 
   boolean hasStored(long write) {
     return writesStored >= write;
+  }
+
+  /** Whether the ledger takes no more of this engine's findings. */
+  boolean isRefused() {
+    return series.isRefused();
+  }
+
+  /** Drops all but the reports, which are true whatever else is stored, for a new engine. */
+  void startAfresh() {
+    takeAll().reports().forEach(report -> reports.put(report.id(), report));
+    unsentBytes = reports.values().stream().mapToLong(Outbox::bytes).sum();
+    series = new Series();
   }
 
   /** Makes the next write due at once. */
@@ -157,8 +178,7 @@ final class Outbox {
 
   /** Starts a write if one is due. {@code now} is on the monotonic clock. */
   void send(long now, boolean idle) {
-    // The ledger stores a gap for what it cannot store, so a write fails only when it is closed.
-    while (!writes.isEmpty() && writes.element().isStored()) {
+    while (!writes.isEmpty() && isOver(writes.element())) {
       long bytes = writes.remove().bytes();
       sentBytes -= bytes;
       latelyStored.add(new Stored(now, bytes));
@@ -172,15 +192,21 @@ final class Outbox {
     if (isEmpty()
         || ((now - writtenAt < period || gathering) && !hurried)
         || writes.size() >= WRITES_MAX
-        || writes.stream().anyMatch(write -> write.done().isCompletedExceptionally())) {
+        || writes.stream().anyMatch(write -> write.done().isDone() && !isOver(write))) {
       return;
     }
-    writes.add(new Write(ledger.submit(takeAll()), now, unsentBytes));
+    long good = goodThrough;
+    writes.add(new Write(ledger.submit(takeAll(), series, good), series, now, unsentBytes));
     sentBytes += unsentBytes;
     unsentBytes = 0;
     writtenAt = now;
     hurried = false;
     secondBegins = false;
+  }
+
+  /** Any other failure than that of an earlier engine's write holds up all that follow. */
+  private boolean isOver(Write write) {
+    return write.isStored() || (write.done().isDone() && !write.series().equals(series));
   }
 
   private boolean isEmpty() {
@@ -209,6 +235,7 @@ final class Outbox {
     counts.clear();
     totals.clear();
     openSince = OpenSince.UNKNOWN;
+    goodThrough = Long.MAX_VALUE;
     return all;
   }
 

@@ -148,6 +148,15 @@ final class Partitions {
     }
   }
 
+  /** Drops the checkpoints whose findings will never be stored. */
+  void dropUnsaved() {
+    for (Partition partition : all) {
+      while (!partition.unwritten.isEmpty() && partition.unwritten.getLast().saved == null) {
+        unwrittenBytes -= partition.unwritten.removeLast().checkpoint.pages().length();
+      }
+    }
+  }
+
   long held(KeyOwner engine) {
     return bits(it -> engine.holds(it.number) || !it.unwritten.isEmpty());
   }

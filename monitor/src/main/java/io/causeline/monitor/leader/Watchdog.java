@@ -61,7 +61,7 @@ public final class Watchdog {
 
   /** The time up to which every violation has a report or a gap. */
   public static long checkedThrough(View view) {
-    return Math.max(view.overallCheckedThrough(), view.flaggedThrough());
+    return view.promisedThrough();
   }
 
   /**

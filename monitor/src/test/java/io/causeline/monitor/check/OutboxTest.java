@@ -83,7 +83,7 @@ class OutboxTest {
 
   private void tick(List<Report> reports, List<Gap> gaps, long checkedThrough) {
     now += 50_000;
-    outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()));
+    outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()), 0);
     outbox.send(now, false);
   }
 

@@ -5,6 +5,8 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Member;
+import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.Series;
 import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.Watchdog;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,11 @@ final class SimLedger implements AutoCloseable {
 
   /** Names a field that findings lose on their way, if they have it; null while none do. */
   @Nullable String spoiltField;
+
+  /** While it is set, the engines' findings wait, and other writes pass them. */
+  boolean holdsFindings;
+
+  int refusals;
 
   private final World world;
   private final Timeline timeline;
@@ -183,7 +191,7 @@ final class SimLedger implements AutoCloseable {
     world.oracle.stored(changed);
   }
 
-  private record Write(LongConsumer changeAt, CompletableFuture<Void> done) {}
+  private record Write(LongConsumer changeAt, CompletableFuture<Void> done, boolean ofEngine) {}
 
   /** One process's door to the ledger. */
   final class Replica extends UnusedLedgerParts {
@@ -218,6 +226,26 @@ final class SimLedger implements AutoCloseable {
     @Override
     public CompletableFuture<Void> submit(Findings findings) {
       return write(time -> SimLedger.this.submit(findings, time));
+    }
+
+    @Override
+    public CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough) {
+      var refused = new AtomicBoolean();
+      return write(
+              true,
+              time -> {
+                refused.set(store.refuses(findings, series, goodThrough, time));
+                if (!refused.get()) {
+                  SimLedger.this.submit(findings, time);
+                }
+              })
+          .thenRun(
+              () -> {
+                if (refused.get()) {
+                  refusals++;
+                  throw new RefusedException("too late");
+                }
+              });
     }
 
     @Override
@@ -258,7 +286,11 @@ final class SimLedger implements AutoCloseable {
     }
 
     private CompletableFuture<Void> write(LongConsumer changeAt) {
-      writes.add(new Write(changeAt, new CompletableFuture<>()));
+      return write(false, changeAt);
+    }
+
+    private CompletableFuture<Void> write(boolean ofEngine, LongConsumer changeAt) {
+      writes.add(new Write(changeAt, new CompletableFuture<>(), ofEngine));
       return writes.getLast().done();
     }
 
@@ -277,8 +309,11 @@ final class SimLedger implements AutoCloseable {
       if (stored.clusterId() == 0) {
         found(leading.process);
       }
-      List<Write> done = monitor.writesHang ? List.of() : List.copyOf(writes);
-      done.forEach(write -> writes.remove());
+      List<Write> done =
+          monitor.writesHang
+              ? List.of()
+              : writes.stream().filter(write -> !(holdsFindings && write.ofEngine())).toList();
+      writes.removeAll(done);
       for (Write write : done) {
         write.changeAt().accept(leading.process.clock.known() ? leading.process.clock.now() : 0);
         readBack();

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -261,7 +260,6 @@ class SingleFaultsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aGapThatWasLongOnItsWayIsNotStoredForTimeThatHasBeenPassed() {
     SimMonitor monitor = follower();
     monitor.writesHang = true;
@@ -271,11 +269,29 @@ class SingleFaultsTest {
       pass(100 * MILLI);
     }
     pass(40 * SECOND);
-    Set<String> before = Set.copyOf(world.ledger.gaps.keySet());
+    assertThat(world.ledger.gaps).isEmpty();
+    long passed = world.ledger.checkedThrough();
     monitor.writesHang = false;
     pass(5 * SECOND);
 
-    assertThat(world.ledger.gaps.keySet()).isEqualTo(before);
+    // The monitor gets its share back, still has no room, and rightly flags the present.
+    assertThat(world.ledger.gaps.values())
+        .allMatch(gap -> Times.micros(gap.from()) >= passed - 2 * SECOND);
+  }
+
+  @Test
+  void whatWasRefusedOfMonitorsThatKeptTheirPartitionsIsJudgedAgain() {
+    faults.burst(20 * SECOND);
+    pass(5 * SECOND);
+    world.ledger.holdsFindings = true;
+    pass(25 * SECOND);
+    world.ledger.holdsFindings = false;
+    pass(30 * SECOND);
+
+    assertThat(world.ledger.refusals).isPositive();
+    assertThat(world.ledger.view().overallCheckedThrough())
+        .isGreaterThan(world.timeline.now() - 3 * SECOND);
+    assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
   }
 
   private SimMonitor follower() {
