@@ -48,6 +48,9 @@ final class DataFolder implements AutoCloseable {
   private final AppliedMark applied;
   private volatile @Nullable AppliedMark outside;
 
+  /** Meanwhile the mark outside stays empty, so that the next folder that is put here shows too. */
+  private volatile boolean setBack;
+
   DataFolder(Path dir) throws IOException {
     this(dir, Limits.DEFAULT);
   }
@@ -95,7 +98,10 @@ final class DataFolder implements AutoCloseable {
       sync(dir);
       Files.write(file, new byte[0]);
     }
-    outside = new AppliedMark(file, false);
+    setBack = Files.exists(dir.resolve(SET_BACK));
+    AppliedMark copy = new AppliedMark(file, false);
+    copy.sync();
+    outside = copy;
     if (Files.exists(store())) {
       noteStoreOutside();
     }
@@ -118,7 +124,7 @@ final class DataFolder implements AutoCloseable {
   void mark(Position reached) {
     applied.advanceTo(reached);
     AppliedMark copy = outside;
-    if (copy != null) {
+    if (copy != null && !setBack) {
       copy.advanceTo(reached);
     }
   }
@@ -260,7 +266,7 @@ final class DataFolder implements AutoCloseable {
 
   private void noteStoreOutside() throws IOException {
     AppliedMark copy = outside;
-    if (copy != null) {
+    if (copy != null && !setBack) {
       copy.advanceTo(SOME_STORE);
       copy.advanceTo(marked());
       copy.sync();
@@ -269,6 +275,8 @@ final class DataFolder implements AutoCloseable {
 
   private void forgetHarm() throws IOException {
     if (damaged()) {
+      setBack = false;
+      noteStoreOutside();
       FileUtils.deleteFully(dir.resolve("damaged"));
       Files.deleteIfExists(dir.resolve(SET_BACK));
       sync(dir);

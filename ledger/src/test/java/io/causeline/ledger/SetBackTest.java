@@ -42,6 +42,15 @@ class SetBackTest {
       cluster.awaitProblem(0, "may have been lost");
       cluster.stop(0, 1, 2);
       cluster.start(0, 1, 2);
+      cluster.awaitProblem(0, "may have been lost");
+
+      // So must one after the backup has been put there again.
+      cluster.stop(0, 1, 2);
+      for (int i = 0; i < 3; i++) {
+        cluster.wipe(i);
+        TestCluster.copy(dir.resolve("backup"), cluster.dir(i));
+      }
+      cluster.start(0, 1, 2);
       cluster.recover(0, "may have been lost", List.of());
 
       cluster.awaitReady();
