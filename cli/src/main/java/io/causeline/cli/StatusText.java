@@ -62,7 +62,7 @@ final class StatusText {
     long secondsBehind = Duration.between(status.now(), Instant.now()).toSeconds();
     if (Math.abs(secondsBehind) > CLOCK_SECONDS_MOST) {
       say(
-          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, stop all monitors and start them again"
+          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, restart all monitors at once when no monitored JVM has run for 15 s"
               .formatted(Math.abs(secondsBehind), secondsBehind > 0 ? "behind" : "ahead of"));
     }
     Instant through = status.checkedThrough();
