@@ -17,10 +17,23 @@ That replaced the runs that ended within it, and the last one, but not 51 to 54.
 
 **Cost.** None.
 
-## Given up for lack of room (open)
+## Given up for lack of room (K10b, fixed)
 
-A late pass starts from a copy of its partition, which is on the heap. Once the state takes about a sixth of the heap, some partitions get no copy, and their late records are never checked.
-`lab/finds/run K10b` holds 800,000 open matches in a monitor of 384 MB: 13 of 40 violations stayed under their gap. It is expected to fail. The cure is a copy on disk, which was not tried.
+**How it showed.** `lab/finds/run K10b` holds 800,000 open matches in a monitor of 384 MB, and pauses an agent. 13 of 40 violations stayed under their gap.
+
+**Cause.** A late pass starts from a copy of its partition, and copies were on the heap. Once they took about a sixth of it, the other partitions got none.
+The late passes' keys also counted against the present's allowance, so with more copies they would have made the present forget.
+
+**Fix.** A copy that the heap has no room for goes into the state's own memory, and so into the `state` file (`Stash`). The present takes that room back if it has no other.
+Late passes take turns (`LateRoom`): one may always run, and more only while their keys fit beside the present's. No format changed.
+
+**Not chosen.** Starting from a checkpoint on disk. A chain is replaced by each whole checkpoint, its last link is seconds older than the hole, and its backups know nothing of what to keep.
+That needs a second kind of chain, and a new protocol for it.
+
+**Tests.** `LateWithLittleRoomTest`, seen failing. The script now reports all 40.
+
+**Cost.** At a hole or a skip a monitor copies all its state, and not only the first sixth of a heap, before it goes on. Checkpoints carry those copies. Neither was measured.
+Late checking is still given up when `--state-size` is full.
 
 ## The crawl (not reproduced)
 

@@ -13,10 +13,23 @@
 
 **Test.** `SingleFaultsTest.noGapComesForTimeThatTheLeadersGapHasLongPassed`, seen failing in all three forms. `lab/finds/run K4` failed before, and passed in its one run after.
 
-## What is left
+## A gap that is long on its way (K4-in-flight, fixed)
 
-**A gap that is long on its way** is stored as it was made. `K4-in-flight` holds one monitor's writes for 40 s, and its gaps then arrive for time that its successor has checked in full.
-Only the ledger could cut those. It would need each gap's window, and whether it is news. That is a new ledger format, and so an upgrade that stops all monitors, for gaps that hide nothing. It was not built.
+**How it showed.** One monitor's writes were held for 40 s. Its gaps then arrived for time that its successor had checked in full.
+
+**Cause.** A gap is held against `checkedThrough` when it is made, and was stored as it was made.
+
+**Fix.** A batch names the `checkedThrough` up to which its gaps are right. If that was passed over 8 s ago, the leader refuses the batch before it enters the log (`LateGaps`).
+The writer then drops all that this engine has not stored, apart from reports (`Series`), and starts again from its checkpoints. So it is the path of a crash, and what the store does with an entry is unchanged.
+
+**Not chosen.** Cutting the gaps again. The writer would have to know, for each, its rules' windows, whether it is news, and whether it closes or restates a stored one. A wrong cut is a silent miss.
+
+**Tests.** `LateGapsTest` on real ledgers, and two cases of `SingleFaultsTest`. The first of those demanded no new gap at all, which no fix could meet: the monitor gets its share back, still has no room,
+and rightly flags the present. It now demands no gap before the release, and none afterwards that reaches behind `checkedThrough` by more than the window.
+
+**Cost.** A monitor whose gaps wait over 8 s while the leader's gap moves on restores its partitions, also if it had kept them.
+
+## What is left
 
 **A JVM that ran unheard** gets its gap when its first batch is read. Before it is heard no monitor could know. But if that batch is put aside, the loss is stated only by late checking,
 and with it the gap on all nodes for clauses that need no order. `K4-restored` fails so, with 24 such gaps in its last run, on six cores that were overloaded.

@@ -1,0 +1,13 @@
+# ops-5: `status` advised a restart that no longer reset cluster time
+
+**Found by** the tester of the operator's tools, ops-5.
+
+**How it showed.** Cluster time was an hour behind, as after a suspend, and a JVM ran. `status` said to restart all monitors. After that the time and the advice were the same.
+
+**Cause.** The [fix of K16](K16-stepped-clocks.md) keeps the time through a restart while nodes run, since their agents go on counting. The advice and the alert's page were not changed with it.
+
+**Fix.** Both now say that no monitored JVM may have run for 15 s. Resetting the time under running agents would bring K16 back.
+
+**Test.** `lab/finds/run ops-5`, whose control follows the new advice.
+
+**Cost.** None.
