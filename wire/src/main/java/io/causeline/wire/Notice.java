@@ -11,6 +11,9 @@ public sealed interface Notice {
    * watermark passes {@code from}, unless it predates the node's first batch.
    */
   record Loss(long from, long to, Scope scope, String reason) implements Notice {
+    /** The reason of the one loss that a node declares for the time before it joined. */
+    public static final String RAN_UNHEARD = "it ran before it reached a monitor";
+
     /** A reason of {@link Scope#PEER}: the node has left, and the peer that it named may run on. */
     public static final String LOST_SIGHT = "a node has left a peer with no agent behind";
 

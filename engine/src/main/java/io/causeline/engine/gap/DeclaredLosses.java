@@ -142,8 +142,13 @@ final class DeclaredLosses {
     return reached.getAsLong() > time + SECOND;
   }
 
+  /** The id of an incident that begins at this time. */
+  static String firstId(String reason, long from) {
+    return Gap.DECLARED_LOSS + Ids.of(reason) + "-" + from / SECOND;
+  }
+
   private String idOf(String reason, long from) {
-    String own = Gap.DECLARED_LOSS + Ids.of(reason) + "-" + from / SECOND;
+    String own = firstId(reason, from);
     Incident before = byReason.get(reason);
     // Only an engine that has not seen this loss end can be in the middle of the ledger's.
     return storedOpen == null || before != null

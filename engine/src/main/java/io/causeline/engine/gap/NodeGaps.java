@@ -7,8 +7,6 @@ import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
-import io.causeline.rules.Clause;
-import io.causeline.rules.Relation;
 import io.causeline.wire.Notice;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -142,7 +140,7 @@ final class NodeGaps {
         peers.addHole(remark);
       }
       case LOST_EVENTS -> {
-        String reason = node + ": " + remark.reason();
+        String reason = reasonOfLoss(node, remark.reason());
         declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
         addTimeBeforeJoining(remark, reason);
       }
@@ -163,40 +161,21 @@ final class NodeGaps {
     }
   }
 
-  /**
-   * Nobody waited for a node before it joined. The others' triggers of that time have been judged,
-   * and its events may have changed those verdicts that need no order.
-   */
+  static String reasonOfLoss(String node, String cause) {
+    return node + ": " + cause;
+  }
+
   private void addTimeBeforeJoining(Remark loss, String reason) {
     NodeState node = roster.get(loss.node());
     if (node == null || loss.from() >= node.joinedAt()) {
       return;
     }
-    for (InstalledRule rule : installed) {
-      long reach =
-          rule.rule().clauses().stream()
-              .filter(NodeGaps::needsNoOrder)
-              .mapToLong(Clause::reachMicros)
-              .max()
-              .orElse(-1);
-      long from = Math.max(rule.installedAt(), loss.from() - reach);
-      if (reach >= 0 && from <= loss.to()) {
-        String name = rule.rule().name();
-        state(
-            Ids.of("joined", loss.node(), name),
-            null,
-            List.of(name),
-            from,
-            loss.to(),
-            reason,
-            null);
-      }
-    }
-  }
-
-  private static boolean needsNoOrder(Clause clause) {
-    return clause.relation() == Relation.CONCURRENT_WITH
-        || (clause.reachMicros() == Clause.FOREVER && clause.withinSteps() == Clause.NONE);
+    UnheardRun.startsOnAllNodes(installed, loss.from(), loss.to())
+        .forEach(
+            (rule, from) -> {
+              String id = UnheardRun.idOnAllNodes(loss.node(), rule);
+              state(id, null, List.of(rule), from, loss.to(), reason, null);
+            });
   }
 
   private void addHole(Remark hole, String node) {

@@ -3,6 +3,7 @@ package io.causeline.engine.gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
@@ -10,6 +11,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Notice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,24 @@ class NodeGapsTest {
         .singleElement()
         .matches(gap -> gap.nodes() == null && gap.rules().equals(List.of("race")))
         .matches(gap -> !gap.from().isAfter(Times.instant(5_000_000)));
+  }
+
+  @Test
+  void theMonitorThatIsSentThatLossStatesTheSameGapsAndNoLater() throws RuleException {
+    InstalledRule race = rule("race", 2, 0, "must not be concurrent with any sends B within 2s");
+    List<InstalledRule> rules = List.of(rule("ordered", 1, 0), race);
+    var node = new NodeState(1, "west", 20_000_000, Status.LIVE, 0);
+    var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD);
+    nodeGaps.rules(rules);
+    roster.set(List.of(node));
+    progress.clocks.add(20_100_000, (int) Timing.CLOCK_ERROR_MAX);
+    nodeGaps.add(Remark.of(1, loss));
+    nodeGaps.stateDeclared(Set.of());
+
+    assertThat(UnheardRun.gaps(node, loss, rules))
+        .hasSize(2)
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("to")
+        .containsExactlyInAnyOrderElementsOf(gaps.take());
   }
 
   private static InstalledRule rule(String name, int serial, long at) throws RuleException {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.engine.gap.UnheardRun;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
@@ -12,6 +13,7 @@ import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.store.FetchServer;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
@@ -380,6 +382,7 @@ public final class Intake implements FetchServer.Spools {
         marks.merge(new NodeMarks.Mark(gone.node(), 0, 0, false, gone.clock()));
       } else if (notice instanceof Notice.Loss loss) {
         session.latestLoss = loss;
+        flagUnheardRun(session.node, loss);
       }
     }
     Objects.requireNonNull(session.cursor).received(header);
@@ -387,6 +390,15 @@ public final class Intake implements FetchServer.Spools {
     if (relay.isFull()) {
       session.paused = true;
       session.link.setPaused(true);
+    }
+  }
+
+  private void flagUnheardRun(int id, Notice.Loss loss) {
+    NodeState node = around.ledger().view().node(id);
+    List<Gap> gaps =
+        node == null ? List.of() : UnheardRun.gaps(node, loss, rulebook.current().rules().rules());
+    if (!gaps.isEmpty()) {
+      var unused = around.ledger().flag(gaps, 0);
     }
   }
 

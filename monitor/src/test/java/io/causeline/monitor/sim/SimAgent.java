@@ -7,6 +7,7 @@ import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.SimBatches;
 import io.causeline.wire.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,9 @@ final class SimAgent {
   int spoolBatches = 600;
 
   boolean cutOff;
+
+  /** How long it ran before it joined. */
+  long unheardMicros;
 
   private final World world;
   private final Timeline timeline;
@@ -98,6 +102,11 @@ final class SimAgent {
     return true;
   }
 
+  private void store(byte[] batch) {
+    boolean says = spool.isEmpty() && unheardMicros > 0;
+    spool.add(says ? SimBatches.afterRunningUnheard(batch, unheardMicros) : batch);
+  }
+
   private void moveOn() {
     if (connection != null) {
       connection.hangUp();
@@ -107,7 +116,7 @@ final class SimAgent {
     connection = process == null ? null : new Connection(process);
     if (connection != null) {
       connection.toMonitor(
-          new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest, 0, 0, 0, 0));
+          new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest, 0, unheardMicros, 0, 0));
     }
   }
 
@@ -175,7 +184,9 @@ final class SimAgent {
         toMonitor(new Frame.Ping(0));
       } else if (frame instanceof Frame.Pong pong && memory == null && plan != null) {
         skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
-        memory = new MemoryNode(node, CapturePlan.decode(plan), 1 << 12, this::nanos, spool::add);
+        memory =
+            new MemoryNode(
+                node, CapturePlan.decode(plan), 1 << 12, this::nanos, SimAgent.this::store);
       } else if (frame instanceof Frame.Ack ack) {
         acked = Math.max(acked, Math.min(ack.batch(), spool.size() - 1));
         heardAt = timeline.now();

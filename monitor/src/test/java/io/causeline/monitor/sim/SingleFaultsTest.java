@@ -11,11 +11,13 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -206,6 +208,30 @@ class SingleFaultsTest {
         .allMatch(gap -> gap.from().equals(starts.get(gap.id())));
     assertThat(world.ledger.gaps.values().stream().filter(gap -> gap.to() == null))
         .hasSize(node.equals("dies") ? 1 : 0);
+  }
+
+  @Test
+  void aRunThatWasUnheardHasAllItsGapsThoughItsFirstBatchIsPutAside() {
+    world.monitors.forEach(it -> it.keysStandStill = true);
+    pass(SECOND);
+    world.addAgent().unheardMicros = 15 * SECOND;
+    pass(9 * SECOND);
+    Map<String, Instant> starts = startsOfUnheardGaps();
+    assertThat(starts).hasSize(1);
+
+    faults.burst(10 * SECOND);
+    world.monitors.forEach(it -> it.keysStandStill = false);
+    pass(60 * SECOND);
+
+    assertThat(world.ledger.gaps.values()).anyMatch(gap -> !gap.checkedLate().isEmpty());
+    assertThat(startsOfUnheardGaps()).isEqualTo(starts);
+    assertThat(world.ledger.gaps.values()).noneMatch(gap -> gap.to() == null);
+  }
+
+  private Map<String, Instant> startsOfUnheardGaps() {
+    return world.ledger.gaps.values().stream()
+        .filter(gap -> gap.reason().endsWith(Notice.Loss.RAN_UNHEARD))
+        .collect(Collectors.toMap(Gap::id, Gap::from));
   }
 
   @Test
