@@ -70,6 +70,7 @@ public final class KeyOwner {
   private final Collector collector;
   private boolean storeIsBehind;
   private boolean hasWork;
+  private final Leftovers leftovers = new Leftovers();
 
   public KeyOwner(EngineConfig config, Post post) {
     this.config = config;
@@ -255,6 +256,7 @@ public final class KeyOwner {
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();
       plan.install(situation.rules());
+      leftovers.rulesChanged(situation.now());
       gaps.rulesChanged();
       tally.rulesChanged();
       if (before.stream().anyMatch(check -> plan.slot(check.trigger.id).retired)) {
@@ -389,6 +391,15 @@ public final class KeyOwner {
   public int partitionsCheckedLate() {
     return (int)
         partitions.values().stream().filter(partition -> partition.latePass != null).count();
+  }
+
+  /** Whether a new engine should go on from its checkpoints, to be rid of what old rules left. */
+  public boolean wantsRenewal(long now) {
+    return leftovers.areWorthARenewal(
+        now,
+        types.size() + plan.slots().size(),
+        partitions.values().stream().mapToLong(it -> it.pass.rows.size()).sum(),
+        partitions.values().stream().anyMatch(it -> it.copy != null && it.copy.isDue()));
   }
 
   /** The bytes that open matches and look-back events take up. */

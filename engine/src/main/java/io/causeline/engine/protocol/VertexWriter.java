@@ -1,22 +1,25 @@
 package io.causeline.engine.protocol;
 
+import io.causeline.engine.plan.RecordType;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /** Writes the records of one message. It spells out each type at its first use. */
 public final class VertexWriter {
   static final int ON_STRAND = 1;
   static final int FOLLOWED = 2;
 
-  private final Int2IntOpenHashMap typeNumbers = new Int2IntOpenHashMap();
+  /** Not by their own numbers, since the records may be of several numberings. */
+  private final Object2IntOpenHashMap<RecordType> typeNumbers = new Object2IntOpenHashMap<>();
+
   private long id;
   private long clock;
 
   public void write(ByteWriter out, Vertex record) {
-    int known = typeNumbers.get(record.type.number);
+    int known = typeNumbers.getInt(record.type);
     if (known == 0) {
-      typeNumbers.put(record.type.number, typeNumbers.size() + 1);
+      typeNumbers.put(record.type, typeNumbers.size() + 1);
       record.type.write(out.varint(0));
     } else {
       out.varint(known);

@@ -36,9 +36,9 @@ final class ArchiveAnswerer {
 
   private final Archive archive;
   private final long decodedBytesMax;
-  private final RecordTypes types = new RecordTypes();
-  private final Answerer answerer;
   private final Map<Stored, ArchivedSlice> open = new LinkedHashMap<>(16, 0.75f, true);
+  private RecordTypes types = new RecordTypes();
+  private Answerer answerer;
   private long decodedBytes;
   private long spareRecords;
 
@@ -129,6 +129,8 @@ final class ArchiveAnswerer {
     if (decodedBytes > decodedBytesMax) {
       open.clear();
       decodedBytes = 0;
+      types = new RecordTypes();
+      answerer = new Answerer(types, bytes -> decodedBytes += bytes);
     } else if (open.size() > SLICES_KEPT_OPEN) {
       open.remove(open.keySet().iterator().next());
     }

@@ -28,13 +28,11 @@ final class KeptSlices {
 
   private final NavigableMap<Long, KeptSlice> slices = new TreeMap<>();
   private final ArrayDeque<Records> spare = new ArrayDeque<>();
-  private final RecordTypes types;
   private final EngineConfig config;
   private long tidiedAt;
   private long decodedSinceTidied;
 
-  KeptSlices(RecordTypes types, EngineConfig config) {
-    this.types = types;
+  KeptSlices(EngineConfig config) {
     this.config = config;
   }
 
@@ -50,7 +48,8 @@ final class KeptSlices {
     slices.remove(slice.number(), slice);
   }
 
-  Records takeRecords() {
+  Records takeRecords(RecordTypes types) {
+    spare.removeIf(records -> !records.types.equals(types));
     return spare.isEmpty() ? new Records(types) : spare.pop();
   }
 

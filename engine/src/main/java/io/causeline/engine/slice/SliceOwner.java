@@ -59,6 +59,7 @@ public final class SliceOwner {
   private record Finished(
       KeptSlice slice,
       Linker linker,
+      RecordTypes types,
       boolean withCells,
       @Nullable Linked linked,
       @Nullable Throwable failure) {}
@@ -67,10 +68,8 @@ public final class SliceOwner {
   private final PieceSource source;
   private final OldSlices old;
   private final Post post;
-  private final RecordTypes types = new RecordTypes();
   private final Sealer sealer;
   private final KeptSlices kept;
-  private final Answerer answerer;
   private final WitnessExchange witnesses;
   private final Letters letters = new Letters();
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
@@ -80,6 +79,8 @@ public final class SliceOwner {
   private final NavigableMap<Long, Attempt> failedSeals = new TreeMap<>();
   private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
   private Plan plan = new Plan();
+  private RecordTypes types = new RecordTypes();
+  private Answerer answerer;
   private int linking;
 
   /** With many rules, a record's cells take far more than is usual. */
@@ -94,7 +95,7 @@ public final class SliceOwner {
     this.source = source;
     this.post = post;
     sealer = new Sealer(source);
-    kept = new KeptSlices(types, config);
+    kept = new KeptSlices(config);
     answerer = new Answerer(types, kept::noteDecoded);
     witnesses = new WitnessExchange(kept, post, config);
   }
@@ -120,6 +121,10 @@ public final class SliceOwner {
       // Linkers may still be reading the old plan, so it is replaced and not changed.
       plan = new Plan();
       plan.install(situation.rules());
+      // Each version has types of its own. The old ones go with the last records that have them.
+      types = new RecordTypes();
+      answerer = new Answerer(types, kept::noteDecoded);
+      idleLinkers.clear();
     }
     long now = situation.now();
     old.advance(situation, letters);
@@ -340,16 +345,17 @@ public final class SliceOwner {
     Linker linker =
         idleLinkers.isEmpty() ? new Linker(types, config.searchMicros) : idleLinkers.pop();
     linker.cellBytesMax = config.sliceCellBytesMax;
-    Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords();
+    Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords(types);
     Plan rules = plan;
+    RecordTypes numbering = types;
     Runnable task =
         () -> {
           try {
             Linked linked =
                 linker.link(slice.sealed, slice.table, records, rules, source, withCells);
-            finished.add(new Finished(slice, linker, withCells, linked, null));
+            finished.add(new Finished(slice, linker, numbering, withCells, linked, null));
           } catch (RuntimeException | Error failure) {
-            finished.add(new Finished(slice, linker, withCells, null, failure));
+            finished.add(new Finished(slice, linker, numbering, withCells, null, failure));
           }
           wake.run();
         };
@@ -366,7 +372,9 @@ public final class SliceOwner {
     }
     KeptSlice slice = done.slice;
     linking--;
-    idleLinkers.push(done.linker);
+    if (done.types.equals(types)) {
+      idleLinkers.push(done.linker);
+    }
     slice.beingLinked = false;
     if (done.linked == null) {
       slice.notBefore = now + Slices.MICROS;

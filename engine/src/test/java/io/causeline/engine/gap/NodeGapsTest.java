@@ -13,6 +13,7 @@ import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Notice;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
