@@ -71,7 +71,7 @@ class LateWithLittleRoomTest {
       taken[round] = wordsTaken.get();
     }
 
-    assertThat(reports(scene, "no-ack")).isEqualTo(taken.length * LATE);
+    assertThat(reports(scene, "no-ack")).isEqualTo((long) taken.length * LATE);
     assertThat(taken[5]).isLessThan(taken[1] * 11 / 10);
   }
 

@@ -76,7 +76,7 @@ class NodeGapsTest {
     var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD);
     nodeGaps.rules(rules);
     roster.set(List.of(node));
-    progress.clocks.add(20_100_000, (int) Timing.CLOCK_ERROR_MAX);
+    progress.clocks.add(20_100_000, Timing.CLOCK_ERROR_MAX);
     nodeGaps.add(Remark.of(1, loss));
     nodeGaps.stateDeclared(Set.of());
 
