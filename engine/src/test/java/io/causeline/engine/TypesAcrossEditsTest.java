@@ -17,12 +17,12 @@ class TypesAcrossEditsTest {
     Scene scene = new Scene(PAID);
     Entity from = scene.east.start("Gate", 0).wakes();
     for (int hop = 1; hop <= 4; hop++) {
-      Entity next = scene.east.start(hop == 4 ? "Dock" : "Hop" + hop, hop);
-      next.receives(from.sends(new Freight.Confirm(hop)));
-      from = next;
+      Scene.Sent sent = from.sends(new Freight.Confirm(hop));
       scene.pass(ofMillis(400));
       scene.apply(PAID + "# " + hop);
       scene.pass(ofMillis(100));
+      from = scene.east.start(hop == 4 ? "Dock" : "Hop" + hop, hop);
+      from.receives(sent);
     }
     from.sends(new Release(1));
     scene.pass(ofSeconds(5));
