@@ -4,6 +4,7 @@ import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.SlowHandlers;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
@@ -37,6 +38,7 @@ public final class Installer {
     Node.use(ShipperKeeper.prepare(options, ownJar()));
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
+    SlowHandlers.findClassesWith(instrumentation);
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);

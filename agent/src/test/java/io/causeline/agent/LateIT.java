@@ -85,7 +85,7 @@ class LateIT {
   }
 
   @Test
-  void aStashAfterItsHoldHasEndedIsALossAlsoWhenTheMessageIsHandled() throws Exception {
+  void aLateStashThatTheCodeHidIsALossAlsoWhenTheMessageIsHandled() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS);
         App app = new App(List.of(App.agent(monitor, "stuck")), App.classPath(), "StuckApp")) {
       awaitRecords(monitor, sent -> !sent.of(RecordKind.STEP).isEmpty());

@@ -113,6 +113,12 @@ public class ActorState {
     reader = null;
   }
 
+  /** Empty while the actor has no class. */
+  public final String typeName() {
+    Class<?> known = type;
+    return known == null ? "" : known.getName();
+  }
+
   final void setType(Class<?> type) {
     presume(type);
     keepType();

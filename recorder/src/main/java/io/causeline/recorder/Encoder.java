@@ -19,9 +19,6 @@ final class Encoder {
   /** After a pause, one batch stands for all further slices that are empty. */
   private static final int EMPTY_BATCHES_MAX = 20;
 
-  /** No more of the ring than this waits behind a held record, so that a burst still fits. */
-  private static final double HELD_SHARE_MAX = 0.2;
-
   /** A second of the application's running. */
   private static final int BEATS_MIN = 20;
 
@@ -179,17 +176,18 @@ final class Encoder {
     }
   }
 
-  /** Takes the first slot that is not ready as it stands, if it has held the others up too long. */
+  /** Takes the first slot that is not ready, if it has held the others up too long. */
   private boolean endHold(long count, long claimed, long time) {
-    double behindIt = Ring.fullness(segment) * (claimed - count) / (claimed - ring.taken());
-    if (!waitsForHolds || behindIt >= HELD_SHARE_MAX) {
-      return ring.endHold(count, Long.MAX_VALUE);
+    if (!waitsForHolds) {
+      return ring.endHoldAsItStands(count);
     }
+    double behindIt = Ring.fullness(segment) * (claimed - count) / (claimed - ring.taken());
     Awaited first = awaited.getFirst();
     long waited = time - first.time();
     // A handler is not slow because its JVM was paused.
     boolean hasRun = beats() == 0 || beats() - first.beats() >= BEATS_MIN;
-    return ring.endHold(count, hasRun ? waited : Math.min(waited, Hold.BRIEF_PATIENCE_MICROS));
+    return ring.endHold(
+        count, hasRun ? waited : Math.min(waited, Hold.BRIEF_PATIENCE_MICROS), behindIt);
   }
 
   private long beats() {

@@ -119,6 +119,8 @@ final class RecordCopier {
     }
     if (ring.has(Hold.KINDLESS)) {
       losses.once("an actor's set-up threw or took too long before it showed its kind");
+    } else if (ring.has(Hold.DOUBTED | Hold.LATE)) {
+      losses.once("a handler that may stash its message took too long to show whether it does");
     }
     Role role = ofActor.role;
     boolean namedByFirst =

@@ -139,7 +139,7 @@ public final class Recorder implements AutoCloseable {
     Activity activity = enter(context, actor);
     actor.step++;
     hold.clear();
-    int holding = likely ? Hold.OPEN : Hold.OPEN | Hold.BRIEF;
+    int holding = Hold.OPEN | (likely ? Hold.DOUBTED : Hold.BRIEF);
     scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold, holding);
   }
 
@@ -150,6 +150,17 @@ public final class Recorder implements AutoCloseable {
       actor.step--;
     }
     return inTime;
+  }
+
+  /**
+   * Records a step that the sender has withdrawn, and that was one after all. It keeps its place in
+   * the order, but its time is not that of its receive, so it fits no pattern and is a loss.
+   */
+  public void lateStep(Context context, ActorState actor, Object message, long id, long bits) {
+    Activity activity = enter(context, actor);
+    actor.step++;
+    scribe.record(
+        context, activity, RecordKind.STEP, message, received(id), bits, new Hold(), Hold.LATE);
   }
 
   /**

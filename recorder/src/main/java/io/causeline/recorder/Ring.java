@@ -108,10 +108,18 @@ final class Ring {
   /** The share of the ring, or of its overflow if that is fuller, that is in use. */
   static double fullness(Segment segment) {
     long head = segment.memory.getVolatile(HEAD);
-    long tail = segment.memory.getVolatile(TAIL);
+    return shareBetween(head, segment.memory.getVolatile(TAIL), segment.ringRecords);
+  }
+
+  /** The same of what has been claimed from this position on. */
+  double shareBehind(long position) {
+    return shareBetween(position, memory.getVolatile(TAIL), capacity);
+  }
+
+  private static double shareBetween(long head, long tail, int capacity) {
     return Math.max(
-        (double) (count(tail) - count(head)) / segment.ringRecords,
-        (double) overflowBetween(head, tail) / overflowWords(segment.ringRecords));
+        (double) (count(tail) - count(head)) / capacity,
+        (double) overflowBetween(head, tail) / overflowWords(capacity));
   }
 
   static int slotAt(long count, int capacity) {
@@ -192,6 +200,11 @@ final class Ring {
   /** Whether the sender has taken this record, so that its slot may hold another by now. */
   boolean isTaken(long position) {
     return count(memory.getVolatile(HEAD)) > count(position);
+  }
+
+  /** A held record's first word. */
+  long holdAt(long position) {
+    return memory.getVolatile(slotAt(count(position), capacity) + PAYLOAD);
   }
 
   /** Changes a held record's first word, unless the sender has. */

@@ -73,17 +73,23 @@ final class RingReader {
     return flags == Ring.HELD ? memory.getVolatile(slot + Ring.PAYLOAD) : 0;
   }
 
-  /** Ends the hold on a record that has waited so long, if that is too long. */
-  boolean endHold(long count, long waitedMicros) {
-    if (!isPublished(count)) {
-      return false;
-    }
-    long hold = holdOf(count);
-    long patience = (hold & Hold.BRIEF) != 0 ? Hold.BRIEF_PATIENCE_MICROS : Hold.PATIENCE_MICROS;
+  /** Ends the hold on a record that has held so much up for so long, if that is too much. */
+  boolean endHold(long count, long waitedMicros, double shareBehind) {
+    long hold = isPublished(count) ? holdOf(count) : 0;
+    long withdrawn = (hold & Hold.DOUBTED) != 0 ? Hold.WITHDRAWN : 0;
+    return Hold.isOver(hold, waitedMicros, shareBehind) && endHold(count, hold, hold | withdrawn);
+  }
+
+  /** Ends a hold at the node's end, when a handler can no longer change anything. */
+  boolean endHoldAsItStands(long count) {
+    long hold = isPublished(count) ? holdOf(count) : 0;
+    return endHold(count, hold, hold & ~Hold.DOUBTED);
+  }
+
+  private boolean endHold(long count, long hold, long taken) {
     return (hold & Hold.OPEN) != 0
-        && waitedMicros >= patience
         && memory.compareAndSet(
-            Ring.slotAt(count, capacity) + Ring.PAYLOAD, hold, hold & ~Hold.OPEN);
+            Ring.slotAt(count, capacity) + Ring.PAYLOAD, hold, taken & ~Hold.OPEN);
   }
 
   /** The clock of a published record that has not been taken. An abandoned one's is 0. */

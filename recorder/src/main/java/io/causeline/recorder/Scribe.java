@@ -96,6 +96,11 @@ final class Scribe {
     Reading reading = reading(current.catalog().readerOf(actor), kind, message, cause);
     if (kind == RecordKind.FAIL) {
       reading = located(node, reading, (Throwable) message);
+    } else if (holding == Hold.LATE) {
+      reading =
+          current
+              .catalog()
+              .reading(reading.role, Objects.requireNonNull(message).getClass(), false);
     }
     int index = Stamp.index(bits);
     if (hold == null) {

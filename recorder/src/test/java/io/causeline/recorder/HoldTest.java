@@ -5,6 +5,7 @@ import static io.causeline.wire.RecordKind.SEND;
 import static io.causeline.wire.RecordKind.START;
 import static io.causeline.wire.RecordKind.STEP;
 import static io.causeline.wire.RecordKind.STRAND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -99,6 +100,53 @@ class HoldTest {
   }
 
   @Test
+  void aDoubtedStepIsWaitedForLongerAndCanStillGoEitherWay() {
+    for (boolean handled : List.of(true, false)) {
+      holdDoubted();
+      pass(3_000);
+      assertThat(hold.presumeHandled(handled)).isTrue();
+      pass(200);
+      assertThat(recorder.settleStep(actor, hold, handled)).isTrue();
+    }
+    assertThat(entries()).extracting(Entry::kind).containsExactly(STEP, ASIDE);
+    assertThat(transcript.notices()).isEmpty();
+  }
+
+  @Test
+  void aDoubtedStepThatOutlastsTheWaitIsALossAndNoStep() {
+    holdDoubted();
+    pass(3_800);
+    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(ASIDE);
+    assertThat(transcript.headers().get(0).notices())
+        .hasOnlyElementsOfType(Notice.Loss.class)
+        .hasSize(1);
+    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
+  }
+
+  @Test
+  void aDoubtThatIsLiftedOrThatTheNodesEndSettlesLeavesTheStep() {
+    holdDoubted();
+    hold.doubt(requireNonNull(hold.glimpse()), false);
+    pass(2_300);
+    assertThat(transcript.entries()).hasSize(1);
+    holdDoubted();
+    recorder.close();
+    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(STEP, STEP);
+    assertThat(transcript.notices()).isEmpty();
+  }
+
+  @Test
+  void aDoubtOfAnEarlierStepTouchesNoLaterOne() {
+    holdStep(hold);
+    Hold.Glimpse earlier = requireNonNull(hold.glimpse());
+    recorder.settleStep(actor, hold, true);
+    holdStep(hold);
+    hold.doubt(earlier, true);
+    pass(2_300);
+    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(STEP, STEP);
+  }
+
+  @Test
   void theDelaysOfManySlowHandlersDoNotAddUp() {
     for (int step = 0; step < 20; step++) {
       holdStep(new Hold());
@@ -119,6 +167,19 @@ class HoldTest {
     assertThat(recorder.settleStep(actor, hold, false)).isFalse();
     assertThat(entries()).hasSize(1_001).allMatch(entry -> entry.kind() == STEP);
     assertThat(transcript.notices()).isEmpty();
+  }
+
+  @Test
+  void aBurstThatComesBeforeAnyLookIsALossAndNoStep() {
+    holdDoubted();
+    ActorState busy = new ActorState(null, "b", Yard.class, () -> "");
+    for (int step = 0; step < 1_000; step++) {
+      recorder.step(new Context(), busy, "", Stamp.NONE, 0);
+      node.flush();
+    }
+    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
+    assertThat(entries()).hasSize(1_001).first().extracting(Entry::kind).isEqualTo(ASIDE);
+    assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
   }
 
   @Test
@@ -185,8 +246,14 @@ class HoldTest {
     return pending;
   }
 
+  private void holdDoubted() {
+    recorder.holdStep(context, actor, "message", Stamp.NONE, 0, hold, true);
+  }
+
+  /** A step whose handler has been looked at, and is not expected to stash. */
   private void holdStep(Hold with) {
     recorder.holdStep(context, actor, "message", Stamp.NONE, 0, with, true);
+    with.doubt(requireNonNull(with.glimpse()), false);
   }
 
   private void pass(int millis) {

@@ -9,7 +9,8 @@ public final class Framework {
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";
 
-  private static final ClassFacts<String> NAMES = ClassFacts.from(Framework::belowRoot);
+  private static final ClassFacts<String> NAMES =
+      ClassFacts.from(type -> belowRoot(type.getName()));
 
   private Framework() {}
 
@@ -54,8 +55,8 @@ public final class Framework {
     return false;
   }
 
-  private static String belowRoot(Class<?> type) {
-    String name = type.getName();
+  /** As {@link #nameOf}, for a class that is known only by its name. */
+  static String belowRoot(String name) {
     for (String root : ROOTS) {
       if (name.startsWith(root)) {
         return name.substring(root.length());

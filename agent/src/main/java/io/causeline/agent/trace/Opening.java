@@ -17,6 +17,7 @@ final class Opening {
   private final Debt debt = new Debt(this);
   private final Hold hold = new Hold();
   private boolean held;
+  private boolean watched;
 
   /** The message of a step that is a debt, with its fields as they were when it began. */
   private @Nullable Object asReceived;
@@ -57,6 +58,10 @@ final class Opening {
     // Any typed actor may make a stash in the very step that fills it.
     held = cell.mayStash ? Node.recorder().watchesBeginning(cell, payload()) : cell.typed;
     if (held) {
+      if (!watched) {
+        watched = true;
+        SlowHandlers.watch(this);
+      }
       prepareStep(frame.context);
       Node.recorder()
           .holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold, cell.mayStash);
@@ -74,10 +79,11 @@ final class Opening {
   void confirmStep() {
     boolean wasHeld = held;
     held = false;
-    if (!wasHeld || !Node.recorder().settleStep(cell(), hold, true)) {
-      if (wasHeld && Node.recorder().watchesBeginning(cell(), payload())) {
-        Node.recorder().loss("a handler stashed its message, took long, and then sent");
-      }
+    if (wasHeld && Node.recorder().settleStep(cell(), hold, true)) {
+      return;
+    } else if (wasHeld && Node.recorder().watchesBeginning(cell(), payload())) {
+      Node.recorder().lateStep(frame.context, cell(), payload(), frame.record, frame.tick);
+    } else {
       debt.beginPaying();
       writeStep(frame.context);
       debt.cancel();
@@ -89,9 +95,23 @@ final class Opening {
     boolean inTime = !held || Node.recorder().settleStep(cell(), hold, false);
     if (!inTime) {
       Node.recorder().loss("a handler took long, and then stashed or dropped its message");
+      SlowHandlers.noteUnforeseen(handler());
     }
     forget();
     return inTime;
+  }
+
+  Hold hold() {
+    return hold;
+  }
+
+  /** The classes of the actor and of its message. Another thread may get a stale answer. */
+  String handler() {
+    Cell cell = frame.cell;
+    Object payload = frame.payload;
+    return cell == null || payload == null
+        ? ""
+        : cell.typeName() + " " + payload.getClass().getName();
   }
 
   void forget() {

@@ -22,6 +22,7 @@ public final class Ticks {
       return;
     }
     Sender.daemon(Ticks::count, "causeline-ticks").start();
+    SlowHandlers.start();
   }
 
   static int now() {

@@ -1,0 +1,255 @@
+package io.causeline.agent.trace;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/**
+ * The code that a handler may yet run, from where its thread stands: the rest of each method on its
+ * stack, and all that those call. Each instance answers one question.
+ */
+final class RestOfHandler {
+  /** Beyond so many, anything may follow. */
+  private static final int PLACES_MAX = 500_000;
+
+  /** The framework's methods that hand an actor one message. */
+  private static final List<String> BOUNDS =
+      List.of("actor.ActorCell.invoke", "actor.typed.internal.StashBufferImpl.interpret");
+
+  private static final Pattern STASHES = Pattern.compile("stash");
+  private static final Pattern TELLS = Pattern.compile("\\$bang|tell|forward");
+
+  /** These record something too, mostly. */
+  private static final Pattern ACTS =
+      Pattern.compile(
+          "\\$qmark.*|ask.*|pipe.*|spawn.*|actorOf|stop|publish|persist.*|unstash.*"
+              + "|start\\w*Timer\\w*|schedule.*|.*[rR]eply|run(With|Foreach|Fold)?");
+
+  /** The framework's methods that keep a function for a later message. */
+  private static final Pattern KEEPS =
+      Pattern.compile("receive.*|become|match.*|on(Any)?(Message|Signal|Command|Event).*");
+
+  private record Place(MethodNode method, AbstractInsnNode step) {}
+
+  private final List<StackTraceElement> stack;
+  private final HandlersCode code;
+  private final Set<AbstractInsnNode> reached = new HashSet<>();
+  private final Set<String> called = new HashSet<>();
+  private final Deque<Place> next = new ArrayDeque<>();
+
+  /** The stack is one that {@link #framesOf} has given, and is not empty. */
+  RestOfHandler(List<StackTraceElement> stack, Class<?>[] loaded) {
+    this.stack = stack;
+    code = new HandlersCode(stack, loaded);
+  }
+
+  /** A handler's part of its thread's stack, innermost first. Empty outside the application. */
+  static List<StackTraceElement> framesOf(StackTraceElement[] thread) {
+    List<StackTraceElement> frames = new ArrayList<>();
+    int applications = 0;
+    for (StackTraceElement frame : thread) {
+      String method = Framework.belowRoot(frame.getClassName()) + "." + frame.getMethodName();
+      if (Framework.startsWithAny(method, BOUNDS)) {
+        break;
+      } else if (frame.getClassName().contains("$$Lambda")) {
+        // Only some JVMs show these.
+        continue;
+      }
+      frames.add(frame);
+      applications = HandlersCode.mayBeOwn(frame.getClassName()) ? frames.size() : applications;
+    }
+    return List.copyOf(frames.subList(0, applications));
+  }
+
+  /** Whether it may stash before it sends. After a send, the step is one either way. */
+  boolean mayStash() {
+    return isIn(STASHES)
+        || mayReach(call -> STASHES.matcher(call.name).matches() || handsOn(call), this::tells);
+  }
+
+  boolean maySend() {
+    return isIn(TELLS)
+        || mayReach(
+            call -> tells(call) || isFrameworks(call, ACTS) || usesFuture(call), call -> false);
+  }
+
+  private boolean isIn(Pattern names) {
+    return stack.stream().anyMatch(frame -> names.matcher(frame.getMethodName()).matches());
+  }
+
+  /** Whether an interceptor passes the message to the handler proper. */
+  private static boolean handsOn(MethodInsnNode call) {
+    return call.owner.endsWith("BehaviorInterceptor$ReceiveTarget")
+        || call.name.startsWith("aroundReceive");
+  }
+
+  private boolean tells(MethodInsnNode call) {
+    return isFrameworks(call, TELLS);
+  }
+
+  private static boolean usesFuture(MethodInsnNode call) {
+    return call.owner.matches(
+        "(scala|java/util)/concurrent/(\\w*(Future|Promise|Stage|Await|Execut)[\\w$]*)");
+  }
+
+  private boolean isFrameworks(MethodInsnNode call, Pattern names) {
+    return names.matcher(call.name).matches() && code.isOrExtendsFrameworks(call.owner);
+  }
+
+  private boolean mayReach(Predicate<MethodInsnNode> sought, Predicate<MethodInsnNode> endsPath) {
+    for (int frame = 0; frame < stack.size(); frame++) {
+      for (MethodNode method : code.methodsOf(stack.get(frame))) {
+        resume(method, frame);
+      }
+    }
+    while (!next.isEmpty() && reached.size() < PLACES_MAX) {
+      Place at = next.pop();
+      if (at.step instanceof MethodInsnNode call) {
+        if (sought.test(call)) {
+          return true;
+        } else if (endsPath.test(call)) {
+          continue;
+        }
+        follow(call);
+      } else if (at.step instanceof InvokeDynamicInsnNode lambda && !isKept(lambda)) {
+        enter(lambda);
+      }
+      goOn(at.method, at.step);
+    }
+    return !next.isEmpty();
+  }
+
+  /** Goes on after each call at which this frame may stand. Overloads differ in their lines. */
+  private void resume(MethodNode method, int frame) {
+    int wanted = stack.get(frame).getLineNumber();
+    String callee = frame == 0 ? "" : stack.get(frame - 1).getMethodName();
+    List<AbstractInsnNode> onLine = new ArrayList<>();
+    int line = -1;
+    for (AbstractInsnNode step : method.instructions) {
+      line = step instanceof LineNumberNode number ? number.line : line;
+      if (line == wanted || wanted < 0) {
+        onLine.add(step);
+      }
+    }
+    List<AbstractInsnNode> calls =
+        onLine.stream()
+            .filter(step -> step instanceof MethodInsnNode call && call.name.equals(callee))
+            .toList();
+    // The frame of a lambda's own class is left out, so the call to it has another name.
+    for (AbstractInsnNode step : calls.isEmpty() ? onLine : calls) {
+      if (!calls.isEmpty() || frame == 0 || step instanceof MethodInsnNode) {
+        goOn(method, step);
+      }
+    }
+    if (!onLine.isEmpty() && isCalledInLoop(frame)) {
+      enter(method);
+    }
+  }
+
+  /** Whether a collection calls this frame's method, as it may again for its next element. */
+  private boolean isCalledInLoop(int frame) {
+    return frame + 1 < stack.size()
+        && Framework.startsWithAny(
+            stack.get(frame + 1).getClassName(),
+            List.of("scala.collection.", "java.util.", "java.lang.Iterable"));
+  }
+
+  private void goOn(MethodNode method, AbstractInsnNode step) {
+    int opcode = step.getOpcode();
+    if (step instanceof JumpInsnNode jump) {
+      reach(method, jump.label);
+    } else if (step instanceof TableSwitchInsnNode choice) {
+      choice.labels.forEach(label -> reach(method, label));
+      reach(method, choice.dflt);
+      return;
+    } else if (step instanceof LookupSwitchInsnNode choice) {
+      choice.labels.forEach(label -> reach(method, label));
+      reach(method, choice.dflt);
+      return;
+    }
+    int index = method.instructions.indexOf(step);
+    for (TryCatchBlockNode block : method.tryCatchBlocks) {
+      if (method.instructions.indexOf(block.start) <= index
+          && index < method.instructions.indexOf(block.end)) {
+        reach(method, block.handler);
+      }
+    }
+    boolean returns = opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN;
+    if (!returns && opcode != Opcodes.GOTO && opcode != Opcodes.ATHROW) {
+      reach(method, step.getNext());
+    }
+  }
+
+  private void reach(MethodNode method, @Nullable AbstractInsnNode step) {
+    if (step != null && reached.add(step)) {
+      next.push(new Place(method, step));
+    }
+  }
+
+  private void enter(MethodNode method) {
+    reach(method, method.instructions.getFirst());
+  }
+
+  private void enter(InvokeDynamicInsnNode lambda) {
+    if (lambda.bsmArgs.length > 1 && lambda.bsmArgs[1] instanceof Handle body) {
+      // It stands alone, so that a method reference is judged as the call that it is.
+      MethodNode caller = new MethodNode();
+      boolean virtual =
+          body.getTag() == Opcodes.H_INVOKEVIRTUAL || body.getTag() == Opcodes.H_INVOKEINTERFACE;
+      int opcode = virtual ? Opcodes.INVOKEVIRTUAL : Opcodes.INVOKESTATIC;
+      caller.visitMethodInsn(opcode, body.getOwner(), body.getName(), body.getDesc(), false);
+      enter(caller);
+    }
+  }
+
+  private void follow(MethodInsnNode call) {
+    if (call.name.equals("<init>") && !isKept(call)) {
+      code.bodiesOfFunction(call.owner).forEach(this::enter);
+    }
+    boolean virtual =
+        call.getOpcode() == Opcodes.INVOKEVIRTUAL || call.getOpcode() == Opcodes.INVOKEINTERFACE;
+    if (!called.add(call.owner + "." + call.name + call.desc + virtual)) {
+      return;
+    }
+    code.targetsOf(call, virtual).forEach(this::enter);
+    if (call.getOpcode() == Opcodes.INVOKEINTERFACE) {
+      for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
+        if (call.name.startsWith(lambda.name)
+            && code.isA(Type.getReturnType(lambda.desc).getInternalName(), call.owner)
+            && !isKept(lambda)) {
+          enter(lambda);
+        }
+      }
+    }
+  }
+
+  /** Whether the function that this step has made is for later messages only. */
+  private boolean isKept(AbstractInsnNode making) {
+    AbstractInsnNode use = making.getNext();
+    while (use != null && (use.getOpcode() < 0 || use.getOpcode() == Opcodes.CHECKCAST)) {
+      use = use.getNext();
+    }
+    // A classic actor's behaviors are partial functions that its methods return.
+    return use instanceof MethodInsnNode call
+        ? isFrameworks(call, KEEPS)
+        : use != null && use.getOpcode() == Opcodes.ARETURN && making instanceof MethodInsnNode;
+  }
+}
