@@ -36,10 +36,9 @@ time and the fields of that later moment. A record that was not put off could no
 While such a handler runs without sending, all of its node's records wait, and so do the verdicts of every rule: up to 2 s of the 10. Many slow handlers do not add up.
 A typed actor's step takes one more word and one more compare-and-set. A named message that is stashed leaves a blank record. A `name()` in a rule also runs for a message that is then stashed. No format changed.
 
-## What is left (hooks-6b, open)
+## What was left
 
-A handler that outlasts the hold and then stashes has been shipped as a step. That moment is a gap, and the message counts as received then. `lab/finds/run hooks-6b` shows the gap.
-No wait within the 10 seconds can cover every handler. The monitors would have to take a record back after they have judged it, which was not tried.
+A handler that outlasted the hold and then stashed had been shipped as a step. [hooks-6b](hooks-6b-late-stashes.md) has that.
 
 ## Designs that lost
 

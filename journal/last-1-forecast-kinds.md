@@ -26,4 +26,4 @@ It also gives none for what reflection makes. A record that leaves with no kind,
 
 **Cost.** A record that must be amended takes a second slot, which is shipped as a blank. A set-up's send has a record and its fields if a rule names that message for any kind that the actor could get. No format changed.
 
-**Left (hooks-6b).** A set-up that takes over 2 s and hides its kind gives a gap. Its forecast can also be wrong, if it calls an overridable factory on another object than the one of that type which it has captured.
+**Left (hooks-6d).** A set-up that takes over 2 s and hides its kind gives a gap. Its forecast can also be wrong, if it calls an overridable factory on another object than the one of that type which it has captured.

@@ -1,0 +1,46 @@
+# hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received
+
+**Found by** the tester of [the holds](connectors-6-records-that-were-owed.md) (hooks-6b), and by the tester of what the agent sees (seen-3, seen-7).
+
+| Id | How it showed |
+|---|---|
+| hooks-6b, hooks-6c | A handler waited for over 2 s and then stashed. It gave a gap, and 40 false reports in 40 verdicts |
+| seen-3 | On a node with 100,000 other messages a second, 0.3 s was enough: 10 false reports of 10 |
+| seen-7 | So was a handler that lost its core during a burst |
+
+**Cause.** When a hold ended, the sender took the step as it stood. The loss came only with the stash, when the receive had been judged.
+
+From outside, a handler that hangs and one that will stash look alike. The first must be reported within 10 s, and the second never. Only their code tells them apart.
+
+## Fix
+
+- The held step of an actor with a stash is *in doubt* from its start. The sender waits 3.5 s for such a step, or until three fifths of the ring lie behind it. It then ships no step, and a loss in the same batch.
+- If the handler stashes after that, its message is received once, when it is unstashed. If it does not, its step is recorded late with its true cause, and fits no pattern.
+- `SlowHandlers` looks at the stack of a handler that has used half of its hold. `RestOfHandler` follows the bytecode from there. If no `stash` can come before a send, the doubt is lifted, and the step is shipped as before.
+- The same look raises a doubt for a typed actor that has no stash yet, and for a handler that has stashed and could still send. That one had been recorded as a receive at the time of its send.
+- A function that is kept for later messages is not followed, or every slow handler that turns to a stashing behavior would give a gap.
+- An actor's class that has once stashed a class of message unforeseen stays in doubt for it.
+
+## Tests
+
+`SlowHandlersIT` has 17 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
+
+## Cost
+
+- A handler that could stash delays its node's verdicts by up to 3.5 s, where it was 2 s. If it takes longer it gives a gap, also if it then does not stash.
+- In a burst, a step that nothing has looked at yet holds up to three fifths of the ring, where it was one fifth.
+- One more thread, which wakes 20 to 50 times a second. A look at a stack pauses a JVM of version 17, so there are about 400 in 10 s at most. After that a handler gets the answer of the last one of its kind. None of this was timed.
+
+## What is left
+
+| Id | What | Why |
+|---|---|---|
+| hooks-6d | The gap | No wait within the 10 seconds covers every handler. The monitors would have to leave a record unjudged until its node says more |
+| hooks-6e | A stash by reflection, or behind a class that neither names the framework nor is in the handler's package, is still received too early, the first time | To count all such code as stashing would give a gap to any slow handler that calls a library |
+| hooks-6e | So is the first stash of a typed actor, if another class makes it and a burst ends the hold before a look | To doubt every typed step would give gaps in bursts to applications with no stash |
+
+## Designs that lost
+
+- Judge by the actor's class. `case Work => slow(); case _ => stash()` is the commonest use of a stash, and would give gaps.
+- Raise the doubt only at a look. Built first. On a busy node a hold can end within 65 ms, which is before the look.
+- Hold until the handler decides, and let late checking catch up. One hung handler would make its whole node silent.
