@@ -9,6 +9,8 @@ public enum BuiltIn {
   TIMER,
   CALLBACK,
   COMPLETION,
+  /** One of many completions that a strand gathers for whoever waits for them all. */
+  COMPLETIONS,
   TASK,
   ELEMENT,
   LONG_TASK,

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a future's list of completions short, however long its history is. A strand that does
- * nothing else receives them all, and its one send stands for them.
+ * nothing else receives them all, and its one send stands for them. Its records are marked, so that
+ * a {@code through} passes them whoever has folded.
  */
 final class Folds {
   private static final int SENDS_MAX = 32;
@@ -34,19 +35,23 @@ final class Folds {
     context.push();
     try {
       if (first.hasPast()) {
-        recorder.strand(context, owner, BuiltIn.COMPLETION, first.record, first.tick);
+        recorder.strand(context, owner, BuiltIn.COMPLETIONS, first.record, first.tick);
       }
       for (Completion send = sends; send != null; send = send.also) {
         if (send.value() != null) {
           kept = send.before(kept);
         } else if (send.hasPast()) {
-          recorder.join(context, send.messageForCallback(), send.record, send.tick);
+          Object reply = send.messageForCallback();
+          if (reply != BuiltIn.COMPLETION) {
+            recorder.join(context, reply, send.record, send.tick);
+          }
+          recorder.join(context, BuiltIn.COMPLETIONS, send.record, send.tick);
         }
       }
       if (!first.hasPast()) {
         return first.before(kept);
       }
-      recorder.send(context, BuiltIn.COMPLETION);
+      recorder.send(context, BuiltIn.COMPLETIONS);
       return new Completion(context.stampId(), context.stampBits(), 0, null, "", kept);
     } finally {
       context.pop();

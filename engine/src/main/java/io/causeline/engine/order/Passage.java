@@ -73,7 +73,7 @@ final class Passage {
   }
 
   private boolean admits(Vertex record, boolean mayAsk) {
-    if (through == null) {
+    if (through == null || record.type.gathersCompletions()) {
       return true;
     }
     Answer own =

@@ -71,6 +71,11 @@ public final class RecordType {
     return kind == RecordKind.START && shape != null && shape.name().equals("(persisted)");
   }
 
+  /** Whether this only gathers many completions into one send, and so is nobody's doing. */
+  public boolean gathersCompletions() {
+    return shape != null && shape.name().equals("(completions)");
+  }
+
   /** Whether this shows where an incarnation begins or ends, or with what state. */
   public boolean describesLife() {
     return boundsIncarnation()
