@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Cell;
 import io.causeline.agent.trace.Deaths;
+import io.causeline.agent.trace.Ending;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
@@ -245,6 +246,14 @@ public final class LifecycleHooks {
     @OnMethodExit
     public static void exit(@This Carrier signal) {
       Frames.current().top().send(BuiltIn.SIGNAL, signal);
+    }
+  }
+
+  @Hook(in = "actor.dungeon.FaultHandling", method = "finishTerminate")
+  public static final class LastChildGone {
+    @OnMethodEnter
+    public static void enter() {
+      Ending.begin();
     }
   }
 

@@ -171,16 +171,16 @@ public final class Activation {
   }
 
   /** Puts the actor after a send, which is no cause of what it goes on to do. */
-  void follow(Carrier send) {
-    if (!Stamps.hasNoPast(send.causelineRecord(), send.causelineTick())) {
+  void follow(long sent, long tick) {
+    if (!Stamps.hasNoPast(sent, tick)) {
       if (owed == Owed.START) {
         start();
       }
       Context context = frame.context;
-      long record = Stamps.isBlank(send) ? Stamp.UNKNOWN : send.causelineRecord();
+      long record = sent == Stamp.NONE ? Stamp.UNKNOWN : sent;
       context.push();
       try {
-        Node.recorder().enter(context, cell(), BuiltIn.SIGNAL, record, send.causelineTick());
+        Node.recorder().enter(context, cell(), BuiltIn.SIGNAL, record, tick);
         Node.recorder().mark(context);
       } finally {
         context.pop();

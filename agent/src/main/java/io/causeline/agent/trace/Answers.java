@@ -7,6 +7,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a past to what the framework's own actors send, besides the messages that they pass on.
@@ -35,6 +36,24 @@ final class Answers {
   static void setUp(Frame frame, Cell cell) {
     if (cell.conduct == Conduct.ERRAND && hasPast(frame)) {
       open(frame, cell);
+    }
+  }
+
+  /** Begins anew on a relay's answers to what the frame holds, which also come after these. */
+  static void answerAfter(Frame frame, Cell relay, @Nullable Completion sends) {
+    frame.answering = false;
+    if (sends == null) {
+      return;
+    }
+    Context context = frame.context;
+    frame.saveContext();
+    if (!hasPast(frame)) {
+      Node.recorder().root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
+      frame.causelineCarry(context.stampId(), context.stampBits(), frame.payload);
+    }
+    open(frame, relay);
+    for (Completion send = sends; send != null; send = send.also) {
+      Node.recorder().waited(context, BuiltIn.COMPLETIONS, send.record, send.tick);
     }
   }
 

@@ -57,6 +57,13 @@ public final class Arrivals {
       }
       return frame;
     } else if (!cell.recorded) {
+      if (frame.payload == BuiltIn.DEATH_NOTICE) {
+        Ending.noteDeath(frame, cell, message);
+      } else if (Messages.isStopRequest(message)) {
+        Carrier request = (Carrier) message;
+        frame.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SIGNAL);
+        Ending.noteRequest(cell, request);
+      }
       Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
       return frame;
     }
@@ -66,11 +73,13 @@ public final class Arrivals {
       frame.activation.enterBetweenSteps();
       if (!(Boolean) Reflect.call(actorCell, "childrenRefs", "isNormal")) {
         // A parent that is stopping or restarting goes on only when its children have ended.
-        frame.activation.follow(frame);
+        frame.activation.follow(frame.record, frame.tick);
+      } else {
+        Ending.noteDeath(frame, cell, message);
       }
     } else if (Messages.isSupervision(message)) {
       frame.activation.enterBetweenSteps();
-      frame.activation.follow(frame);
+      frame.activation.follow(frame.record, frame.tick);
     } else {
       frame.activation.enterForMessage();
     }
@@ -101,9 +110,12 @@ public final class Arrivals {
   @DontInline
   public static void identified(Frame frame, Cell cell) {
     if (!cell.recorded) {
-      // A router's or a supervisor's children were spawned by whoever spawned it.
-      Stamps.copy(cell, frame);
-      Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
+      // A router's or a supervisor's children were spawned by whoever spawned it. A restart
+      // keeps the signal that asked for it.
+      if (frame.mode != Mode.FRAMEWORK || frame.payload == null) {
+        Stamps.copy(cell, frame);
+        Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
+      }
     } else if (!cell.started) {
       frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
       frame.activation.oweStart();

@@ -93,6 +93,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   boolean writingSeveral;
 
+  /** Null until something is known that its end will come after. */
+  @Nullable Ending ending;
+
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
   public Cell(Object self, Frame spawning) {
     this.self = self;
@@ -108,7 +111,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     return role == Role.SHARD ? child : role == Role.BACKOFF || role == Role.OPAQUE ? entity : null;
   }
 
-  private boolean isParentOf(Object child) {
+  boolean isParentOf(Object child) {
     return Reflect.call(child, "path", "parent").equals(Reflect.call(self, "path"));
   }
 

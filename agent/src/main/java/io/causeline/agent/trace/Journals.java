@@ -5,6 +5,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Stamp;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -141,7 +142,7 @@ public final class Journals {
     }
     if (cell.identity != identity || DOUBLED[slot]) {
       // It may recover what some actor wrote that the monitors do not take for the same one.
-      activation.follow(new Slot());
+      activation.follow(Stamp.NONE, 0);
     }
   }
 

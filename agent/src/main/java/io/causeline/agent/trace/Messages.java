@@ -222,6 +222,10 @@ public final class Messages {
     return SUPERVISION.contains(Framework.nameOf(message.getClass()));
   }
 
+  static boolean isStopRequest(Object message) {
+    return Framework.nameOf(message.getClass()).equals("dispatch.sysmsg.Terminate");
+  }
+
   /** Whether this tells an actor to repeat its unconfirmed deliveries. */
   static boolean isRedelivery(Object message) {
     return Framework.nameOf(message.getClass())

@@ -1,0 +1,91 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an actor's end comes after, though nothing else that it does need: the ends of its children,
+ * and for a relay, which keeps no other past, the request to stop. Only its own thread uses this.
+ */
+public final class Ending {
+  /**
+   * Each list that is folded goes into the next, as a counter carries. One chain of folds would
+   * lead a search from a child's end through all the later ones.
+   */
+  private @Nullable Completion[] ends = new Completion[0];
+
+  private long requestRecord = Stamp.NONE;
+  private long requestTick = Stamps.NO_PAST;
+
+  private Ending() {}
+
+  /** Keeps the death notice that the frame has in hand, if it is a child's. */
+  static void noteDeath(Frame frame, Cell cell, Object notice) {
+    if (needsPast(cell)
+        && !Stamps.hasNoPast(frame.record, frame.tick)
+        && cell.isParentOf(Reflect.call(notice, "actor"))) {
+      of(cell).add(0, frame.record, frame.tick);
+    }
+  }
+
+  /** Keeps the first request to stop a relay. Its end may have to wait for its children's. */
+  static void noteRequest(Cell relay, Carrier request) {
+    if (relay.conduct == Conduct.RELAY && !of(relay).isRequested()) {
+      of(relay).requestRecord = request.causelineRecord();
+      of(relay).requestTick = request.causelineTick();
+    }
+  }
+
+  /** Puts the running actor, whose last child has gone, after all that was kept. */
+  public static void begin() {
+    Frame frame = Frames.current().top();
+    Cell cell = frame.cell;
+    Ending ending = cell == null ? null : cell.ending;
+    if (cell == null || ending == null) {
+      return;
+    }
+    cell.ending = null;
+    Completion all = null;
+    for (Completion list : ending.ends) {
+      all = Completion.both(all, list);
+    }
+    if (frame.mode == Mode.ACTOR) {
+      for (; all != null; all = all.also) {
+        frame.activation.follow(all.record, all.tick);
+      }
+    } else if (frame.mode == Mode.FRAMEWORK && cell.conduct == Conduct.RELAY) {
+      frame.causelineCarry(ending.requestRecord, ending.requestTick, BuiltIn.REQUEST);
+      Answers.answerAfter(frame, cell, all);
+    }
+  }
+
+  private static boolean needsPast(Cell cell) {
+    return cell.recorded || cell.conduct == Conduct.RELAY;
+  }
+
+  private static Ending of(Cell cell) {
+    if (cell.ending == null) {
+      cell.ending = new Ending();
+    }
+    return cell.ending;
+  }
+
+  private boolean isRequested() {
+    return !Stamps.hasNoPast(requestRecord, requestTick);
+  }
+
+  private void add(int level, long record, long tick) {
+    if (level == ends.length) {
+      ends = Arrays.copyOf(ends, level + 1);
+    }
+    Completion list = new Completion(record, tick, 0, null, "", ends[level]);
+    Completion folded = Folds.shorten(list, null);
+    ends[level] = folded == list ? list : null;
+    if (folded != null && folded != list) {
+      add(level + 1, folded.record, folded.tick);
+    }
+  }
+}
