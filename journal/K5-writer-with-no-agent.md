@@ -34,12 +34,26 @@ The long print travels in the half of a word that 0.3.0 ignores, so no format ch
 **Cost.** A thirty-second of the heap for slices, once journals are used, and up to 74 KB more in a slice's outline. After a persistent cluster has removed a dead member,
 a missing later event is mostly a suspect and `must not be followed by` mostly unchecked, until `nodes gone`.
 
+## The third attempt (K5f)
+
+A write was still missed if it was recovered after `RecentStates` had forgotten its time, after the monitor had restarted, or near a loss. A restart could so forget a writer that had been noticed since the last checkpoint.
+K5f shows the first: 20 false reports and 20 silent misses of 20 with 0f09c91f, and now none. With a monitored writer in its place, all 20 true violations are reported, with no gap.
+
+- `JournalWriters` asks the archives about such states before any pass takes their slice. An answer proves a writer only if it covers every slice that could hold the write.
+- A loss no longer explains a write that was never seen. Its record may be in that loss, but nothing can tell that from another JVM's write.
+
+`UnmonitoredWriterTest` has both, seen failing in six cases, and a case that slow archives do not leave checking behind.
+
+**Cost.** A slice can wait 0.5 s, and a monitor waits for about a twentieth of its time at most. A remark now carries the whole state, as part of protocol 4. A recovery of a write whose record was lost
+leaves the same doubt as another JVM's write, also on a busy journal.
+
 ## What is still open (K5e)
 
 If no monitored actor recovers what the other JVM wrote, the monitors get the same records as when it does not exist. No monitor can tell these apart, and to doubt both would leave every persistent system unchecked.
 `lab/finds/run K5e` shows it, and is expected to fail.
 
-A write is also missed if it is recovered only after `RecentStates` has forgotten its time, or near a loss. That could be exact, by a question to the archives for each recovery. It was not built: one rebalance would ask hundreds of thousands.
+A forgotten write is also missed if no rule reaches over a minute, so that there is no archive, if the archives lack its time, or past the questions' allowance. To doubt those would give a monitored system gaps
+after every restart of a monitor. To ask the recent slices would link them all again just after a takeover.
 
 ## What it leaves unchecked at a first attach
 

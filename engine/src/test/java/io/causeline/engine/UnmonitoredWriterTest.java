@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,13 +108,7 @@ class UnmonitoredWriterTest {
       throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "1s");
     scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 5);
-    Entity busy = scene.east.start("Order", 2);
-    // These take up every short print.
-    for (int first = 0; first < 70_000; first += 2_000) {
-      busy.wakes();
-      LongStream.range(first, first + 2_000).forEach(state -> busy.writes(state << 40 | state, 5));
-      scene.pass(ofMillis(200));
-    }
+    fillPrints(scene);
     if (event.endsWith("restart")) {
       scene.pass(ofSeconds(5));
       scene.checkpoint(true);
@@ -125,8 +121,102 @@ class UnmonitoredWriterTest {
     assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "by another, dated, is forgotten, 1",
+    "by another, undated, is forgotten, 1",
+    "by another, dated, precedes a restart, 1",
+    "by another, undated, precedes a restart, 1",
+    "by another, dated, is recovered just before a restart, 1",
+    "by this one, dated, is forgotten, 0",
+    "by this one, undated, is forgotten, 0",
+    "by this one, dated, precedes a restart, 0",
+    "by this one, undated, precedes a restart, 0",
+    "by this one, dated, is recovered just before a restart, 0",
+    "by this one, dated, is in no archive, 0",
+    "by this one, undated, is in no archive, 0"
+  })
+  void theArchivesTellWhoWroteWhatNoMonitorRemembers(
+      String writer, String event, String write, int unchecked) throws RuleException {
+    var config = new EngineConfig(write.endsWith("forgotten") ? 8 << 20 : 256 << 20);
+    config.archiveBytes = 128 << 20;
+    Scene scene = scene(config, "must be preceded by" + ACK + "10m");
+    scene.east.start("Order", 1).wakes().writes(1, 5);
+    scene.pass(ofMinutes(15));
+    Instant written = scene.now();
+    scene.east.start("Order", 3).wakes().writes(writer.endsWith("one") ? FOREIGN : 3, 0);
+    fillPrints(scene);
+    scene.pass(ofMinutes(3));
+    scene.checkpoint(true);
+    if (write.endsWith("archive")) {
+      scene.engine.loseArchive(0);
+      scene.engine.loseArchive(1);
+    }
+    if (write.startsWith("precedes") || write.endsWith("archive")) {
+      scene.restartMonitors();
+    }
+    Duration age = event.equals("dated") ? Duration.between(written, scene.now()) : Duration.ZERO;
+    Entity dock = scene.east.start("Dock", 7).recoversEventOfAge(FOREIGN, age);
+    if (write.startsWith("is recovered")) {
+      scene.pass(ofSeconds(2));
+      scene.restartMonitors();
+    }
+    dock.wakes().sends(new Release(7));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+    assertThat(scene.reports()).hasSize(1 - unchecked);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"by another, 1", "by this one, 0"})
+  void anOldLossDoesNotVouchForAWriteThatWasNeverSeen(String writer, int unchecked)
+      throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "1s");
+    scene.west.canPersist();
+    scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 0);
+    fillPrints(scene);
+    scene.west.declaresLoss("a hook failed");
+    scene.pass(ofSeconds(20));
+    scene.east.start("Dock", 7).recovers(FOREIGN, 0).wakes().sends(new Release(7));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
+  @Test
+  void slowArchivesDoNotLeaveCheckingBehind() throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "10m");
+    scene.east.start("Order", 1).wakes().writes(FOREIGN, 0);
+    fillPrints(scene);
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.delayMessages(ofMillis(400));
+    scene.pass(ofSeconds(5));
+    for (int order = 100; order < 300; order++) {
+      scene.east.start("Order", order).recovers(FOREIGN, 0);
+      scene.pass(ofMillis(100));
+      scene.showCheckedThrough();
+      assertThat(scene.checkedThrough()).isAfter(scene.now().minusSeconds(4));
+    }
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  /** Writes states that take up every short print. */
+  private static void fillPrints(Scene scene) {
+    Entity busy = scene.east.start("Order", 2);
+    for (int first = 0; first < 70_000; first += 2_000) {
+      busy.wakes();
+      LongStream.range(first, first + 2_000).forEach(state -> busy.writes(state << 40 | state, 5));
+      scene.pass(ofMillis(200));
+    }
+  }
+
   private static Scene scene(String clause) throws RuleException {
-    Scene scene = new Scene("rule r { when Dock sends Release(shipment: s) " + clause + " }");
+    return scene(new EngineConfig(256 << 20), clause);
+  }
+
+  private static Scene scene(EngineConfig config, String clause) throws RuleException {
+    Scene scene =
+        new Scene(config, "rule r { when Dock sends Release(shipment: s) " + clause + " }");
     scene.pass(ofSeconds(6));
     return scene;
   }

@@ -210,13 +210,6 @@ public final class Coverage {
         && areTied(seer, Groups.HOSTS);
   }
 
-  /** Whether the mark of a monitored write of this time may be in some loss. */
-  boolean mayHaveLostWrite(long from, long to) {
-    IntPredicate writer = node -> node == NodeLosses.ANY || known.ableToPersist.contains(node);
-    return known.lostEvents.overlaps(from, to, writer)
-        || known.lostSteps.overlaps(from, to, writer);
-  }
-
   /** Takes a time until which something with no agent has written to a journal, or 0. */
   public void noteUnmonitoredWrite(long until) {
     long before = known.journals.unmonitoredUntil;

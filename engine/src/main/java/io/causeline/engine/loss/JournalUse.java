@@ -1,13 +1,11 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
-import io.causeline.engine.protocol.StatePrints;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * kept, so this notices ever less, and never takes a monitored write for another's. {@link
  * RecentStates} notices more, but is in no checkpoint.
  */
-public final class JournalUse {
+final class JournalUse {
+  private static final int PRINTS = 1 << 16;
 
   /** Null once it has every print. */
   private @Nullable BitSet reached = new BitSet(0);
@@ -31,10 +30,9 @@ public final class JournalUse {
     BitSet prints = reached;
     if (prints != null) {
       for (int at = 0; at < remark.key().size(); at++) {
-        prints.set(StatePrints.shortOf(number(remark.key(), at)));
+        prints.set(printOf(remark.numberAt(at)));
       }
-      boolean full =
-          remark.number() > remark.key().size() || prints.nextClearBit(0) >= StatePrints.SHORT;
+      boolean full = remark.number() > remark.key().size() || prints.nextClearBit(0) >= PRINTS;
       reached = full ? null : prints;
     }
   }
@@ -43,11 +41,10 @@ public final class JournalUse {
   long addRecovered(Remark remark) {
     long until = 0;
     lastUsedAt = Math.max(lastUsedAt, remark.to());
-    List<@Nullable Object> values = remark.key();
-    for (int at = 0; at < values.size(); at += 2) {
-      long writtenBy = number(values, at + 1);
+    for (Recovered recovery : Recovered.in(remark)) {
+      long writtenBy = recovery.writtenBy();
       if (writtenBy < firstReachedAt
-          || (reached != null && !reached.get(StatePrints.shortOf(number(values, at))))) {
+          || (reached != null && !reached.get(printOf(recovery.state())))) {
         // Whoever wrote that may have gone on until the monitored nodes took over.
         long takenOverAt = Math.min(firstReachedAt, remark.from());
         until = Math.max(until, Math.max(writtenBy, takenOverAt));
@@ -56,8 +53,8 @@ public final class JournalUse {
     return until;
   }
 
-  static long number(List<@Nullable Object> values, int at) {
-    return (Long) Objects.requireNonNull(values.get(at));
+  private static int printOf(long state) {
+    return (int) state & (PRINTS - 1);
   }
 
   boolean wasUsedSince(long time) {

@@ -1,18 +1,20 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
-import io.causeline.engine.protocol.StatePrints;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The states that monitored actors have reached lately, for all of one monitor's partitions. If a
- * recovered state was written in that time and is not here, something unmonitored wrote it.
+ * recovered state was written in that time and is not here, something unmonitored may have written
+ * it. That holds near a loss too, since nothing tells a write whose record was lost from another's.
  */
 public final class RecentStates {
   private static final int GENERATIONS = 4;
@@ -22,6 +24,14 @@ public final class RecentStates {
     final IntSet prints = new IntOpenHashSet();
     long through;
   }
+
+  /**
+   * What a slice's recoveries show.
+   *
+   * @param unmonitoredUntil the time until which an unmonitored writer was at work, or 0
+   * @param forgotten those that a monitored actor may have written by {@code forgottenThrough}
+   */
+  public record Finding(long unmonitoredUntil, List<Recovered> forgotten, long forgottenThrough) {}
 
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();
@@ -38,34 +48,31 @@ public final class RecentStates {
    * Takes a slice, which it may have had before.
    *
    * @param firstJoin no record is earlier
-   * @param coverage that of a pass which has taken this slice
-   * @return the time until which its recoveries show an unmonitored writer at work, or 0
    */
-  public synchronized long take(Outline outline, long firstJoin, Coverage coverage) {
+  public Finding take(Outline outline, long firstJoin) {
     long end = Slices.lastMicro(outline.extent().lastSlice());
     if (outline.extent().slice() > Math.max(nextSlice, Slices.of(firstJoin))) {
       lacksThrough = Math.max(lacksThrough, end);
     }
     nextSlice = Math.max(nextSlice, outline.extent().lastSlice() + 1);
-    long until = 0;
+    List<Recovered> recovered = List.of();
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.STATES_REACHED) {
         add(remark);
       } else if (remark.kind() == Remark.Kind.STATES_RECOVERED) {
-        until = unexplainedUntil(remark, coverage);
+        recovered = Recovered.in(remark);
       }
     }
-    return until;
+    return explain(recovered);
   }
 
   private void add(Remark reached) {
     boolean whole = reached.number() == reached.key().size();
     for (int at = 0; at < reached.key().size(); at++) {
-      long prints = JournalUse.number(reached.key(), at);
-      whole &= StatePrints.hasLong(prints);
-      if (!has(prints)) {
+      long state = reached.numberAt(at);
+      if (!has(state)) {
         Generation newest = withRoom();
-        newest.prints.add(StatePrints.longOf(prints));
+        newest.prints.add(printOf(state));
         newest.through = Math.max(newest.through, reached.to());
       }
     }
@@ -82,29 +89,33 @@ public final class RecentStates {
     return generations.getLast();
   }
 
-  private boolean has(long prints) {
+  private boolean has(long state) {
     for (Generation generation : generations) {
-      if (generation.prints.contains(StatePrints.longOf(prints))) {
+      if (generation.prints.contains(printOf(state))) {
         return true;
       }
     }
     return false;
   }
 
-  private long unexplainedUntil(Remark recovered, Coverage coverage) {
+  /** The low bits are the print of {@link JournalUse}. */
+  private static int printOf(long state) {
+    return (int) (state >>> Integer.SIZE);
+  }
+
+  private Finding explain(List<Recovered> recovered) {
     long until = 0;
-    for (int at = 0; at < recovered.key().size(); at += 2) {
-      long prints = JournalUse.number(recovered.key(), at);
-      long writtenBy = JournalUse.number(recovered.key(), at + 1);
-      long since = StatePrints.isDated(prints) ? JournalMark.writtenSince(writtenBy) : 0;
-      if (writtenBy > until
-          && StatePrints.hasLong(prints)
-          && (lacksThrough == 0 || lacksThrough < since)
-          && !has(prints)
-          && !coverage.mayHaveLostWrite(since, writtenBy)) {
-        until = writtenBy;
+    List<Recovered> forgotten = new ArrayList<>();
+    for (Recovered recovery : recovered) {
+      if (has(recovery.state())) {
+        continue;
+      }
+      if (lacksThrough == 0 || lacksThrough < recovery.writtenSince()) {
+        until = Math.max(until, recovery.writtenBy());
+      } else {
+        forgotten.add(recovery);
       }
     }
-    return until;
+    return new Finding(until, forgotten, lacksThrough);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Legend;
@@ -12,7 +13,6 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One slice's cells for some partitions, as they came from the slice's owner. */
@@ -35,7 +35,14 @@ final class Delivery {
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Legend legend;
   private @Nullable IntSet stepped;
-  private long unmonitoredUntil = -1;
+
+  /** Until when its recoveries show a writer with no agent, or 0. */
+  long unmonitoredUntil;
+
+  /** These two are {@link JournalWriters}'s. */
+  RecentStates.@Nullable Finding recoveries;
+
+  boolean writersAreAsked;
 
   /** Whether its outline has gone to the gaps and the counts. */
   boolean noted;
@@ -95,14 +102,6 @@ final class Delivery {
 
   ByteReader cellsOf(int partition) {
     return new ByteReader(message).reset(message, offsets[partition]);
-  }
-
-  /**
-   * Until when its recoveries show an unmonitored writer. That is asked once for all partitions.
-   */
-  synchronized long unmonitoredUntil(LongSupplier ask) {
-    unmonitoredUntil = unmonitoredUntil < 0 ? ask.getAsLong() : unmonitoredUntil;
-    return unmonitoredUntil;
   }
 
   /** The prints of the actors that have stepped. Any thread may ask. */

@@ -56,6 +56,7 @@ public final class KeyOwner {
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
   private final Questions questions;
+  private final JournalWriters writers;
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Overlaps overlaps = new Overlaps(partitions, toKeys);
@@ -76,6 +77,7 @@ public final class KeyOwner {
     this.config = config;
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
+    writers = new JournalWriters(config, plan, roster, questions);
     var memory = new Chunks(config.stateMemory);
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
@@ -277,7 +279,7 @@ public final class KeyOwner {
           (delivery.purpose == Request.Purpose.CHECKING ? supply : lateSupply).add(delivery);
         }
         case EXTENT -> directory.add(Extent.read(in), letter.from);
-        case REPLY -> questions.answered(in, vertices);
+        case REPLY -> questions.answered(in, vertices, now);
         case QUESTION -> overlaps.asked(letter.from, in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
       }
@@ -336,7 +338,7 @@ public final class KeyOwner {
     if (next.readLegend(typeReader, plan)) {
       directory.add(next.outline.extent(), next.from);
     }
-    return next;
+    return writers.settle(next, situation) ? next : null;
   }
 
   private Stream<Pass> allPasses() {

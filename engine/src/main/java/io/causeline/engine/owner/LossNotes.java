@@ -4,7 +4,6 @@ import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
@@ -20,7 +19,6 @@ final class LossNotes {
 
   private final Scope scope;
   private final Roster roster;
-  private final RecentStates states;
 
   /** Nothing is known of the slice before the next. */
   private boolean beginsBlind;
@@ -28,8 +26,7 @@ final class LossNotes {
   private long tiesTidiedAt;
   private @Nullable String skipReason;
 
-  LossNotes(Scope scope, Roster roster, RecentStates states) {
-    this.states = states;
+  LossNotes(Scope scope, Roster roster) {
     this.scope = scope;
     this.roster = roster;
   }
@@ -39,9 +36,7 @@ final class LossNotes {
     noteFalls(delivery);
     Coverage coverage = scope.coverage;
     coverage.noteOutages(roster.outages());
-    coverage.noteUnmonitoredWrite(
-        delivery.unmonitoredUntil(
-            () -> states.take(delivery.outline, roster.firstJoin(), coverage)));
+    coverage.noteUnmonitoredWrite(delivery.unmonitoredUntil);
   }
 
   void skip(long from, long to, String reason) {

@@ -5,7 +5,6 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.judge.Visit;
-import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Roster;
@@ -101,13 +100,12 @@ final class Pass {
       Arena arena,
       EngineConfig config,
       Roster roster,
-      RecentStates states,
       long nextSlice,
       long judgedThrough) {
     this.scope = scope;
     this.config = config;
     this.roster = roster;
-    losses = new LossNotes(scope, roster, states);
+    losses = new LossNotes(scope, roster);
     this.nextSlice = nextSlice;
     rows = new Rows(arena);
     rows.moveTo(nextSlice - 1);

@@ -4,7 +4,6 @@ import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
@@ -27,7 +26,6 @@ final class Passes {
   private final Snapshots snapshots;
   private final Chunks chunks;
   private final LateRoom room;
-  private final RecentStates states;
 
   Passes(EngineConfig config, Roster roster, Snapshots snapshots, Chunks chunks, LateRoom room) {
     this.config = config;
@@ -35,7 +33,6 @@ final class Passes {
     this.snapshots = snapshots;
     this.chunks = chunks;
     this.room = room;
-    states = new RecentStates(config.sliceBytes / 32);
   }
 
   /**
@@ -138,12 +135,6 @@ final class Passes {
       long judgedThrough) {
     Arena arena = new Arena(chunks);
     return new Pass(
-        new Scope(partition, coverage, suspects),
-        arena,
-        config,
-        roster,
-        states,
-        nextSlice,
-        judgedThrough);
+        new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
   }
 }

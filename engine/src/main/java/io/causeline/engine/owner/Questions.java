@@ -19,9 +19,11 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /** Takes the questions of waiting keys to the monitors that can answer them, until they do. */
 final class Questions {
@@ -70,11 +72,25 @@ final class Questions {
 
   private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
 
+  /** A question to the archives that no key waits for, and that is not asked again. */
+  private static final class Survey {
+    final Reply reply = new Reply();
+    final ObjLongConsumer<Reply> then;
+    final long askedAt;
+    int unanswered;
+
+    Survey(ObjLongConsumer<Reply> then, long askedAt) {
+      this.then = then;
+      this.askedAt = askedAt;
+    }
+  }
+
   private final Directory directory;
   private final Letters toSlices;
   private final Letters toKeys;
   private final boolean slicesMove;
   private final Long2ObjectLinkedOpenHashMap<Part> byTicket = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Long, Survey> surveys = new HashMap<>();
   private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
   private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
   private long nextTicket;
@@ -96,8 +112,7 @@ final class Questions {
   }
 
   void ask(Waiting waiting, Situation situation) {
-    // An answer to an earlier process of this monitor must not be taken for one to this.
-    nextTicket = Math.max(nextTicket, situation.now() << 8);
+    skipOldTickets(situation);
     long now = runningTime(situation);
     waiting.unanswered++;
     waiting.allAnswered &= !waiting.isOverdue();
@@ -110,6 +125,26 @@ final class Questions {
       }
     }
     settle(waiting);
+  }
+
+  /** An answer to an earlier process of this monitor must not be taken for one to this. */
+  private void skipOldTickets(Situation situation) {
+    nextTicket = Math.max(nextTicket, situation.now() << 8);
+  }
+
+  /** {@code then} gets the reply and the time, but only if every archive answers. */
+  void askArchives(Question question, Situation situation, ObjLongConsumer<Reply> then) {
+    skipOldTickets(situation);
+    Survey survey = new Survey(then, situation.now());
+    for (String monitor : situation.owners().live()) {
+      if (situation.owners().isLive(monitor)) {
+        survey.unanswered++;
+        surveys.put(nextTicket, survey);
+        ByteWriter out = toSlices.begin(monitor, Messages.Part.QUESTION_OF_ARCHIVE);
+        question.write(out.varint(nextTicket++));
+        out.int8(0);
+      }
+    }
   }
 
   private void send(
@@ -157,8 +192,17 @@ final class Questions {
     }
   }
 
-  void answered(ByteReader in, VertexReader vertices) {
-    Part part = byTicket.remove(in.varint());
+  void answered(ByteReader in, VertexReader vertices, long now) {
+    long ticket = in.varint();
+    Survey survey = surveys.remove(ticket);
+    if (survey != null) {
+      survey.reply.read(in, vertices);
+      if (--survey.unanswered == 0) {
+        survey.then.accept(survey.reply, now);
+      }
+      return;
+    }
+    Part part = byTicket.remove(ticket);
     (part == null ? new Reply() : part.lookup.reply).read(in, vertices);
     if (part != null) {
       settle(part.waiting);
@@ -178,6 +222,7 @@ final class Questions {
       return;
     }
     reviewedAt = now;
+    surveys.values().removeIf(it -> situation.now() - it.askedAt > Timing.ANSWER_AWAITED);
     List<Part> overdue = new ArrayList<>();
     byTicket
         .values()

@@ -218,4 +218,9 @@ public final class Plan {
   public long reachMicros() {
     return checks.stream().mapToLong(check -> check.reachMicros).max().orElse(0);
   }
+
+  /** Half of what is kept leaves room for a report to grow, and for a takeover. */
+  public boolean needsArchives(long keptMicros) {
+    return reachMicros() > keptMicros / 2;
+  }
 }

@@ -6,6 +6,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,15 +70,9 @@ public record Remark(
     UNSEEN_START,
     /** The node could use a journal. */
     CAN_PERSIST,
-    /**
-     * Actors wrote or stopped with so many states. Unless they are too many, the key has their
-     * prints.
-     */
+    /** Actors wrote or stopped with so many states. Unless they are too many, the key has them. */
     STATES_REACHED,
-    /**
-     * Actors recovered. For some, the key has the state's print, and the time by which it was
-     * written.
-     */
+    /** Actors recovered. The key has some of those states, as {@link Recovered} lays them out. */
     STATES_RECOVERED
   }
 
@@ -95,6 +90,11 @@ public record Remark(
         };
     long from = Math.max(1, loss.from());
     return of(kind, node, from, Math.max(from, loss.to()), loss.reason());
+  }
+
+  /** One of the key's values, where these are numbers. */
+  public long numberAt(int place) {
+    return (Long) Objects.requireNonNull(key.get(place));
   }
 
   void write(ByteWriter out) {

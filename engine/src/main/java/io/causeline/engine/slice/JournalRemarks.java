@@ -1,7 +1,7 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
-import io.causeline.engine.protocol.StatePrints;
 import io.causeline.wire.JournalMark;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers what one slice tells every partition's {@code JournalUse}. */
 final class JournalRemarks {
-  private static final int VALUES_MAX = 8_192;
+  private static final int REACHED_MAX = 8_192;
+  private static final int RECOVERED_MAX = 4_096;
 
   private static final class Gathered {
     final List<@Nullable Object> values = new ArrayList<>();
@@ -18,11 +19,10 @@ final class JournalRemarks {
     long count;
 
     /** Returns whether there is room for the mark's values. */
-    boolean add(long clock) {
+    boolean add(long clock, int most) {
       from = Math.min(from, clock);
       to = Math.max(to, clock);
-      count++;
-      return values.size() < VALUES_MAX;
+      return ++count <= most;
     }
 
     void addTo(List<Remark> all, Remark.Kind kind) {
@@ -36,15 +36,16 @@ final class JournalRemarks {
   private final Gathered recovered = new Gathered();
 
   void reached(long state, long clock) {
-    if (reached.add(clock)) {
-      reached.values.add(StatePrints.of(state, false));
+    if (reached.add(clock, REACHED_MAX)) {
+      reached.values.add(state);
     }
   }
 
   void recovered(long state, long clock, long ageMillis) {
-    if (recovered.add(clock)) {
-      recovered.values.add(StatePrints.of(state, ageMillis != 0));
-      recovered.values.add(JournalMark.writtenBy(clock, ageMillis));
+    if (recovered.add(clock, RECOVERED_MAX)) {
+      long by = JournalMark.writtenBy(clock, ageMillis);
+      long since = ageMillis == 0 ? 0 : Math.max(0, JournalMark.writtenSince(by));
+      new Recovered(state, since, by).addTo(recovered.values);
     }
   }
 

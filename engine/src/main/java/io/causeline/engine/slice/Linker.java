@@ -94,9 +94,7 @@ final class Linker {
       boolean withCells) {
     this.withCells = withCells;
     begin(table, records, plan);
-    // Half leaves room for a report to grow, and for a takeover.
-    archives =
-        withCells && plan.reachMicros() > Math.min(searchMicros, source.retentionMicros()) / 2;
+    archives = withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
     latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);

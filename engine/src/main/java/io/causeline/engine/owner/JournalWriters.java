@@ -1,0 +1,126 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.RecentStates;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Question;
+import io.causeline.engine.protocol.Recovered;
+import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds out whether a slice's recoveries show a writer with no agent, before any pass takes it.
+ * What this monitor does not remember it asks of the archives, while that costs little time. Only a
+ * whole answer proves such a writer, so a monitored system gets no gap from this.
+ */
+final class JournalWriters {
+  private static final int STATES_ASKED_MAX = 64;
+  private static final long WAIT_MICROS_MAX = Timing.RETRY / 2;
+
+  /** The archives' time belongs to the searches, so all monitors together leave them most of it. */
+  private static final long WAIT_MICROS_PER_SECOND = 50_000;
+
+  private static final int SECONDS_SAVED = 10;
+
+  private final EngineConfig config;
+  private final Plan plan;
+  private final Roster roster;
+  private final Questions questions;
+  private final RecentStates states;
+  private final Budget waiting = new Budget(WAIT_MICROS_PER_SECOND, SECONDS_SAVED);
+
+  /** The time until which the archives have shown such a writer at work, or 0. */
+  private long shownUntil;
+
+  /** One question is open at a time, and slices wait for it no longer than this. */
+  private long awaitedUntil;
+
+  JournalWriters(EngineConfig config, Plan plan, Roster roster, Questions questions) {
+    this.config = config;
+    this.plan = plan;
+    this.roster = roster;
+    this.questions = questions;
+    states = new RecentStates(config.sliceBytes / 32);
+  }
+
+  /** Returns false while the slice must wait. Otherwise it has its {@code unmonitoredUntil}. */
+  boolean settle(Delivery slice, Situation situation) {
+    if (slice.recoveries == null) {
+      slice.recoveries = states.take(slice.outline, roster.firstJoin());
+    }
+    RecentStates.Finding found = slice.recoveries;
+    slice.unmonitoredUntil = Math.max(found.unmonitoredUntil(), shownUntil);
+    if (found.forgotten().isEmpty()) {
+      return true;
+    }
+    if (!slice.writersAreAsked && situation.now() >= awaitedUntil) {
+      slice.writersAreAsked = true;
+      ask(worthAsking(slice, found), found.forgottenThrough(), situation);
+    }
+    return situation.now() >= awaitedUntil;
+  }
+
+  /** Only the latest write counts, and only if some window can reach back to it. */
+  private List<Recovered> worthAsking(Delivery slice, RecentStates.Finding found) {
+    if (!plan.needsArchives(Math.min(config.searchMicros, slice.outline.retentionMicros()))) {
+      return List.of();
+    }
+    long start = Slices.firstMicro(slice.slice());
+    long after = Math.max(slice.unmonitoredUntil, start - Math.min(start, plan.reachMicros()));
+    return found.forgotten().stream()
+        .filter(state -> state.writtenBy() > after)
+        .sorted(Comparator.comparingLong(state -> -state.writtenBy()))
+        .limit(STATES_ASKED_MAX)
+        .toList();
+  }
+
+  private void ask(List<Recovered> asked, long through, Situation situation) {
+    long now = situation.now();
+    if (asked.isEmpty() || waiting.isSpent(now)) {
+      return;
+    }
+    long last = Slices.of(through);
+    long[] subjects = asked.stream().mapToLong(Recovered::state).toArray();
+    long deadline = now + WAIT_MICROS_MAX;
+    awaitedUntil = deadline;
+    // No answer may come, so the longest wait is paid first.
+    waiting.spend(WAIT_MICROS_MAX, now);
+    questions.askArchives(
+        new Question(
+            Question.Kind.INCARNATIONS, Walk.OWN, new long[] {0, last}, subjects, 0, through, 0),
+        situation,
+        (reply, at) -> {
+          waiting.spend(at - deadline, at);
+          shownUntil = Math.max(shownUntil, unwrittenUntil(asked, reply, last));
+          awaitedUntil = awaitedUntil == deadline ? 0 : awaitedUntil;
+        });
+  }
+
+  /** The latest time of those that no slice has a write of, though all that could are archived. */
+  private long unwrittenUntil(List<Recovered> asked, Reply reply, long lastSlice) {
+    LongSet written = new LongOpenHashSet();
+    reply.records.stream()
+        .filter(mark -> mark.type.mark != null && mark.type.handsOver())
+        .forEach(mark -> written.add(mark.state()));
+    return asked.stream()
+        .filter(state -> !reply.partial && !written.contains(state.state()))
+        .filter(
+            state ->
+                reply.holdings.cover(
+                    Slices.of(Math.max(state.writtenSince(), roster.firstJoin())),
+                    Math.min(lastSlice, Slices.of(state.writtenBy())),
+                    node -> false))
+        .mapToLong(Recovered::writtenBy)
+        .max()
+        .orElse(0);
+  }
+}
