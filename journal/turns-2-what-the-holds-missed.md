@@ -15,15 +15,23 @@
 **Cost.** A set-up that throws and hides its kind gives a gap under a rule on `starts` or `fails` of any kind. A JVM that is paused for 5 s during such a hold is silent, and has a gap until it goes on.
 Each of the application's pools may write 61,000 more records in its life, 4,096 at a time.
 
-## turns-5 (open)
+## turns-5
 
-The application has a state `Phase.Done` that it never sends, and answers with Pekko's `Done`. A rule's `Done` means the former, so `must cause any sends Done` is reported, which 0.3.0 held.
-The agent now says so on standard error, once, when a message is hidden in this way (`NamesIT`). That is no fix. `lab/finds/run turns-5` is expected to fail.
+The application has a state `Phase.Done` that it never sends, and answers with Pekko's `Done`. A rule's `Done` meant the former, so `must cause any sends Done` was reported, 10 of 10, which 0.3.0 held.
 
-| Option, on paper | Why not |
+**Fix.** A namesake hides the framework's class only if it is a message. `Sends` looks through the application's class files for a send whose argument has that type or a supertype, and for a signature such as `ActorRef<Reply>`.
+A field in the rules that the framework's class lacks settles it too. Otherwise the record's shape has the name as `Done?`, and `Route` takes the type for one more term that cannot be read. Only the verdicts that this event could change are unchecked.
+
+**Tests.** `NamesIT`, `RouteTest` and `lab/finds/run turns-5`, whose 10 triggers are now under a gap. rules-1b has no false report, as before.
+
+**Cost.** The thread that first meets such a message reads the application's class files, once for each namesake. That was not timed. A classic message that is only sent as an `Object`, or only from another JVM's code, leaves the name in doubt.
+No format's number changed: an older monitor takes `Done?` for no match.
+
+| Option | Why not |
 |---|---|
-| Hide the framework's class only once the namesake has been sent | rules-1b's rule is that it is never sent. Its false reports would be back |
-| Declare a loss for each hidden message until then | A loss touches every rule of the node, and would come in healthy runs |
-| Let only a top-level class hide | Typed protocols nest their messages, so most of rules-1b would be back |
-
-Left to try: read the bytecode for whether the namesake can reach a send.
+| Let the name mean the framework's class if no send is found | Not finding a send proves nothing, and rules-1b's false reports would be back for a message that is sent through a helper |
+| Leave every hidden message in doubt | An application whose own `Done` is a message would have a gap at each shutdown |
+| Read the class files when the plan comes | Most rules name something that Pekko has too, such as `Ack` or `Stop`, so most starts would wait for it |
+| Hide the framework's class only once the namesake has been sent | In rules-1b it never is |
+| Declare a loss for each hidden message | A loss touches every rule of the node |
+| Let only a top-level class hide | Typed protocols nest their messages |

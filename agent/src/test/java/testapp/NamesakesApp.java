@@ -14,6 +14,18 @@ public final class NamesakesApp {
 
   record Done(String id) {}
 
+  interface Reply {}
+
+  /** Only a signature shows that it is a message. */
+  record Year() implements Reply {}
+
+  record Query(org.apache.pekko.actor.typed.ActorRef<Reply> replyTo) {}
+
+  /** Nothing sends these two. */
+  record Period() {}
+
+  record YearMonth(String id) {}
+
   public static void main(String[] arguments) {
     Scene.main(
         () -> {
@@ -22,6 +34,10 @@ public final class NamesakesApp {
           sink.tell(new Done("own"), ActorRef.noSender());
           sink.tell(org.apache.pekko.Done.done(), ActorRef.noSender());
           sink.tell(org.apache.pekko.NotUsed.notUsed(), ActorRef.noSender());
+          Object[] states = {new Period(), new YearMonth("own")};
+          sink.tell(java.time.Year.of(states.length), ActorRef.noSender());
+          sink.tell(java.time.Period.ZERO, ActorRef.noSender());
+          sink.tell(java.time.YearMonth.of(1, 1), ActorRef.noSender());
           var typed = Adapter.toTyped(system);
           AskPattern.<Receptionist.Command, Receptionist.Listing>ask(
                   typed.receptionist(),

@@ -4,6 +4,7 @@ import io.causeline.agent.hooks.AllHooks;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Sends;
 import io.causeline.agent.trace.SlowHandlers;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
@@ -38,6 +39,7 @@ public final class Installer {
     Node.use(ShipperKeeper.prepare(options, ownJar()));
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
+    Node.recorder().findSendsWith(new Sends());
     SlowHandlers.findClassesWith(instrumentation);
     installed = true;
     try {

@@ -21,10 +21,25 @@ class NamesIT {
   @BeforeAll
   static void play() throws Exception {
     var captures =
-        Stream.of("Done", "pekko.Done", "akka.Done", "NotUsed", "Listing", "Object")
-            .map(type -> new CapturePlan.Capture(EventKind.SEND, null, type, List.of("id")))
+        Stream.of(
+                "Done",
+                "pekko.Done",
+                "akka.Done",
+                "NotUsed",
+                "Listing",
+                "Object",
+                "Year",
+                "Period",
+                "YearMonth")
+            .map(
+                type ->
+                    new CapturePlan.Capture(
+                        EventKind.SEND,
+                        null,
+                        type,
+                        type.equals("YearMonth") ? List.of("id") : List.of()))
             .toList();
-    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
+    var plan = new CapturePlan(1, List.of("id"), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
       errors = App.run(List.of(App.agent(monitor, "names")), "NamesakesApp").errors();
       sends =
@@ -45,7 +60,19 @@ class NamesIT {
 
   @Test
   void theAgentSaysOnceWhichMessageANamesakeHasHidden() {
-    assertThat(errors).containsOnlyOnce("causeline").contains("testapp.NamesakesApp$Done");
+    assertThat(errors).containsOnlyOnce("'Done' means testapp.NamesakesApp$Done");
+    assertThat(errors.lines()).filteredOn(line -> line.contains("causeline")).hasSize(4);
+  }
+
+  @Test
+  void aNamesakeThatNothingShowsToBeAMessageLeavesTheNameInDoubt() {
+    assertThat(sends).contains("Period{}[Object, Period?]");
+    assertThat(errors).containsOnlyOnce("'Period' may mean testapp.NamesakesApp$Period");
+  }
+
+  @Test
+  void aSignatureOrAFieldOfTheRulesSettlesIt() {
+    assertThat(sends).contains("Year{}[Object]", "YearMonth{}[Object]");
   }
 
   @Test

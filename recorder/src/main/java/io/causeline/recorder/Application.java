@@ -3,7 +3,6 @@ package io.causeline.recorder;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,10 @@ final class Application implements Assignment.Follower {
 
   @Override
   public void follow(Assignment assignment) {
-    follow(assignment, Set.of());
+    follow(assignment, Namesakes.NONE);
   }
 
-  /** The application's own classes hide their namesakes in the framework. */
-  synchronized void follow(Assignment assignment, Set<String> ownClasses) {
+  synchronized void follow(Assignment assignment, Namesakes namesakes) {
     if (exited) {
       return;
     }
@@ -56,7 +54,7 @@ final class Application implements Assignment.Follower {
     scribe.use(
         off
             ? null
-            : new Recording(registration, new Catalog(assignment, scribe.sightings, ownClasses)));
+            : new Recording(registration, new Catalog(assignment, scribe.sightings, namesakes)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.Namesakes.Fit;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
@@ -33,8 +34,7 @@ final class Catalog {
   final int assignment;
 
   private final @Nullable Sightings sightings;
-  private final Set<String> ownClasses;
-  private final Set<String> saidHidden = ConcurrentHashMap.newKeySet();
+  private final Namesakes namesakes;
   private final AtomicInteger readings = new AtomicInteger();
 
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
@@ -80,11 +80,11 @@ final class Catalog {
   }
 
   Catalog(Assignment assigned) {
-    this(assigned, null, Set.of());
+    this(assigned, null, Namesakes.NONE);
   }
 
-  Catalog(Assignment assigned, @Nullable Sightings sightings, Set<String> ownClasses) {
-    this.ownClasses = ownClasses;
+  Catalog(Assignment assigned, @Nullable Sightings sightings, Namesakes namesakes) {
+    this.namesakes = namesakes;
     this.sightings = sightings;
     assignment = assigned.number();
     plan = assigned.plan();
@@ -244,29 +244,19 @@ final class Catalog {
   }
 
   /** Whether a rule's name stands for this class of message, in an event of this role. */
-  boolean means(String written, Class<?> type, Role role) {
+  Fit means(String written, Class<?> type, Role role) {
     boolean traffic = isTraffic(type, role);
+    Fit best = Fit.NO;
     for (Class<?> ancestor : Supertypes.of(type)) {
       String name = Supertypes.nameOf(ancestor);
-      if (TypeNames.matches(written, name) && !(traffic && TypeNames.isPlatforms(name))) {
-        if (TypeNames.matches(written, name, ownClasses)) {
-          return true;
-        }
-        sayHidden(written, name);
+      if (best != Fit.YES
+          && TypeNames.matches(written, name)
+          && !(traffic && TypeNames.isPlatforms(name))) {
+        Fit fit = namesakes.fit(written, name, type, plan);
+        best = fit == Fit.NO ? best : fit;
       }
     }
-    return false;
-  }
-
-  /** The application's class may be no message at all, and the rule may have meant the other. */
-  private void sayHidden(String written, String hidden) {
-    if (saidHidden.add(written)) {
-      List<String> own =
-          ownClasses.stream().filter(it -> TypeNames.matches(written, it)).sorted().toList();
-      Log.warn(
-          "in the rules, '%s' means %s, and does not match %s. Write the package of the one you mean"
-              .formatted(written, String.join(" or ", own), hidden));
-    }
+    return best;
   }
 
   /**
@@ -297,8 +287,10 @@ final class Catalog {
     Set<String> types = new LinkedHashSet<>();
     Set<String> paths = new LinkedHashSet<>();
     for (CapturePlan.Capture capture : plan.captures()) {
-      if (isWatched && capture.type() != null && means(capture.type(), type, role.role)) {
-        types.add(capture.type());
+      String written = isWatched ? capture.type() : null;
+      Fit fit = written == null ? Fit.NO : means(written, type, role.role);
+      if (written != null && fit != Fit.NO) {
+        types.add(fit == Fit.YES ? written : Shape.inDoubt(written));
         paths.addAll(capture.fields());
       }
     }

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The application's classes that the rules' names could mean. It is read once for each name. */
@@ -19,6 +21,7 @@ final class ClassPath {
   private final List<Path> places = new ArrayList<>();
   private final Set<String> namesSought = new HashSet<>();
   private final Set<String> found = new HashSet<>();
+  private final Map<String, Boolean> isMessage = new ConcurrentHashMap<>();
   private @Nullable OwnClasses classes;
 
   /** The JVM's own places, and those that this loader and its parents name. */
@@ -55,7 +58,7 @@ final class ClassPath {
     return classes;
   }
 
-  Set<String> ownClassesFor(CapturePlan plan) {
+  Namesakes namesakesFor(CapturePlan plan, @Nullable SendFinder finder) {
     Set<String> names = new HashSet<>();
     for (CapturePlan.Capture capture : plan.captures()) {
       if (capture.type() != null && namesSought.add(TypeNames.simpleName(capture.type()))) {
@@ -65,6 +68,6 @@ final class ClassPath {
     if (!names.isEmpty()) {
       found.addAll(list().named(names));
     }
-    return Set.copyOf(found);
+    return new Namesakes(Set.copyOf(found), classes, finder, isMessage);
   }
 }

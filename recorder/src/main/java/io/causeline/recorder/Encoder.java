@@ -132,8 +132,7 @@ final class Encoder {
       ranUnheard = true;
       long now = clock.now();
       long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
-      writer.notice(
-          new Notice.Loss(from, now, Notice.Scope.ALL, "it ran before it reached a monitor"));
+      writer.notice(new Notice.Loss(from, now, Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD));
     }
     begun = true;
   }

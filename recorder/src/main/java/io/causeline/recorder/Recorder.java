@@ -220,6 +220,11 @@ public final class Recorder implements AutoCloseable {
     scribe.locator = locator;
   }
 
+  /** Lets it tell the application's messages from its other classes. Call it as early. */
+  public void findSendsWith(SendFinder finder) {
+    scribe.sendFinder = finder;
+  }
+
   /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */
   public void root(Context context, String thread, Object message) {
     recordAlone(context, thread, RecordKind.ROOT, message, Stamp.NONE, 0);

@@ -164,7 +164,9 @@ final class RoleReader {
       String written = capture.type();
       if (capture.event() == event
           && (kind == null || role.kinds().contains(kind) || (ofAnyClass && mayGet(kind)))
-          && (type == null || written == null || catalog.means(written, type, role))) {
+          && (type == null
+              || written == null
+              || catalog.means(written, type, role) != Namesakes.Fit.NO)) {
         fitting.add(capture);
       }
     }

@@ -27,10 +27,11 @@ final class Scribe {
   final Standstill exit = new Standstill();
   final Ties ties = new Ties(Memory.onHeap(Segment.LOSSES));
 
-  /** These two are set before anything is recorded, and only for a real application. */
+  /** These three are set before anything is recorded, and only for a real application. */
   @Nullable Sightings sightings;
 
   @Nullable Locator locator;
+  @Nullable SendFinder sendFinder;
 
   /** Null while the node is not registered, is switched off, or has closed. */
   private volatile @Nullable Recording recording;

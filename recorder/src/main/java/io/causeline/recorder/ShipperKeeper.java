@@ -172,7 +172,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
         if (line.startsWith(Shipper.ASSIGN)) {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
           Assignment assignment = Assignment.decode(encoded);
-          follower.follow(assignment, classes.ownClassesFor(assignment.plan()));
+          follower.follow(assignment, classes.namesakesFor(assignment.plan(), scribe.sendFinder));
           worked = true;
           assigned = true;
         } else if (line.equals(Shipper.UNASSIGN)) {

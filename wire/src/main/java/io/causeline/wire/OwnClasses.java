@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -98,9 +99,18 @@ public final class OwnClasses {
     return own;
   }
 
+  /** Whether the file of any class under this one's root package passes a test. */
+  public boolean anyBeside(String binaryName, Predicate<byte[]> test) {
+    return anyUnder(rootOf(binaryName.replace('.', '/')), test);
+  }
+
   private boolean isApplications(String root) {
+    return anyUnder(root, OwnClasses::usesFramework);
+  }
+
+  private boolean anyUnder(String root, Predicate<byte[]> test) {
     Visitor untilFound =
-        (name, contents) -> !(rootOf(name).equals(root) && usesFramework(contents));
+        (name, contents) -> !(rootOf(name).equals(root) && test.test(read(contents)));
     return places.stream().anyMatch(it -> it.roots.contains(root) && !visit(it.path, untilFound));
   }
 
@@ -108,13 +118,17 @@ public final class OwnClasses {
     return TypeNames.isFrameworks(file.replace('/', '.'));
   }
 
-  private static boolean usesFramework(Contents contents) throws IOException {
+  private static byte[] read(Contents contents) throws IOException {
     try (InputStream in = contents.open()) {
-      String text = new String(in.readAllBytes(), ISO_8859_1);
-      return text.contains("org/apache/pekko/")
-          || text.contains("Lakka/")
-          || text.contains("akka/actor/");
+      return in.readAllBytes();
     }
+  }
+
+  private static boolean usesFramework(byte[] file) {
+    String text = new String(file, ISO_8859_1);
+    return text.contains("org/apache/pekko/")
+        || text.contains("Lakka/")
+        || text.contains("akka/actor/");
   }
 
   private static String binaryName(String file) {

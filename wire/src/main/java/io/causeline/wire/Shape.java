@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the class's simple name, or a built-in message's name in parentheses
  * @param types the plan's type names, as rules spell them, that the class matches; empty where the
- *     event is one that no rule names
+ *     event is one that no rule names. One that it may or may not match is {@link #inDoubt}
  * @param fields the paths of the values that follow each record of this shape. A field that the
  *     class does not have is left out
  * @param standsFor null, unless the records are no real sends. What is persisted or left unhandled
@@ -41,6 +41,11 @@ public record Shape(
 
   public Shape from(Source where) {
     return new Shape(name, types, fields, planVersion, standsFor, where);
+  }
+
+  /** How {@link #types} has a name that may mean another class. No rule can spell it so. */
+  public static String inDoubt(String type) {
+    return type + "?";
   }
 
   public static Shape builtIn(String name) {

@@ -62,6 +62,11 @@ public final class Route {
       terms.add(new Term.Literal(null));
       termPlaces.add(-1);
     }
+    if (isInDoubt(pattern, type.shape)) {
+      // So is the message's type.
+      terms.add(new Term.Literal(null));
+      termPlaces.add(-1);
+    }
     for (FieldPattern field : pattern.fields()) {
       int place = type.fields().indexOf(field.path());
       terms.add(field.term());
@@ -110,8 +115,14 @@ public final class Route {
         pattern.type() == null
             || (shape != null
                 && shape.planVersion() >= slot.since
-                && shape.types().contains(pattern.type()));
+                && (shape.types().contains(pattern.type()) || isInDoubt(pattern, shape)));
     return pattern.kind() == type.event() && !type.repeatsStart() && actorFits && messageFits;
+  }
+
+  private static boolean isInDoubt(Pattern pattern, @Nullable Shape shape) {
+    return pattern.type() != null
+        && shape != null
+        && shape.types().contains(Shape.inDoubt(pattern.type()));
   }
 
   public static @Nullable Object[] unbound(int variables) {
@@ -206,6 +217,11 @@ public final class Route {
 
   /** Says why {@link #bind} could not tell. */
   public String problem(@Nullable Object[] values) {
+    if (isInDoubt(pattern, type.shape)) {
+      return "`"
+          + pattern.type()
+          + "` may mean the framework's class or the application's, so write its package";
+    }
     int firstField = places.length - pattern.fields().size();
     for (int term = places.length - 1; term >= 0; term--) {
       if (places[term] < 0 || values[places[term]] == Values.UNREADABLE) {

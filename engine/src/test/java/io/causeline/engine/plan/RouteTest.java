@@ -1,0 +1,37 @@
+package io.causeline.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.host.RuleEdition;
+import io.causeline.rules.RuleCompiler;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RouteTest {
+  private static final Object[] VALUES = {"main", 7L};
+
+  @Test
+  void aTypeThatIsInDoubtNeitherMatchesNorFailsTo() throws RuleException {
+    assertThat(route("Done", 7).bind(VALUES, Route.unbound(0))).isEqualTo(Answer.YES);
+    Route doubted = route(Shape.inDoubt("Done"), 7);
+    assertThat(doubted.bind(VALUES, Route.unbound(0))).isEqualTo(Answer.UNKNOWN);
+    assertThat(doubted.problem(VALUES)).contains("write its package");
+  }
+
+  @Test
+  void itsFieldsCanStillRuleItOut() throws RuleException {
+    assertThat(route(Shape.inDoubt("Done"), 8).bind(VALUES, Route.unbound(0))).isEqualTo(Answer.NO);
+  }
+
+  private static Route route(String type, int wantedId) throws RuleException {
+    String text = "rule r { never any sends Done(id: %d) }".formatted(wantedId);
+    Plan plan = new Plan();
+    plan.install(RuleEdition.NONE.next(RuleCompiler.compile("test.rules", text).rules(), 1, 0));
+    Shape shape = new Shape("Done", List.of(type), List.of("id"), 1);
+    return plan.routes(new RecordTypes().of(Role.THREAD, shape, RecordKind.ROOT))[0];
+  }
+}
