@@ -54,6 +54,7 @@ final class Overlaps {
   /**
    * A lost stop shows as an overlap once the next start is seen, but a start that was lost or
    * withheld shows nothing. That of either incarnation may lie at any time before the question's.
+   * A change in the form of ids hides a start too, and shows only at the next start or stop.
    */
   private static boolean mayHaveOverlapped(Pass pass, Question question) {
     long actor = question.subjects()[0];
@@ -65,12 +66,17 @@ final class Overlaps {
             || mayHideStart(pass, Stamp.node(later), question.to());
     return pass.residences.hasOverlapped(actor)
         || mayHideStart(pass, earlierNode, question.from())
+        || pass.scope.coverage.idsHideHandOff(joinedAt(pass, earlierNode), question.to())
         || coverage.lacksState(0, question.to())
         || (laterStartMayBeUnseen && !pass.residences.hasLivedSince(actor, later));
   }
 
   private static boolean mayHideStart(Pass pass, int node, long until) {
+    return pass.scope.coverage.mayHideStart(node, joinedAt(pass, node), until);
+  }
+
+  private static long joinedAt(Pass pass, int node) {
     NodeState known = pass.roster.get(node);
-    return pass.scope.coverage.mayHideStart(node, known == null ? 0 : known.joinedAt(), until);
+    return known == null ? 0 : known.joinedAt();
   }
 }

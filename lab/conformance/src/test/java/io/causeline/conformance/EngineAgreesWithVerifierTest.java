@@ -94,7 +94,7 @@ class EngineAgreesWithVerifierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {840028166, 930289197, 950084279, 2001288623})
+  @ValueSource(longs = {840028166, 930289197, 950084279, 2001288623, 31000070096L})
   void onRareCrowdsThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
