@@ -23,7 +23,7 @@ From outside, a handler that hangs and one that will stash look alike. The first
 
 ## Tests
 
-`SlowHandlersIT` has 17 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
+`SlowHandlersIT` has 20 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
 
 ## Cost
 

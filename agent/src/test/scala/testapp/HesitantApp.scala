@@ -1,10 +1,12 @@
 package testapp
 
 import java.util.concurrent.{CountDownLatch, Semaphore}
-import org.apache.pekko.actor.{AbstractActorWithStash, Actor, ActorSystem, Props, Stash}
+import org.apache.pekko.actor.{AbstractActorWithStash, Actor, ActorSystem, FSM, Props, Stash}
 import org.apache.pekko.actor.typed.Behavior
 import org.apache.pekko.actor.typed.scaladsl.{Behaviors, StashBuffer}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
+import org.apache.pekko.persistence.typed.PersistenceId
+import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import scala.io.StdIn
 import scala.util.Try
 
@@ -84,12 +86,36 @@ object HesitantApp {
     }
   }
 
+  def persistent(name: String): Behavior[Note] = {
+    var open = false
+    EventSourcedBehavior[Note, String, String](
+      PersistenceId.ofUniqueId(name),
+      "",
+      (_, note) =>
+        if (note.is("open")) { open = true; if (name.startsWith("handles")) opened.release(); Effect.unstashAll() }
+        else if (open) { opened.release(); Effect.none }
+        else if (note.is("handles-persistent")) { block(); Effect.persist("handled") }
+        else { block(); Effect.stash() },
+      (_, event) => event)
+  }
+
+  class Machine extends FSM[String, Unit] with Stash {
+    startWith("idle", ())
+    when("idle") {
+      case Event(note: Note, _) if note.is("open") => opened.release(); stay()
+      case Event(note: Note, _) if note.is("handles-in-fsm") => block(); goto("idle")
+      case _ => stash(); stay()
+    }
+  }
+
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val threads = "pekko.actor.default-dispatcher.fork-join-executor { parallelism-min = 32, parallelism-max = 32 }"
     val system = ActorSystem("hesitant", Scene.config(threads))
     val typedNames = "stashes-typed|.*-(interface|function|set-up|busy)"
     val actors = arguments.toList.map { name =>
       if (name.matches(typedNames)) system.spawn(typed, name).toClassic
+      else if (name.endsWith("persistent")) system.spawn(persistent(name), name).toClassic
+      else if (name.endsWith("fsm")) system.actorOf(Props(new Machine), name)
       else system.actorOf(if (name.endsWith("builder")) Props(new Javaish) else Props(new Classic), name)
     }
     actors.foreach(actor => actor ! Note.root(actor.path.name))

@@ -20,6 +20,8 @@ class SlowHandlersIT {
           "handles-and-becomes",
           "handles-and-answers",
           "handles-in-builder",
+          "handles-in-fsm",
+          "handles-persistent",
           "handles-and-turns-busy");
 
   private static final List<String> STASHING =
@@ -30,6 +32,7 @@ class SlowHandlersIT {
           "stashes-by-delegate",
           "stashes-next-round",
           "stashes-typed",
+          "stashes-persistent",
           "stashes-by-interface",
           "stashes-by-function",
           "stashes-in-set-up");

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.CapturePlan;
+import java.util.List;
 
 /**
  * What a sender tells the application to record, and as which node.
@@ -26,6 +27,9 @@ record Assignment(int number, Node node, CapturePlan plan, long keyPrint, boolea
 
     /** The JVM is no node: no monitor has answered, or they no longer know it. */
     void unassign();
+
+    /** For the next sender, since every monitor that was configured may have been replaced. */
+    default void membersAre(List<String> members) {}
 
     /** The sender is closing, so nothing may be recorded ever again. */
     void stop();

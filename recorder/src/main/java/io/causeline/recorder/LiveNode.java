@@ -9,6 +9,7 @@ import io.causeline.wire.protocol.Frame;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class LiveNode implements Uplink.Source {
   /** Whether the last node of this recorder missed nothing before it joined. */
   private boolean earlierBeganInTime;
 
+  private List<String> members = List.of();
   private long lostThrough;
   private long earlierToken;
 
@@ -109,8 +111,18 @@ final class LiveNode implements Uplink.Source {
     folder =
         config.spoolFolder() == null
             ? null
-            : new SpoolFolder(config.spoolFolder(), dialer, config.monitors());
+            : new SpoolFolder(config.spoolFolder(), dialer, this::monitors);
     uplink = new Uplink(this, spool, dialer, config.monitors());
+  }
+
+  private List<String> monitors() {
+    return config.withMembers(members).monitors();
+  }
+
+  @Override
+  public void membersAre(List<String> latest) {
+    members = List.copyOf(latest);
+    application.membersAre(members);
   }
 
   private Identity unregistered(String name) {
@@ -226,8 +238,7 @@ final class LiveNode implements Uplink.Source {
       if (predecessor != null && predecessor.cluster() != identity.cluster()) {
         trustedFrom = clock.now();
       } else if (predecessor != null && folder == null) {
-        endingPredecessor =
-            DeadNode.of(predecessor, dialer, config.monitors(), clock.latestPossible());
+        endingPredecessor = DeadNode.of(predecessor, dialer, monitors(), clock.latestPossible());
       }
       if (predecessor != null && predecessor.cluster() == identity.cluster()) {
         // The time until now is that node's loss.

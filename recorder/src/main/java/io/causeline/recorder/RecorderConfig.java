@@ -135,6 +135,16 @@ public record RecorderConfig(
         clockSkewMicros);
   }
 
+  /** With these monitors as well as its own. */
+  RecorderConfig withMembers(List<String> members) {
+    List<String> all =
+        Stream.concat(monitors.stream(), members.stream().filter(MonitorList::isAddress))
+            .distinct()
+            .toList();
+    return new RecorderConfig(
+        name, all, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
+  }
+
   /** Also takes the folder's hash key, unless one is set. */
   public RecorderConfig withCredentials(@Nullable Path folder) {
     Path inFolder = folder == null ? null : folder.resolve(Credentials.HASH_KEY_FILE);

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.Security;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.Deflater;
 
@@ -19,12 +20,13 @@ import java.util.zip.Deflater;
  * compilation happens in the application's JVM. {@link ShipperKeeper} starts it.
  *
  * <p>Its input is its {@link Setup} and then {@link Sightings}, and ends when the application does,
- * however that happens. Its output is lines: assignments, and anything else that the application's
- * user should read.
+ * however that happens. Its output is lines: assignments, members, and anything else that the
+ * application's user should read.
  */
 public final class Shipper {
   static final String ASSIGN = "assign ";
   static final String UNASSIGN = "unassign";
+  static final String MEMBERS = "members ";
   static final int EXIT_SHORT_OF_MEMORY = 75;
 
   /** It leaves when its container has less than this free. */
@@ -44,8 +46,15 @@ public final class Shipper {
    * What a shipper is told. The defaults among the options depend on the application's JVM.
    *
    * @param wantedSince the monotonic time since which events have gone unrecorded
+   * @param members the monitors that the last process knew of, with spaces between them
    */
-  record Setup(String options, String name, int ringRecords, int spoolBytes, long wantedSince) {
+  record Setup(
+      String options,
+      String name,
+      int ringRecords,
+      int spoolBytes,
+      long wantedSince,
+      String members) {
     void write(OutputStream to) throws IOException {
       DataOutputStream out = new DataOutputStream(to);
       out.writeUTF(Release.NAME);
@@ -54,6 +63,7 @@ public final class Shipper {
       out.writeInt(ringRecords);
       out.writeInt(spoolBytes);
       out.writeLong(wantedSince);
+      out.writeUTF(members);
       out.flush();
     }
 
@@ -62,12 +72,14 @@ public final class Shipper {
       if (!release.equals(Release.NAME)) {
         throw new IOException("the agent's jar is now " + Release.NAME + ", and was " + release);
       }
-      return new Setup(in.readUTF(), in.readUTF(), in.readInt(), in.readInt(), in.readLong());
+      return new Setup(
+          in.readUTF(), in.readUTF(), in.readInt(), in.readInt(), in.readLong(), in.readUTF());
     }
 
     RecorderConfig config() {
       return RecorderConfig.parse("name=" + name + "," + options)
-          .withSizes(ringRecords, spoolBytes);
+          .withSizes(ringRecords, spoolBytes)
+          .withMembers(List.of(members.split(" ", -1)));
     }
   }
 
@@ -80,6 +92,11 @@ public final class Shipper {
     @Override
     public void unassign() {
       System.out.println(UNASSIGN);
+    }
+
+    @Override
+    public void membersAre(List<String> members) {
+      System.out.println(MEMBERS + String.join(" ", members));
     }
 
     /** The application has ended already, or will see that this process has. */

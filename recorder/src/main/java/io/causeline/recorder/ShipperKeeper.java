@@ -43,6 +43,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   /** The monotonic time since which nothing is recorded. Only the keeper's thread changes it. */
   private long wantedSince;
 
+  /** As the last process has named them. */
+  private String members = "";
+
   /** That of the thread which made the first actor system. */
   private WeakReference<ClassLoader> loader = new WeakReference<>(null);
 
@@ -164,7 +167,12 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     boolean assigned = false;
     try (BufferedReader output = started.inputReader()) {
       new Shipper.Setup(
-              options, config.name(), config.ringRecords(), config.spoolBytes(), wantedSince)
+              options,
+              config.name(),
+              config.ringRecords(),
+              config.spoolBytes(),
+              wantedSince,
+              members)
           .write(started.getOutputStream());
       Sender.daemon(() -> sightings.feed(started, closed), "causeline-catalog").start();
       classes.list();
@@ -175,6 +183,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           follower.follow(assignment, classes.namesakesFor(assignment.plan(), scribe.sendFinder));
           worked = true;
           assigned = true;
+        } else if (line.startsWith(Shipper.MEMBERS)) {
+          members = line.substring(Shipper.MEMBERS.length());
         } else if (line.equals(Shipper.UNASSIGN)) {
           follower.unassign();
           worked = true;

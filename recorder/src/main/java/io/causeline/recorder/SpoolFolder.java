@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,12 @@ final class SpoolFolder {
 
   private final Path folder;
   private final Dialer dialer;
-  private final List<String> monitors;
+  private final Supplier<List<String>> monitors;
   private @Nullable SpoolFile own;
   private @Nullable DeadNode dead;
   private long searchAt = System.nanoTime();
 
-  SpoolFolder(Path folder, Dialer dialer, List<String> monitors) {
+  SpoolFolder(Path folder, Dialer dialer, Supplier<List<String>> monitors) {
     this.folder = folder;
     this.dialer = dialer;
     this.monitors = monitors;
@@ -71,7 +72,7 @@ final class SpoolFolder {
   private @Nullable DeadNode adopt(long cluster, ClusterClock clock) throws IOException {
     SpoolFile file = SpoolFile.adopt(folder, cluster);
     // A file that cannot be read stays locked, so it is reported once and hides no other.
-    return file == null ? null : DeadNode.of(file, dialer, monitors, clock.latestPossible());
+    return file == null ? null : DeadNode.of(file, dialer, monitors.get(), clock.latestPossible());
   }
 
   /** Lets go of the folder, and leaves the node's file there unless nobody needs it. */

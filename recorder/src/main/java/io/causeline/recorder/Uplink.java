@@ -41,6 +41,9 @@ final class Uplink {
 
     void planned(Frame.Plan plan);
 
+    /** The addresses that the monitors have now. */
+    default void membersAre(List<String> members) {}
+
     /** Null until the node has been welcomed. */
     @Nullable ClusterClock clock();
 
@@ -187,10 +190,15 @@ final class Uplink {
       source.planned(plan);
     } else if (frame instanceof Frame.Members members) {
       homecoming.cancel();
-      monitors.learn(members.monitors(), source.identity().node());
+      learn(members.monitors(), source.identity().node());
     } else if (frame instanceof Frame.Resend resend) {
       cursor = Math.min(cursor, resend.fromBatch());
     }
+  }
+
+  private void learn(List<String> members, int node) {
+    monitors.learn(members, node);
+    source.membersAre(members);
   }
 
   private void refused(Frame.Refused refused) throws IOException {
@@ -214,7 +222,7 @@ final class Uplink {
       throw new ProtocolException("it took this node for another");
     }
     source.welcomed(welcome);
-    monitors.learn(welcome.monitors(), welcome.node());
+    learn(welcome.monitors(), welcome.node());
     welcomed = true;
     cursor = Math.min(welcome.nextBatch(), spool.next());
     ackedHere = -1;

@@ -115,6 +115,24 @@ class ShipperTest {
   }
 
   @Test
+  void aNewProcessKnowsTheMonitorsThatTheLastOneHadLearntOf() throws IOException {
+    Recorder recorder = connected(options, CLASSES);
+    cluster.members.clear();
+    try (MockMonitor successor = new MockMonitor(cluster)) {
+      monitor.sendToAll(new Frame.Members(cluster.members));
+      Await.until("it has moved", () -> !successor.connectedNodes.isEmpty());
+      monitor.close();
+      shipper().destroyForcibly();
+      Await.until("it is back", () -> recorder.nodeId() == 2);
+      assertThat(awaitGoodbye(1).clean()).isFalse();
+      ProcessHandle second = shipper();
+      recorder.close();
+      assertThat(awaitGoodbye(2).clean()).isTrue();
+      Await.until("it has ended", () -> !second.isAlive());
+    }
+  }
+
+  @Test
   void aRunWithinAShortOutageIsToldAfterTheApplicationsExit() {
     monitor.fault = MockMonitor.Fault.STARTING;
     Recorder recorder = ShipperKeeper.prepare(options, CLASSES);
