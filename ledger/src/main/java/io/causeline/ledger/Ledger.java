@@ -5,6 +5,8 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -94,6 +96,15 @@ public interface Ledger extends Changes, AutoCloseable {
    * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.
    */
   CompletableFuture<Void> flag(List<Gap> gaps, long through);
+
+  /** For each monitor that waits to take a vote, whose it is. */
+  Map<String, String> successors();
+
+  /**
+   * Says on which monitors the records and checkpoints last had all their copies. Once one of them
+   * has left, no other that runs is replaced until this is said again.
+   */
+  void copiesAreWholeOn(Set<String> monitors);
 
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);

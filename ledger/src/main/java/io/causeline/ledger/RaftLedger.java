@@ -10,7 +10,9 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -240,6 +242,17 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public CompletableFuture<Void> addToCatalog(List<Sighting> sightings) {
     return write(new Command.AddToCatalog(sightings));
+  }
+
+  @Override
+  public Map<String, String> successors() {
+    Store.Summary known = latest.get();
+    return known == null ? Map.of() : known.membership().replacing();
+  }
+
+  @Override
+  public void copiesAreWholeOn(Set<String> monitors) {
+    supervisor.succession().copiesAreWholeOn(monitors);
   }
 
   @Override

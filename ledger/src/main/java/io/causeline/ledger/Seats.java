@@ -33,6 +33,7 @@ final class Seats {
 
   private record Candidate(Voter voter, long askedAtNanos) {}
 
+  final Succession succession = new Succession();
   private final Supplier<@Nullable Life> life;
   private final Supplier<Membership> membership;
   private final Map<String, Candidate> candidates = new HashMap<>();
@@ -64,6 +65,7 @@ final class Seats {
         .removeIf(
             one ->
                 voters.contains(one.voter())
+                    || mustWait(one.voter().name(), current)
                     || System.nanoTime() - one.askedAtNanos() > CANDIDATE_NANOS);
     List<Voter> asking = candidates.values().stream().map(Candidate::voter).toList();
     tried.retainAll(asking);
@@ -114,7 +116,7 @@ final class Seats {
     Membership members = membership.get();
     Set<String> seated = members.seated(current.voters());
     if (seated.contains(name) || members.replacing().containsKey(name)) {
-      return true;
+      return !mustWait(name, current);
     }
     long now = System.nanoTime();
     vacancyAskedAtNanos
@@ -126,6 +128,16 @@ final class Seats {
       vacancyAskedAtNanos.put(name, now);
     }
     return granted;
+  }
+
+  /** The successor of a monitor that is dead never waits. */
+  private boolean mustWait(String name, Life current) {
+    Membership members = membership.get();
+    String replaced = members.replacing().get(name);
+    return current.voters().stream()
+            .filter(voter -> voter.name().equals(replaced))
+            .anyMatch(voter -> voter.equals(current.self()) || current.senders().hears(voter))
+        && !succession.allows(name, members, System.nanoTime());
   }
 
   private synchronized byte[] join(Voter voter) {

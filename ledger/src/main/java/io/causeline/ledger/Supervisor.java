@@ -109,6 +109,10 @@ final class Supervisor implements AutoCloseable {
     return room.low();
   }
 
+  Succession succession() {
+    return seats.succession;
+  }
+
   Leadership leadership() {
     return leadership;
   }

@@ -10,6 +10,7 @@ import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.Watchdog;
+import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
@@ -49,6 +50,7 @@ public final class Exchange {
   private final UnheardRaces unheardRaces;
   private final Watchdog watchdog;
   private final Outages outages;
+  private final WholeCopies wholeCopies;
   private final Resignation resignation;
   private long ticks;
   private long starvedAt;
@@ -67,6 +69,7 @@ public final class Exchange {
     unheardRaces = new UnheardRaces(around.ledger());
     oldGaps = new OldGaps(around.ledger());
     watchdog = new Watchdog(around.ledger());
+    wholeCopies = new WholeCopies(around.ledger());
     outages = new Outages(around.ledger(), clock);
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }
@@ -116,6 +119,7 @@ public final class Exchange {
     if (!peers.justPaused()) {
       stages.reassign(view, live);
     }
+    wholeCopies.follow(view, live, machine.monotonic());
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.
     stages.intake.tick(view, storing && majorityStores(live));

@@ -94,10 +94,26 @@ final class StatusPage {
   private @Nullable String warning(View view) {
     List<Standing> live = new ArrayList<>(List.of(stages.standing()));
     peers.live().forEach(peer -> live.add(peer.standing()));
-    return Stream.of(view.health().warning(), Copies.shortage(view, live, peers.members().size()))
+    String shortage = Copies.shortage(view, live, peers.members().size());
+    return Stream.of(view.health().warning(), shortage != null ? shortage : replacements())
         .filter(Objects::nonNull)
         .reduce((one, other) -> one + "; " + other)
         .orElse(null);
+  }
+
+  private @Nullable String replacements() {
+    long waiting =
+        around.ledger().successors().entrySet().stream()
+            .filter(pair -> isUp(pair.getKey()) && isUp(pair.getValue()))
+            .count();
+    return waiting == 0
+        ? null
+        : "%d monitors have yet to hand over to their successors: %s"
+            .formatted(waiting, Status.STOP_NO_MONITOR);
+  }
+
+  private boolean isUp(String monitor) {
+    return monitor.equals(peers.self()) || peers.live(monitor) != null;
   }
 
   private Status.Rule rule(RuleSet.Installed installed, View view) {

@@ -12,6 +12,8 @@ import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -126,4 +128,12 @@ abstract class UnusedLedgerParts implements Ledger {
   public void close() {
     throw new UnsupportedOperationException();
   }
+
+  @Override
+  public Map<String, String> successors() {
+    return Map.of();
+  }
+
+  @Override
+  public void copiesAreWholeOn(Set<String> monitors) {}
 }

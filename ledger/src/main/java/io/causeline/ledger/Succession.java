@@ -1,0 +1,41 @@
+package io.causeline.ledger;
+
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces the replacement of monitors that still run. Each takes its copies of the records with it,
+ * so they leave one at a time, and the next only once the others have made those copies again.
+ */
+final class Succession {
+  /** The turn is held this long for a successor that has stopped asking. */
+  private static final long HELD_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** Null for a ledger with no monitor around it. */
+  private volatile @Nullable Set<String> wholeOn;
+
+  private String turnOf = "";
+  private long askedAtNanos;
+
+  void copiesAreWholeOn(Set<String> monitors) {
+    wholeOn = monitors;
+  }
+
+  /** Whether a successor may take the vote of a monitor that runs. */
+  boolean allows(String successor, Membership members, long nowNanos) {
+    Set<String> whole = wholeOn;
+    if (whole == null) {
+      return true;
+    }
+    boolean taken = members.replacing().containsKey(turnOf) && nowNanos - askedAtNanos < HELD_NANOS;
+    boolean spare =
+        whole.stream().allMatch(members::admits) && (whole.size() > 2 || whole.contains(successor));
+    if (taken ? !turnOf.equals(successor) : !spare) {
+      return false;
+    }
+    turnOf = successor;
+    askedAtNanos = nowNanos;
+    return true;
+  }
+}

@@ -1,0 +1,63 @@
+package io.causeline.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Monitors that run are replaced one at a time, each once no copy of the records is lacking. */
+@Timeout(200)
+class SuccessionTest {
+  @TempDir Path dir;
+
+  @Test
+  void theNextWaitsForTheCopiesUnlessItsMonitorIsDead() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 5).startAll()) {
+      int leader = cluster.leader();
+      Ledger ledger = cluster.get(leader);
+      for (int step = 1; step <= 3; step++) {
+        ledger.replaceMonitor("m" + (leader + step) % 5, cluster.member(4 + step)).get();
+      }
+      IntStream.range(0, 5).forEach(i -> cluster.get(i).copiesAreWholeOn(members(ledger)));
+      cluster.start(5, 6, 7);
+      cluster.awaitReady(5, 6, 7);
+      cluster.await("one has left", () -> ledger.successors().size() < 3);
+      // Time enough for the others to do what they must not.
+      Thread.sleep(5_000);
+      assertThat(ledger.successors()).hasSize(2);
+
+      ledger.copiesAreWholeOn(members(ledger));
+      cluster.await("the next has left", () -> ledger.successors().size() == 1);
+
+      String last = ledger.successors().values().iterator().next();
+      cluster.stop(Integer.parseInt(last.substring(1)));
+      cluster.await("the dead one has left", () -> ledger.successors().isEmpty());
+    }
+  }
+
+  @Test
+  void aLoneMonitorStaysUntilItsSuccessorHasTheCopies() {
+    var members =
+        new Membership(
+            List.of(TestCluster.member(0, 1), TestCluster.member(1, 2)),
+            Map.of("m1", "m0"),
+            List.of());
+    var succession = new Succession();
+
+    succession.copiesAreWholeOn(Set.of("m0"));
+    assertThat(succession.allows("m1", members, 0)).isFalse();
+    succession.copiesAreWholeOn(Set.of("m0", "m1"));
+    assertThat(succession.allows("m1", members, 0)).isTrue();
+  }
+
+  private static Set<String> members(Ledger ledger) {
+    return ledger.view().members().stream().map(Member::name).collect(Collectors.toSet());
+  }
+}
