@@ -13,6 +13,18 @@ them all back. The names of retired slots and checks piled up in the same way, i
 
 **Cost.** A checkpoint reads its rows twice. That was not measured.
 
-**Still open (record-6b).** A running monitor keeps the old types, slots and checks in its heap, and a retired slot still takes two bytes of a legend.
-A restart now clears them. At a million types a monitor cannot read new records. Rows, kept slices and each reader's cache hold
-types by their numbers, so reusing one needs a sweep over all of those. That was not tried. `lab/finds/run record-6b` shows it.
+## The heap (record-6b)
+
+**How it showed.** A running monitor kept the old types, slots and checks, and at a million types could not have read new records.
+
+**Cause.** Rows, kept slices and each reader's cache hold types by their numbers, so none was ever freed.
+
+**Fix.** A slice owner begins a new numbering with each version, and the old one goes with the last decoded records that have it. The archive's reader does so whenever it empties its cache.
+A key owner's rows live for hours. So after 50 edits it hands its partitions over to a new engine, by their checkpoints (`Leftovers`). It waits while checking is late or the disk fails, and for longer the more keys it has.
+
+**Not chosen.** Reusing numbers in place. Types, slots and checks index some ten arrays, and one that was forgotten would give a wrong verdict. A handover is tested already, and clears all of them.
+
+**Tests.** `SingleFaultsTest.afterManyEditsEachKeyOwnerIsRenewedWithNoGap` and `TypesAcrossEditsTest`. In `lab/finds/run record-6b`, 118 types became 474 after 100 edits.
+With a new rule in each edit, 109 became 431, and no slot or check piled up.
+
+**Cost.** A takeover's delay after each 50 edits.
