@@ -76,6 +76,36 @@ class UnmonitoredWriterTest {
     assertThat(counts(scene).unchecked()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"before, 1", "after, 0"})
+  void itMayHaveRacedOnlyInAHistoryThatBeganWhileItWasAtWork(String began, int unchecked)
+      throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule r {
+              history from any receives Ack(shipment: s) until any receives Release(shipment: s)
+              when Dock sends Release(shipment: s)
+              must not be concurrent with Bank sends Ack(shipment: s)
+            }
+            """);
+    scene.pass(ofSeconds(6));
+    Entity dock = scene.east.start("Dock", 7);
+    if (began.equals("before")) {
+      dock.receives(scene.fromOutside(new Ack(7)));
+    }
+    scene.east.start("Order", 9).recoversEventOfAge(FOREIGN, ofMillis(100));
+    scene.pass(ofSeconds(5));
+    if (began.equals("after")) {
+      dock.receives(scene.fromOutside(new Ack(7)));
+    }
+    Scene.Sent release = dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    dock.receives(release);
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
   @Test
   void twoEventsThatItMayHaveOrderedAreNotCalledConcurrent() throws RuleException {
     Scene scene = scene("must not be concurrent with" + ACK + "5s");

@@ -47,6 +47,7 @@ final class State {
   Outcome apply(Command command, Database.Writing writing) {
     Outcome outcome = attempt(() -> command, writing);
     if (outcome.refusal() != null && command instanceof Command.Submit submit) {
+      UnheardTime.notePeersGone(submit.findings(), head);
       storeWhatIsSound(submit.findings(), writing);
     } else if (outcome.refusal() != null && command instanceof Command.Reports) {
       execute(new Command.Lost(true, "its reports are malformed"), writing);
@@ -130,6 +131,7 @@ final class State {
       return RecentChanges.carryOut(
           change, () -> execute(change.command(), writing), head, writing);
     } else if (command instanceof Command.Submit submit) {
+      UnheardTime.notePeersGone(submit.findings(), head);
       FindingsWriter.add(
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
     } else if (command instanceof Command.Reports found) {

@@ -42,8 +42,7 @@ final class UnheardTime {
       return;
     }
     var outage = new Outage(head.time - MARGIN_MICROS, entry.time() + MARGIN_MICROS);
-    head.outages =
-        Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
+    keep(outage, head);
     List<String> rules =
         state.rules.current().rules().stream()
             .filter(RuleSet.Installed::on)
@@ -69,6 +68,19 @@ final class UnheardTime {
       head.lineage = new Lineage(head.lineage.generation(), entry.time());
       head.losingTime = false;
     }
+  }
+
+  /** Later triggers may have raced with a peer that no node saw. Call it before the gaps close. */
+  static void notePeersGone(Findings findings, Head head) {
+    findings.gaps().stream()
+        .filter(gap -> gap.reason().equals(Gap.PEER_IS_GONE) && head.openLosses.contains(gap.id()))
+        .findAny()
+        .ifPresent(gap -> keep(Outage.endOfPeer(Times.micros(gap.from())), head));
+  }
+
+  private static void keep(Outage outage, Head head) {
+    head.outages =
+        Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
   }
 
   /**

@@ -79,6 +79,12 @@ public record Clause(
     return relation.backward() ? 0 : withinMicros == NONE ? FOREVER : withinMicros;
   }
 
+  /** Whether an event that is in no order with the trigger can settle it: a race, or an end. */
+  public boolean needsNoOrder() {
+    return relation == Relation.CONCURRENT_WITH
+        || (reachMicros() == FOREVER && withinSteps == NONE);
+  }
+
   /** {@code target}, then {@code unless} if there is one. */
   public List<Selector> selectors() {
     return unless == null ? List.of(target) : List.of(target, unless);

@@ -42,11 +42,12 @@ public final class LeftPeers {
     Instant end = Times.instant(now);
     return open.stream()
         .filter(id -> id.startsWith(idPrefix(peer)))
-        .map(id -> new Gap(id, List.of(), end, end, "", null, null, null, List.of()))
+        .map(id -> new Gap(id, List.of(), end, end, Gap.PEER_IS_GONE, null, null, null, List.of()))
         .toList();
   }
 
-  private static String idPrefix(String peer) {
+  /** How the ids of one peer's gaps begin. */
+  public static String idPrefix(String peer) {
     return PREFIX + Ids.of(peer) + "-";
   }
 

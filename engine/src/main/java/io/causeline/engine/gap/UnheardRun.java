@@ -6,7 +6,6 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
-import io.causeline.rules.Relation;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,7 +55,7 @@ public final class UnheardRun {
     for (InstalledRule rule : installed) {
       long reach =
           rule.rule().clauses().stream()
-              .filter(UnheardRun::needsNoOrder)
+              .filter(Clause::needsNoOrder)
               .mapToLong(Clause::reachMicros)
               .max()
               .orElse(-1);
@@ -66,11 +65,6 @@ public final class UnheardRun {
       }
     }
     return starts;
-  }
-
-  private static boolean needsNoOrder(Clause clause) {
-    return clause.relation() == Relation.CONCURRENT_WITH
-        || (clause.reachMicros() == Clause.FOREVER && clause.withinSteps() == Clause.NONE);
   }
 
   /** It begins early enough for any clock error, so that no partition need move its start. */

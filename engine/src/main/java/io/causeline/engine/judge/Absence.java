@@ -71,11 +71,11 @@ final class Absence {
   }
 
   /** The same for an open window that forbids an event, if its gap cannot wait until it closes. */
-  @Nullable Doubt unmonitoredSoFar(Check check, int trigger, long closesAt) {
+  @Nullable Doubt unmonitoredSoFar(Check check, int trigger, long from, long closesAt) {
     long clock = row.clock(trigger);
     boolean may =
         check.relation == Relation.CONCURRENT_WITH
-            ? key.coverage.hasUnmonitoredWriteSince(clock - check.target.lookBack)
+            ? key.coverage.hasUnmonitoredWriteSince(from)
             : check.relation == Relation.FOLLOWED_BY
                 && closesAt - clock > Timing.NODE_SILENT
                 && key.coverage.mayShareJournalFrom(key.node(trigger), clock);

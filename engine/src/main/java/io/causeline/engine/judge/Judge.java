@@ -130,7 +130,7 @@ final class Judge {
       Doubt unseen = key.unseen(check, cell, check.target, from, to);
       return unseen != null
           ? unseen
-          : absence.unmonitoredSoFar(check, cell, closesAt(check, clock));
+          : absence.unmonitoredSoFar(check, cell, from, closesAt(check, clock));
     }
     Slot until = check.closesWithHistory ? check.historyUntil : null;
     return until == null ? null : key.unseen(check, cell, until, clock - skew, to);
@@ -201,7 +201,7 @@ final class Judge {
       ruling.doubt(
           ruling.closed
               ? absence.unmonitored(trial, from, end)
-              : absence.unmonitoredSoFar(check, trial.cell, trial.to));
+              : absence.unmonitoredSoFar(check, trial.cell, from, trial.to));
     }
   }
 }

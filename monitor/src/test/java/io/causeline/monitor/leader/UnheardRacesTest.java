@@ -2,13 +2,19 @@ package io.causeline.monitor.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.SimStore;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class UnheardRacesTest {
@@ -25,29 +31,85 @@ class UnheardRacesTest {
       }
       """;
 
+  private static final String UNTIL =
+      """
+      rule race {
+        history from any sends Book(seat: s) until any sends Close(seat: s)
+        when any sends Grant(seat: s)
+        must not be concurrent with any sends Cancel(seat: s) within 20s
+      }
+      rule order {
+        history from any sends Book(seat: s) until any sends Close(seat: s)
+        when any sends Grant(seat: s)
+        must be followed by any sends Confirm(seat: s)
+      }
+      """;
+
+  private final SimStore store = new SimStore(List.of());
+  private final Rulebook rulebook = new Rulebook(Runnable::run, new Counters());
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
   @Test
   void anOutageLeavesRacesUncheckedForAWindowOnEachSide() {
-    try (SimStore store = new SimStore(List.of())) {
-      store.found(false, 100 * SECOND);
-      store.applyRules(
-          RULES,
-          List.of(new RuleSet.Definition("race", ""), new RuleSet.Definition("order", "")),
-          100 * SECOND);
-      Rulebook rulebook = new Rulebook(Runnable::run, new Counters());
-      rulebook.follow(store.view());
-      for (long time = 105; time <= 200; time += 5) {
-        store.submit(Pulse.NOTHING, time * SECOND);
-      }
-      assertThat(UnheardRaces.gaps(store.view(), rulebook.current().rules())).isEmpty();
+    run(RULES);
+    store.submit(Pulse.NOTHING, 230 * SECOND);
 
-      store.submit(Pulse.NOTHING, 230 * SECOND);
+    assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
+    assertSpans(gaps().get(0), 179, 250);
+  }
 
-      List<Gap> gaps = UnheardRaces.gaps(store.view(), rulebook.current().rules());
-      assertThat(gaps).flatMap(Gap::rules).containsExactly("race");
-      assertThat(gaps.get(0).from())
-          .isBetween(Times.instant(179 * SECOND), Times.instant(180 * SECOND));
-      assertThat(gaps.get(0).to())
-          .isBetween(Times.instant(250 * SECOND), Times.instant(251 * SECOND));
+  @Test
+  void itMayHaveHeldTheEndOfAnyMatchThatWasOpen() {
+    run(UNTIL);
+    store.submit(Pulse.NOTHING, 230 * SECOND);
+
+    assertThat(gaps()).flatMap(Gap::rules).containsExactly("race", "order");
+    assertSpans(gaps().get(1), 100, 230);
+  }
+
+  @Test
+  void aPeerThatIsGoneLeavesRacesUncheckedForAWindowAfterThat() {
+    run(UNTIL);
+    String id = LeftPeers.idPrefix("old") + "0-1";
+    Instant since = Times.instant(150 * SECOND);
+    Gap open = new Gap(id, List.of("race"), since, null, "left", null, null, null, List.of());
+    store.submit(findings(List.of(open)), 201 * SECOND);
+    assertThat(gaps()).isEmpty();
+
+    store.submit(findings(LeftPeers.closed("old", Set.of(id), 202 * SECOND)), 202 * SECOND);
+
+    assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
+    assertSpans(gaps().get(0), 202, 222);
+  }
+
+  private void run(String rules) {
+    store.found(false, 100 * SECOND);
+    store.applyRules(
+        rules,
+        List.of(new RuleSet.Definition("race", ""), new RuleSet.Definition("order", "")),
+        100 * SECOND);
+    rulebook.follow(store.view());
+    for (long time = 105; time <= 200; time += 5) {
+      store.submit(Pulse.NOTHING, time * SECOND);
     }
+    assertThat(gaps()).isEmpty();
+  }
+
+  private List<Gap> gaps() {
+    return UnheardRaces.gaps(store.view(), rulebook.current().rules());
+  }
+
+  private static Findings findings(List<Gap> gaps) {
+    return new Findings(List.of(), gaps, List.of(), Map.of(), Map.of());
+  }
+
+  private static void assertSpans(Gap gap, long from, long to) {
+    assertThat(gap.from())
+        .isBetween(Times.instant(from * SECOND), Times.instant((from + 1) * SECOND));
+    assertThat(gap.to()).isBetween(Times.instant(to * SECOND), Times.instant((to + 1) * SECOND));
   }
 }
