@@ -7,6 +7,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Node;
 import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +57,31 @@ class LateDespiteSilenceTest {
     scene.skip(ofSeconds(3));
     scene.pass(ofSeconds(20));
     assertThat(scene.reports()).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "{0} s before the node returns")
+  @ValueSource(ints = {0, 3})
+  void anEditFlagsTheMatchesThatAreOpenAndNoneThatHeldSinceTheCopy(int seconds)
+      throws RuleException {
+    String rule =
+        "rule r { when Dock sends Release(shipment: s) must be followed by Dock sends Confirm(shipment: s) within 1h }";
+    Scene edited = new Scene(rule);
+    Scene.Entity dock = edited.east.start("Dock", 1);
+    dock.wakes().sends(new Release(1));
+    dock.sends(new Release(2));
+    Instant released = edited.now();
+    edited.pass(ofSeconds(1));
+    edited.west.fallsSilent();
+    edited.pass(ofSeconds(1));
+    dock.wakes().sends(new Freight.Confirm(1));
+    edited.pass(ofSeconds(25));
+    edited.apply(rule.replace("1h", "2h"));
+    edited.pass(ofSeconds(seconds));
+    edited.west.becomes(Status.LIVE);
+    edited.pass(ofSeconds(20));
+
+    assertThat(edited.isUnderGap(edited.east, "r", 1, released)).isFalse();
+    assertThat(edited.isUnderGap(edited.east, "r", 2, released)).isTrue();
   }
 
   private void breakRuleUnheard(Node node, long shipment, int seconds) {

@@ -67,7 +67,7 @@ public final class Exchange {
     clock = around.clock();
     silence = new Silence(around.ledger(), stages.marks, peers);
     unheardRaces = new UnheardRaces(around.ledger());
-    oldGaps = new OldGaps(around.ledger());
+    oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     watchdog = new Watchdog(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
     outages = new Outages(around.ledger(), clock);

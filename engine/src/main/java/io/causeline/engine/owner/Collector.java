@@ -4,6 +4,7 @@ import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -124,6 +125,8 @@ final class Collector {
     long covered = covered(partition);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
+    output.unchecked.removeIf(trigger -> pass.scope.isLate && trigger.doubt() == Doubt.REMOVED);
     output.unchecked.forEach(gaps::add);
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));

@@ -208,6 +208,7 @@ final class LateChecking {
     } else if (late != null) {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
+          && partition.pass.hasSwept()
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
         long unchecked = unchecked(late) - copy.uncheckedBefore;
         IntSet awaited = new IntOpenHashSet();

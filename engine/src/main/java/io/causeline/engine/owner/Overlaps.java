@@ -53,8 +53,8 @@ final class Overlaps {
 
   /**
    * A lost stop shows as an overlap once the next start is seen, but a start that was lost or
-   * withheld shows nothing. That of either incarnation may lie at any time before the question's.
-   * A change in the form of ids hides a start too, and shows only at the next start or stop.
+   * withheld shows nothing. That of either incarnation may lie at any time before the question's. A
+   * change in the form of ids hides a start too, and shows only at the next start or stop.
    */
   private static boolean mayHaveOverlapped(Pass pass, Question question) {
     long actor = question.subjects()[0];

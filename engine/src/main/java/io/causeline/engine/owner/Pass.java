@@ -79,6 +79,9 @@ final class Pass {
 
   private int sweepReasons;
 
+  /** Once it has judged this far, it has made every sweep that was asked of it. */
+  private long sweptOnceAt;
+
   /**
    * Slices from before a restore may hold steps up to this time, and which actors took them is
    * unknown.
@@ -184,6 +187,12 @@ final class Pass {
     sweepOwedFrom = Math.min(sweepOwedFrom, moment.frontier() + 1);
     sweepReasons |= reasons;
     sweptAt = 0;
+    sweptOnceAt = moment.frontier() + 1;
+  }
+
+  /** Whether it has flagged the open matches of all clauses that have gone. */
+  boolean hasSwept() {
+    return judgedThrough() >= sweptOnceAt;
   }
 
   /** Goes on at a later slice. What lies between is a loss. */

@@ -9,6 +9,7 @@ import io.causeline.report.Times;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Closes the gaps that release 0.1.0 left open for silent nodes. No engine knows their ids, and
@@ -17,34 +18,47 @@ import java.util.concurrent.CompletableFuture;
 public final class OldGaps {
   private static final int PAGE = 16;
 
+  /** In place of a position: no release makes such gaps any more, so one look at all is enough. */
+  private static final long ALL_READ = -1;
+
   private final Ledger ledger;
-  private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
+  private final Executor reader;
+  private CompletableFuture<Long> step = CompletableFuture.completedFuture(0L);
   private long readThrough;
 
-  public OldGaps(Ledger ledger) {
+  /** {@code reader} may wait for the ledger. */
+  public OldGaps(Ledger ledger, Executor reader) {
     this.ledger = ledger;
+    this.reader = reader;
   }
 
-  /** Call it only while this monitor leads. Each call reads one page of the stored gaps. */
+  /** Call it only while this monitor leads. It has the next page of gaps read, and never waits. */
   public void close(View view, long now) {
-    if (view.openGaps() <= view.openLosses().size() || !write.isDone()) {
+    if (!step.isDone()) {
       return;
     }
-    List<Archive.Change<Gap>> page =
-        ledger.archive().gapsAfter(write.isCompletedExceptionally() ? 0 : readThrough, PAGE);
-    if (!page.isEmpty()) {
-      readThrough = page.get(page.size() - 1).sequence();
-      List<Gap> closed =
-          page.stream()
-              .map(Archive.Change::value)
-              .filter(OldGaps::isOpenSilence)
-              .map(gap -> closed(gap, now))
-              .toList();
-      write =
-          closed.isEmpty()
-              ? CompletableFuture.completedFuture(null)
-              : ledger.submit(new Findings(List.of(), closed, List.of(), Map.of(), Map.of()));
+    long after = step.isCompletedExceptionally() ? readThrough : step.join();
+    readThrough = after;
+    if (after != ALL_READ && view.openGaps() > view.openLosses().size()) {
+      step =
+          CompletableFuture.supplyAsync(() -> ledger.archive().gapsAfter(after, PAGE), reader)
+              .thenCompose(page -> close(page, now));
     }
+  }
+
+  private CompletableFuture<Long> close(List<Archive.Change<Gap>> page, long now) {
+    long next = page.isEmpty() ? ALL_READ : page.get(page.size() - 1).sequence();
+    List<Gap> closed =
+        page.stream()
+            .map(Archive.Change::value)
+            .filter(OldGaps::isOpenSilence)
+            .map(gap -> closed(gap, now))
+            .toList();
+    return closed.isEmpty()
+        ? CompletableFuture.completedFuture(next)
+        : ledger
+            .submit(new Findings(List.of(), closed, List.of(), Map.of(), Map.of()))
+            .thenApply(stored -> next);
   }
 
   /** The ledger keeps other gaps open too, such as that of a rule which is off. */

@@ -14,6 +14,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,7 @@ class SilenceTest {
     store.submit(
         new Findings(List.of(), List.of(open("old"), open(own)), List.of(), Map.of(), Map.of()),
         now);
-    new OldGaps(ledger).close(store.view(), now + SECOND);
+    new OldGaps(ledger, Runnable::run).close(store.view(), now + SECOND);
     assertThat(store.view().openGaps()).isEqualTo(1);
     assertThat(store.view().openLosses()).containsExactly(own);
   }
@@ -96,8 +97,25 @@ class SilenceTest {
             Map.of(),
             Map.of()),
         now);
-    new OldGaps(ledger).close(store.view(), now + SECOND);
+    new OldGaps(ledger, Runnable::run).close(store.view(), now + SECOND);
     assertThat(store.view().openGaps()).isEqualTo(1);
+  }
+
+  @Test
+  void theGapsAreReadOnceAndOnAnotherThread() {
+    List<Gap> off = List.of(open("rule-off-1", "the rule is off"));
+    store.submit(new Findings(List.of(), off, List.of(), Map.of(), Map.of()), now);
+    List<Runnable> reads = new ArrayList<>();
+    var oldGaps = new OldGaps(ledger, reads::add);
+
+    oldGaps.close(store.view(), now);
+    oldGaps.close(store.view(), now);
+    assertThat(reads).hasSize(1);
+    for (int read = 0; read < Math.min(10, reads.size()); read++) {
+      reads.get(read).run();
+      oldGaps.close(store.view(), now);
+    }
+    assertThat(reads).as("one page, and the empty one after it").hasSize(2);
   }
 
   private Gap open(String id) {
