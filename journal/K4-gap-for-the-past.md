@@ -29,8 +29,15 @@ and rightly flags the present. It now demands no gap before the release, and non
 
 **Cost.** A monitor whose gaps wait over 8 s while the leader's gap moves on restores its partitions, also if it had kept them.
 
-## What is left
+## A JVM that ran unheard (K4-restored, in part)
 
-**A JVM that ran unheard** gets its gap when its first batch is read. Before it is heard no monitor could know. But if that batch is put aside, the loss is stated only by late checking,
-and with it the gap on all nodes for clauses that need no order. `K4-restored` fails so, with 24 such gaps in its last run, on six cores that were overloaded.
-Stating those with each unread join would bring back the gap over weeks. The monitor that takes the batch could state them at once, which was not tried.
+**How it showed.** Such a JVM gets its gaps when its first batch is read. If that batch was put aside, only late checking stated them. The audit's `restored` had 60 such gaps on four overloaded cores.
+
+**Fix.** The monitor that is sent the batch states them at once, under the ids that a partition gives them (`UnheardRun`). Stating them with each unread join would have brought back the gap over weeks.
+
+**Tests.** `SingleFaultsTest.aRunThatWasUnheardHasAllItsGapsThoughItsFirstBatchIsPutAside` and `NodeGapsTest`. The same scenario, on the same cores, then had none of these.
+
+**Cost.** They begin a second early, so that no clock error makes a partition move their start.
+
+**What is left.** That run had three other gaps that reached too far. The leader's gap for a rule with no time limit begins at its oldest open match, and a minute after the restore the ledger still had that from the backup.
+Probably some partition had not yet stored a newer one. An earlier gap of the leader covers that time, but the ledger does not keep which rules and partitions it named. The scenario asks for eight cores, and was not run on those.
