@@ -101,9 +101,9 @@ class StoreTest {
   @ParameterizedTest
   @ValueSource(strings = {"[]", "\"of another shape\""})
   void anEntryOfALaterFormatIsRefusedByName(String batches) {
-    String entry = "{\"format\":4,\"release\":\"9.9\",\"batches\":" + batches + "}";
+    String entry = "{\"format\":99,\"release\":\"9.9\",\"batches\":" + batches + "}";
     assertThatThrownBy(() -> applyEntry(entry.getBytes(UTF_8)))
-        .hasMessageContaining("has stored format 4, from release 9.9");
+        .hasMessageContaining("has stored format 99, from release 9.9");
     assertThat(store.summary().applied().index()).isEqualTo(index - 1);
   }
 
@@ -112,12 +112,12 @@ class StoreTest {
     Path copy = folder.scratch();
     try (Database later = new Database(copy, true)) {
       Database.Writing writing = later.write();
-      writing.put(Layout.HEAD, Map.of("format", 4, "release", "9.9", "applied", "another shape"));
+      writing.put(Layout.HEAD, Map.of("format", 99, "release", "9.9", "applied", "another shape"));
       writing.commit();
     }
     try (Replica replica = new Replica(folder, summary -> {})) {
       assertThatThrownBy(() -> replica.adopt(copy, () -> {}))
-          .hasMessageContaining("has stored format 4, from release 9.9");
+          .hasMessageContaining("has stored format 99, from release 9.9");
     }
   }
 
