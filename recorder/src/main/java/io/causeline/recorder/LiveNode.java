@@ -79,6 +79,10 @@ final class LiveNode implements Uplink.Source {
 
   private @Nullable DeadNode endingPredecessor;
   private boolean saidUnreachable;
+
+  /** Whether it has been cut off since it began to close. */
+  private boolean outstays;
+
   private long lastBatchAboutPeer = -1;
   private @Nullable ClusterClock clock;
   private @Nullable CapturePlan plan;
@@ -161,10 +165,10 @@ final class LiveNode implements Uplink.Source {
     }
     if (deadline != null) {
       boolean finished = uplink.finished() && endingPredecessor == null;
-      if (finished || isCutOff() || now - (deadline - LAST_MOMENT) >= 0) {
+      if (finished || givesUp() || now - (deadline - LAST_MOMENT) >= 0) {
         end();
       }
-      return now + DRAIN_EVERY_MIN;
+      return now + (outstays && !uplink.isConnected() ? IDLE_EVERY : DRAIN_EVERY_MIN);
     }
     if (folder != null && encoder != null && clock != null) {
       folder.recover(now, identity.cluster(), clock);
@@ -175,10 +179,19 @@ final class LiveNode implements Uplink.Source {
     return uplink.hasBacklog() ? Math.min(drainAt - now, DRAIN_EVERY_MIN) + now : drainAt;
   }
 
-  /**
-   * With every monitor down there is no point in holding up the exit, as long as they know of this
-   * run and so will flag its silence.
-   */
+  /** With every monitor down, only a sender that holds up no exit goes on trying. */
+  private boolean givesUp() {
+    if (!outstays && isCutOff()) {
+      outstays = true;
+      if (folder != null) {
+        folder.keep(spool, uplink.acked(), false);
+      }
+    }
+    // Monitors that disown it by then may be another cluster's, which this run does not concern.
+    return outstays && (!waitsToBeHeard || identity.node() == 0);
+  }
+
+  /** Whether every monitor is down, though they know of this run and so will flag its silence. */
   private boolean isCutOff() {
     if (waitsToBeHeard && uplink.acked() < 0) {
       return false;

@@ -133,6 +133,41 @@ class ShipperTest {
   }
 
   @Test
+  void anExitWithinAShortOutageIsToldAfterIt() throws IOException {
+    ProcessHandle shipper = cutOffAndClosed();
+    monitor.fault = MockMonitor.Fault.NONE;
+
+    assertThat(awaitGoodbye(1).clean()).isTrue();
+    Await.until("it has ended", () -> !shipper.isAlive());
+    assertThat(cluster.transcriptOf(1).entries()).hasSize(2 * STEPS);
+  }
+
+  @Test
+  void aProcessThatOutstaysItsApplicationDoesNotJoinAnew() throws IOException {
+    ProcessHandle shipper = cutOffAndClosed();
+    cluster.goodbyes.put(1, new Frame.Goodbye(0, false, 0));
+    monitor.fault = MockMonitor.Fault.NONE;
+
+    Await.until("it has ended", () -> !shipper.isAlive());
+    assertThat(cluster.nodesByToken).hasSize(1);
+  }
+
+  /** Returns the process of an application that has exited while no monitor would take it. */
+  private ProcessHandle cutOffAndClosed() throws IOException {
+    Recorder recorder = connected(options, CLASSES);
+    ProcessHandle shipper = shipper();
+    steps(recorder, actor);
+    Await.until("the steps", () -> cluster.transcriptOf(1).entries().size() == STEPS);
+    monitor.fault = MockMonitor.Fault.STARTING;
+    int hellos = monitor.hellos.get();
+    monitor.hangUp();
+    Await.until("it is turned away", () -> monitor.hellos.get() > hellos + 1);
+    steps(recorder, actor);
+    recorder.close();
+    return shipper;
+  }
+
+  @Test
   void aRunWithinAShortOutageIsToldAfterTheApplicationsExit() {
     monitor.fault = MockMonitor.Fault.STARTING;
     Recorder recorder = ShipperKeeper.prepare(options, CLASSES);
