@@ -19,16 +19,21 @@ From outside, a handler that hangs and one that will stash look alike. The first
 - `SlowHandlers` looks at the stack of a handler that has used half of its hold. `RestOfHandler` follows the bytecode from there. If no `stash` can come before a send, the doubt is lifted, and the step is shipped as before.
 - The same look raises a doubt for a typed actor that has no stash yet, and for a handler that has stashed and could still send. That one had been recorded as a receive at the time of its send.
 - A function that is kept for later messages is not followed, or every slow handler that turns to a stashing behavior would give a gap.
+- A call by reflection counts as a stash (hooks-6e). A library may call any function that the actor's class has stored or given away.
 - An actor's class that has once stashed a class of message unforeseen stays in doubt for it.
 
 ## Tests
 
-`SlowHandlersIT` has 20 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
+`SlowHandlersIT` has 24 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
+
+The first version threw at every lambda that it met, and left the step in doubt without a word. That gave needless gaps, and tests that wanted a doubt passed by it.
+A failure is now printed, which fails those tests too.
 
 ## Cost
 
 - A handler that could stash delays its node's verdicts by up to 3.5 s, where it was 2 s. If it takes longer it gives a gap, also if it then does not stash.
 - In a burst, a step that nothing has looked at yet holds up to three fifths of the ring, where it was one fifth.
+- A handler whose step has been looked at takes a lock that only the looking thread shares, for one compare-and-set.
 - One more thread, which wakes 20 to 50 times a second. A look at a stack pauses a JVM of version 17, so there are about 400 in 10 s at most. After that a handler gets the answer of the last one of its kind. None of this was timed.
 
 ## What is left
@@ -36,8 +41,8 @@ From outside, a handler that hangs and one that will stash look alike. The first
 | Id | What | Why |
 |---|---|---|
 | hooks-6d | The gap | No wait within the 10 seconds covers every handler. The monitors would have to leave a record unjudged until its node says more |
-| hooks-6e | A stash by reflection, or behind a class that neither names the framework nor is in the handler's package, is still received too early, the first time | To count all such code as stashing would give a gap to any slow handler that calls a library |
-| hooks-6e | So is the first stash of a typed actor, if another class makes it and a burst ends the hold before a look | To doubt every typed step would give gaps in bursts to applications with no stash |
+| hooks-6f | If a library stashes by reflection, or through a named class or another class's function, the message is still received too early, the first time | To count all such code as stashing would give a gap to any slow handler that calls a library |
+| hooks-6f | So is the first stash of a typed actor, if another class makes it and a burst ends the hold before a look | To doubt every typed step would give gaps in bursts to applications with no stash |
 
 ## Designs that lost
 

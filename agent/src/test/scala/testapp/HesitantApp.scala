@@ -9,17 +9,23 @@ import org.apache.pekko.persistence.typed.PersistenceId
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior}
 import scala.io.StdIn
 import scala.util.Try
+import testlibrary.Guard
 
 /** Actors with a stash, whose handlers block until the first line of input. Each one's name says what it then does. */
 object HesitantApp {
-  private val blocked = new Semaphore(0)
-  private val opened = new Semaphore(0)
-  private val go = new CountDownLatch(1)
+  import Service._
 
-  private def block(): Boolean = {
-    blocked.release()
-    go.await()
-    true
+  private val opened = new Semaphore(0)
+
+  private object Service {
+    val blocked = new Semaphore(0)
+    val go = new CountDownLatch(1)
+
+    def block(): Boolean = {
+      blocked.release()
+      go.await()
+      true
+    }
   }
 
   trait Policy { def apply(note: Note): Unit }
@@ -42,6 +48,9 @@ object HesitantApp {
           if (last) stash()
           else block()
         }
+      case note: Note if note.is("stashes-by-reflection") => block(); getClass.getMethod("stash").invoke(this)
+      case note: Note if note.is("handles-and-calls-out") => block(); new Guard(() => ()).refuse()
+      case note: Note if note.is("handles-with-lambdas") => block(); Some(note).map(_.id).foreach(id => s"$id")
       case note: Note if note.is("stashed-first") => stash(); block()
       case note: Note if note.is("unsure-stashed-and-sends") => stash(); block(); self ! "loaded"
       case note: Note if note.is("unsure-handles") => if (!block()) stash()
@@ -99,6 +108,16 @@ object HesitantApp {
       (_, event) => event)
   }
 
+  /** It has given a library a function that stashes. */
+  class Guarded extends Actor with Stash {
+    private val guard = new Guard(() => stash())
+
+    def receive: Receive = {
+      case note: Note if note.is("open") => unstashAll(); context.become { case _ => opened.release() }
+      case _ => block(); guard.refuse()
+    }
+  }
+
   class Machine extends FSM[String, Unit] with Stash {
     startWith("idle", ())
     when("idle") {
@@ -115,6 +134,7 @@ object HesitantApp {
     val actors = arguments.toList.map { name =>
       if (name.matches(typedNames)) system.spawn(typed, name).toClassic
       else if (name.endsWith("persistent")) system.spawn(persistent(name), name).toClassic
+      else if (name.endsWith("library")) system.actorOf(Props(new Guarded), name)
       else if (name.endsWith("fsm")) system.actorOf(Props(new Machine), name)
       else system.actorOf(if (name.endsWith("builder")) Props(new Javaish) else Props(new Classic), name)
     }

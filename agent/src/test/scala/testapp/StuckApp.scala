@@ -6,7 +6,7 @@ import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import scala.io.StdIn
 
-/** A handler stashes its message by reflection at the first line of input, and unstashes it at the second. */
+/** A handler stashes its message by way of a library at the first line of input, and unstashes it at the second. */
 object StuckApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = ActorSystem("stuck", Scene.config(""))
@@ -14,7 +14,7 @@ object StuckApp {
     val actor = system.spawnAnonymous(Behaviors.withStash[Note](1) { stash =>
       Behaviors.receiveMessage { note =>
         if (note.is("open")) stash.unstashAll(Behaviors.receiveMessage { _ => done.release(); Behaviors.same })
-        else { go.acquire(); stash.getClass.getMethod("stash", classOf[Object]).invoke(stash, note); done.release(); Behaviors.same }
+        else { go.acquire(); new java.beans.Statement(stash, "stash", Array[AnyRef](note)).execute(); done.release(); Behaviors.same }
       }
     })
     actor ! Note.root("early")

@@ -21,6 +21,8 @@ class SlowHandlersIT {
           "handles-and-answers",
           "handles-in-builder",
           "handles-in-fsm",
+          "handles-with-lambdas",
+          "handles-and-calls-out",
           "handles-persistent",
           "handles-and-turns-busy");
 
@@ -32,6 +34,8 @@ class SlowHandlersIT {
           "stashes-by-delegate",
           "stashes-next-round",
           "stashes-typed",
+          "stashes-by-reflection",
+          "stashes-by-library",
           "stashes-persistent",
           "stashes-by-interface",
           "stashes-by-function",

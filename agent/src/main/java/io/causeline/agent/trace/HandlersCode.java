@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ import org.objectweb.asm.tree.MethodNode;
  * sends.
  */
 final class HandlersCode {
+  private static final String ANONYMOUS = ".*\\$(\\$anon.*|\\d+)";
+  private static final Pattern UNNAMED_PART = Pattern.compile("\\$(\\$+anon.*|\\d.*)?$");
   private static final List<String> FOREIGN = List.of("jdk.", "sun.", "io.causeline.agent.");
 
   private final List<Class<?>> loaded = new ArrayList<>();
@@ -45,7 +49,7 @@ final class HandlersCode {
         loaded.add(type);
         if (names.contains(type.getName())) {
           onStack.put(type.getName(), type);
-          nests.add(outermost(type.getName()));
+          nests.add(named(type.getName()));
         }
       }
     }
@@ -84,9 +88,7 @@ final class HandlersCode {
 
   /** The methods of an anonymous class, which whoever is given its object may call. */
   List<MethodNode> bodiesOfFunction(String internalName) {
-    return internalName.matches(".*\\$(\\$anon.*|\\d+)")
-        ? methodsOf(load(internalName)).toList()
-        : List.of();
+    return internalName.matches(ANONYMOUS) ? methodsOf(load(internalName)).toList() : List.of();
   }
 
   /** Every lambda of the classes on the stack. Any of them may have been made earlier. */
@@ -105,6 +107,29 @@ final class HandlersCode {
     return lambdas;
   }
 
+  /** The public methods of the anonymous classes beside them, which are no actors or behaviors. */
+  List<MethodNode> listenersOnStack() {
+    return loaded.stream()
+        .filter(type -> isNestedOnStack(type) && type.getName().matches(ANONYMOUS))
+        .filter(type -> ancestors(type).noneMatch(HandlersCode::takesMessages))
+        .flatMap(this::methodsOf)
+        .filter(method -> Modifier.isPublic(method.access) && !Modifier.isStatic(method.access))
+        .toList();
+  }
+
+  private static boolean takesMessages(Class<?> type) {
+    return Framework.owns(type) || type.getName().equals("scala.PartialFunction");
+  }
+
+  /** Whether it is a library's class, whose code is not followed. */
+  boolean isUnread(String name) {
+    Class<?> type = load(name);
+    return type != null
+        && !type.isArray()
+        && mayBeOwn(type.getName())
+        && read.computeIfAbsent(type, this::parse).isEmpty();
+  }
+
   boolean isA(String internalName, String supertype) {
     Class<?> type = load(internalName);
     Class<?> above = load(supertype);
@@ -115,14 +140,14 @@ final class HandlersCode {
     return ancestors(load(internalName)).anyMatch(Framework::owns);
   }
 
-  /** Whether it was declared in the same outermost class as one on the stack. */
+  /** Whether it lies in the same named class as one on the stack. */
   private boolean isNestedOnStack(Class<?> type) {
-    return nests.contains(outermost(type.getName()));
+    return nests.contains(named(type.getName()));
   }
 
-  private static String outermost(String className) {
-    int end = className.indexOf('$');
-    return end < 0 ? className : className.substring(0, end);
+  /** A Scala object counts as its companion class. */
+  private static String named(String className) {
+    return className.contains("$") ? UNNAMED_PART.matcher(className).replaceFirst("") : className;
   }
 
   private List<MethodNode> inherited(@Nullable Class<?> type, MethodInsnNode call) {

@@ -82,7 +82,9 @@ final class RestOfHandler {
   /** Whether it may stash before it sends. After a send, the step is one either way. */
   boolean mayStash() {
     return isIn(STASHES)
-        || mayReach(call -> STASHES.matcher(call.name).matches() || handsOn(call), this::tells);
+        || mayReach(
+            call -> STASHES.matcher(call.name).matches() || handsOn(call) || reflects(call),
+            this::tells);
   }
 
   boolean maySend() {
@@ -93,6 +95,11 @@ final class RestOfHandler {
 
   private boolean isIn(Pattern names) {
     return stack.stream().anyMatch(frame -> names.matcher(frame.getMethodName()).matches());
+  }
+
+  private static boolean reflects(MethodInsnNode call) {
+    return call.name.startsWith("invoke")
+        && call.owner.matches("java/lang/(reflect/Method|invoke/MethodHandle)");
   }
 
   /** Whether an interceptor passes the message to the handler proper. */
@@ -119,6 +126,7 @@ final class RestOfHandler {
       for (MethodNode method : code.methodsOf(stack.get(frame))) {
         resume(method, frame);
       }
+      enterCallbacksIfUnread(stack.get(frame).getClassName());
     }
     while (!next.isEmpty() && reached.size() < PLACES_MAX) {
       Place at = next.pop();
@@ -211,7 +219,7 @@ final class RestOfHandler {
   private void enter(InvokeDynamicInsnNode lambda) {
     if (lambda.bsmArgs.length > 1 && lambda.bsmArgs[1] instanceof Handle body) {
       // It stands alone, so that a method reference is judged as the call that it is.
-      MethodNode caller = new MethodNode();
+      MethodNode caller = new MethodNode(0, "", "()V", null, null);
       boolean virtual =
           body.getTag() == Opcodes.H_INVOKEVIRTUAL || body.getTag() == Opcodes.H_INVOKEINTERFACE;
       int opcode = virtual ? Opcodes.INVOKEVIRTUAL : Opcodes.INVOKESTATIC;
@@ -230,6 +238,7 @@ final class RestOfHandler {
       return;
     }
     code.targetsOf(call, virtual).forEach(this::enter);
+    enterCallbacksIfUnread(call.owner);
     if (call.getOpcode() == Opcodes.INVOKEINTERFACE) {
       for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
         if (call.name.startsWith(lambda.name)
@@ -241,12 +250,31 @@ final class RestOfHandler {
     }
   }
 
-  /** Whether the function that this step has made is for later messages only. */
-  private boolean isKept(AbstractInsnNode making) {
+  /** A library may call any function that the actor could have given it earlier. */
+  private void enterCallbacksIfUnread(String className) {
+    if (!code.isUnread(className) || !called.add("callbacks")) {
+      return;
+    }
+    code.listenersOnStack().forEach(this::enter);
+    for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
+      if (!(useOf(lambda) instanceof MethodInsnNode call)
+          || (HandlersCode.mayBeOwn(call.owner.replace('/', '.')) && !isKept(lambda))) {
+        enter(lambda);
+      }
+    }
+  }
+
+  private static @Nullable AbstractInsnNode useOf(AbstractInsnNode making) {
     AbstractInsnNode use = making.getNext();
     while (use != null && (use.getOpcode() < 0 || use.getOpcode() == Opcodes.CHECKCAST)) {
       use = use.getNext();
     }
+    return use;
+  }
+
+  /** Whether the function that this step has made is for later messages only. */
+  private boolean isKept(AbstractInsnNode making) {
+    AbstractInsnNode use = useOf(making);
     // A classic actor's behaviors are partial functions that its methods return.
     return use instanceof MethodInsnNode call
         ? isFrameworks(call, KEEPS)

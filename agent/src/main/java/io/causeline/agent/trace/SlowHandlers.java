@@ -86,8 +86,12 @@ public final class SlowHandlers {
       try {
         Thread.sleep(busy ? BUSY_MILLIS : IDLE_MILLIS);
         busy = pass();
-      } catch (InterruptedException | RuntimeException | Error stillDoubted) {
+      } catch (InterruptedException | OutOfMemoryError theApplicationsDoing) {
         busy = false;
+      } catch (RuntimeException | Error failure) {
+        Node.warn(
+            "a slow handler's code could not be read, so it may give a gap: "
+                + failure.getClass().getName());
       }
     }
   }
