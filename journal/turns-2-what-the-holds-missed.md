@@ -15,6 +15,9 @@
 **Cost.** A set-up that throws and hides its kind gives a gap under a rule on `starts` or `fails` of any kind. A JVM that is paused for 5 s during such a hold is silent, and has a gap until it goes on.
 Each of the application's pools may write 61,000 more records in its life, 4,096 at a time.
 
+The tester of what the agent sees read that a pool's threads took one lock at each task's end, and waited on it during a fold. The stamps are now a list that changes by compare-and-set,
+which costs an object for each task. No test tells the two apart. Past about 65,000 tasks a wait's past is still unknown, since more folds would cost every long-lived pool a record for each task.
+
 ## turns-5
 
 The application has a state `Phase.Done` that it never sends, and answers with Pekko's `Done`. A rule's `Done` meant the former, so `must cause any sends Done` was reported, 10 of 10, which 0.3.0 held.

@@ -2,8 +2,9 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A wait for an executor's end comes after all that its tasks have done. */
@@ -19,9 +20,8 @@ public final class Pools {
     /** Few pools are ever waited for, so one that has done more than this costs nothing further. */
     private static final int FOLDS_MAX = 15;
 
-    private int folds;
-    private long[] stamps = new long[0];
-    private int length;
+    private final AtomicInteger folds = new AtomicInteger();
+    private final AtomicReference<@Nullable Completion> sends = new AtomicReference<>();
     private volatile boolean full;
 
     /** Notes that a frame is ending. */
@@ -33,35 +33,54 @@ public final class Pools {
       }
     }
 
-    private synchronized void add(long record, long tick) {
-      if (full || (length > 0 && stamps[length - 2] == record)) {
+    private void add(long record, long tick) {
+      int count = full ? 0 : push(record, tick);
+      if (count == 0 || count % STAMPS_MAX != 0) {
         return;
-      }
-      if (length == 2 * (STAMPS_MAX - 1) && folds < FOLDS_MAX) {
-        folds++;
+      } else if (folds.getAndIncrement() < FOLDS_MAX) {
         fold();
+      } else {
+        full = true;
+        push(Stamp.UNKNOWN, tick);
       }
-      if (length == stamps.length) {
-        stamps = Arrays.copyOf(stamps, Math.max(16, 2 * length));
+    }
+
+    /** Returns how many stamps there are now, or 0 if this one adds nothing. */
+    private int push(long record, long tick) {
+      while (true) {
+        Completion earlier = sends.get();
+        if (earlier != null && earlier.record == record) {
+          return 0;
+        }
+        Completion all = new Completion(record, tick, 0, null, "", earlier);
+        if (sends.compareAndSet(earlier, all)) {
+          return all.count;
+        }
       }
-      full = length == 2 * (STAMPS_MAX - 1);
-      stamps[length++] = full ? Stamp.UNKNOWN : record;
-      stamps[length++] = tick;
     }
 
     /** A few sends that come after it all. They take its place, for whoever waits next. */
-    private synchronized @Nullable Completion fold() {
-      Completion all = null;
-      for (int at = 0; at < length; at += 2) {
-        all = new Completion(stamps[at], stamps[at + 1], 0, null, "", all);
-      }
+    private @Nullable Completion fold() {
+      Completion all = sends.get();
       Completion few = Folds.shorten(all, null);
       if (few != all) {
-        length = 0;
+        sends.updateAndGet(latest -> replace(latest, Objects.requireNonNull(all), few));
         full = false;
-        add(Objects.requireNonNull(few).record, few.tick);
       }
       return few;
+    }
+
+    /** Keeps what has been added meanwhile. If another thread has folded first, all stays. */
+    private static @Nullable Completion replace(
+        @Nullable Completion latest, Completion folded, @Nullable Completion few) {
+      Completion kept = few;
+      for (Completion send = latest; send != folded; send = send.also) {
+        if (send == null) {
+          return latest;
+        }
+        kept = send.before(kept);
+      }
+      return kept;
     }
   }
 
