@@ -2,10 +2,11 @@ package testapp
 
 import java.util.concurrent.LinkedBlockingQueue
 import java.util.concurrent.TimeUnit.SECONDS
-import org.apache.pekko.actor.{ActorRef, ActorSystem}
+import org.apache.pekko.actor.{Actor, ActorRef, ActorSystem}
 import org.apache.pekko.actor.testkit.typed.scaladsl.TestProbe
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.Patterns
+import org.apache.pekko.testkit.TestActorRef
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
 import scala.util.Try
@@ -87,6 +88,12 @@ final class ScalaWaitScenes(shared: Shared) {
       val sent = new LinkedBlockingQueue[Note]
       val go = Note.root("go")
       Doer.spawn(system, "looper", (_, _) => loop(1000).foreach(_ => sent.add(mark()))) ! go
+      Claims.causes(go, take(sent))
+    }
+    play("testActorRef") {
+      val sent = new LinkedBlockingQueue[Note]
+      val go = Note.root("go")
+      TestActorRef[Actor](Doer.props((_, _) => sent.add(mark())))(system).receive(go)
       Claims.causes(go, take(sent))
     }
     play("typedProbe") {

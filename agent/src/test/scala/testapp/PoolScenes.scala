@@ -4,6 +4,7 @@ import java.util.concurrent._
 import java.util.concurrent.TimeUnit.SECONDS
 import java.util.{Timer, TimerTask}
 import scala.concurrent.{ExecutionContext, Future}
+import scala.util.Try
 
 /** The JDK's other ways to hand work over, and to wait for it with no future. */
 final class PoolScenes(shared: Shared) {
@@ -30,7 +31,89 @@ final class PoolScenes(shared: Shared) {
     play("publisher")(publisher())
     play("demand")(demand())
     play("utilTimer")(utilTimer())
+    play("refusedByTimer")(refusedByTimer())
+    play("defaultExecutor")(gives(new CompletableFuture[Int]().defaultExecutor))
+    play("delayedExecutor")(gives(CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS)))
+    play("queuedByHandler")(queuedByHandler())
+    play("droppedByHandler")(droppedByHandler())
+    play("terminated")(terminated())
+    play("shutDownByAnother")(shutDownByAnother())
+    play("helpQuiesce")(helpQuiesce())
+    play("directPublisher")(directPublisher())
     if (Runtime.version.feature >= 25) play("taskScope")(taskScope())
+  }
+
+  private def gives(executor: Executor, task: Runnable = () => marks.add(mark())): Unit =
+    Claims.before(step { val sent = mark(); executor.execute(task); sent }, take(marks))
+
+  /** Its only thread is busy until the first refusal, and its queue has no room. */
+  private def fullPool(refused: (Runnable, ThreadPoolExecutor) => Unit) = {
+    val busy = new CountDownLatch(1)
+    val handler: RejectedExecutionHandler = (task, pool) => { busy.countDown(); refused(task, pool) }
+    val pool = new ThreadPoolExecutor(1, 1, 1, SECONDS, new ArrayBlockingQueue[Runnable](1), handler)
+    step { pool.execute(() => busy.await()); pool.execute(() => ()) }
+    pool
+  }
+
+  private def queuedByHandler(): Unit = gives(fullPool((task, pool) => pool.getQueue.put(task)))
+
+  private def droppedByHandler(): Unit = {
+    val pool = fullPool((_, _) => ())
+    val task: Runnable = () => marks.add(mark())
+    val dropped = step { val sent = mark(); pool.execute(task); sent }
+    while (!pool.getQueue.isEmpty) Thread.sleep(1)
+    val accepted = step { val sent = mark(); pool.execute(task); sent }
+    val inside = take(marks)
+    Claims.before(accepted, inside)
+    Claims.notBefore(dropped, inside)
+  }
+
+  private def terminated(): Unit = {
+    val pool = new ThreadPoolExecutor(2, 2, 1, SECONDS, new LinkedBlockingQueue[Runnable]) {
+      override def terminated(): Unit = marks.add(mark())
+    }
+    step(for (_ <- 1 to 2) pool.execute(() => marks.add(mark())))
+    val inside = List.fill(2)(take(marks))
+    val notWaiting = step { pool.shutdown(); mark() }
+    val atEnd = take(marks)
+    inside.foreach(Claims.precedes(_, atEnd))
+    inside.foreach(Claims.notBefore(_, notWaiting))
+    Claims.precedes(atEnd, step { pool.awaitTermination(60, SECONDS); mark() })
+  }
+
+  private def shutDownByAnother(): Unit = {
+    val pool = Executors.newFixedThreadPool(1)
+    val calls = List.fill(2)(step { val sent = mark(); pool.shutdown(); sent })
+    val after = step { pool.awaitTermination(60, SECONDS); mark() }
+    Claims.precedes(calls(0), after)
+    Claims.notBefore(calls(1), after)
+  }
+
+  private def helpQuiesce(): Unit = {
+    val pool = new ForkJoinPool(1)
+    step(pool.execute(() => marks.add(mark())))
+    val first = take(marks)
+    step(pool.execute { () => ForkJoinTask.helpQuiesce(); marks.add(mark()) })
+    Claims.precedes(first, take(marks))
+  }
+
+  private def directPublisher(): Unit = {
+    val publisher = new SubmissionPublisher[String](_.run(), 4)
+    step(publisher.consume(_ => marks.add(mark())))
+    val after = step { publisher.submit("item"); mark() }
+    Claims.before(take(marks), after)
+  }
+
+  private def refusedByTimer(): Unit = {
+    val timer = new Timer(true)
+    val busy = new CountDownLatch(1)
+    step(timer.schedule(new TimerTask { def run(): Unit = busy.await() }, 0))
+    val task = new TimerTask { def run(): Unit = marks.add(mark()) }
+    val calls = List.fill(2)(step { val sent = mark(); Try(timer.schedule(task, 10)); sent })
+    busy.countDown()
+    val inside = take(marks)
+    Claims.before(calls(0), inside)
+    Claims.notBefore(calls(1), inside)
   }
 
   private def awaitsEnd(pool: ExecutorService)(await: ExecutorService => Unit): Unit = {
@@ -139,11 +222,13 @@ final class PoolScenes(shared: Shared) {
     val scopes = Class.forName("java.util.concurrent.StructuredTaskScope")
     val scope = scopes.getMethod("open").invoke(null)
     val before = mark()
-    scopes.getMethod("fork", classOf[Runnable]).invoke(scope, (() => marks.add(mark())): Runnable)
+    val subtask = scopes.getMethod("fork", classOf[Runnable]).invoke(scope, (() => marks.add(mark())): Runnable)
     scopes.getMethod("join").invoke(scope)
     scopes.getMethod("close").invoke(scope)
     val inside = take(marks)
     Claims.before(before, inside)
+    Claims.precedes(inside, mark())
+    Class.forName(scopes.getName + "$Subtask").getMethod("get").invoke(subtask)
     Claims.before(inside, mark())
   }
 }

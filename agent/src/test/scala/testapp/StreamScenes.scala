@@ -42,6 +42,35 @@ final class StreamScenes(shared: Shared) {
     play("queueEnd")(queueEnd())
     play("killSwitch")(killSwitch())
     play("inputStream")(inputStream())
+    play("offerAfterEnd")(offerAfterEnd())
+    play("feedAfterEnd")(feedAfterEnd())
+    play("watchAfterEnd")(watchAfterEnd())
+  }
+
+  /** Runs the source until a step ends it. Returns what that step sent before, once it has ended. */
+  private def ended[M](source: Source[Note, M]): (M, Note) = {
+    val (made, switch) = step(source.viaMat(KillSwitches.single)(Keep.both).to(Sink.ignore).run())
+    val ending = step { val sent = mark(); switch.shutdown(); sent }
+    // Any sign of the end would order what follows.
+    Thread.sleep(500)
+    (made, ending)
+  }
+
+  private def offerAfterEnd(): Unit = {
+    val (queue, ending) = ended(Source.queue[Note](2, OverflowStrategy.backpressure))
+    Claims.before(ending, step { Await.ready(queue.offer(Note.root("late")), patience); mark() })
+    Claims.notBefore(ending, step { queue.offer(Note.root("unread")); mark() })
+  }
+
+  private def feedAfterEnd(): Unit = {
+    val (hub, ending) = ended(MergeHub.source[Note])
+    val producer = Source.never[Note].watchTermination()(Keep.right).to(hub)
+    Claims.before(ending, step { Await.ready(producer.run(), patience); mark() })
+  }
+
+  private def watchAfterEnd(): Unit = {
+    val (reference, ending) = ended(mailbox)
+    Claims.before(ending, step { Await.ready(Source.never.watch(reference).run(), patience); mark() })
   }
 
   private def operators: Seq[(String, Flow[Future[Note], Note, Any])] = {

@@ -28,7 +28,9 @@ class OrderIT {
   @TestFactory
   Stream<DynamicTest> everyClaimHolds() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      App.Result result = App.run(List.of(App.agent(monitor, "order")), "OrderApp");
+      // With two cores, JDK 17's futures have another default executor.
+      List<String> options = List.of(App.agent(monitor, "order"), "-XX:ActiveProcessorCount=2");
+      App.Result result = App.run(options, "OrderApp");
       Records records = monitor.records();
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(records.losses()).isEmpty();

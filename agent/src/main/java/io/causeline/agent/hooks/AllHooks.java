@@ -23,6 +23,7 @@ public final class AllHooks {
           PoolHooks.class,
           PublisherHooks.class,
           StreamHooks.class,
+          TestKitHooks.class,
           HttpHooks.class,
           ArteryHooks.class);
 

@@ -2,7 +2,9 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.JdkTasks;
+import io.causeline.agent.trace.PoolEnds;
 import io.causeline.agent.trace.Pools;
+import io.causeline.agent.trace.Tasks;
 import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -11,8 +13,12 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for all of a pool's tasks, and the JDK's tasks that run on no executor. */
@@ -103,6 +109,57 @@ public final class PoolHooks {
     }
   }
 
+  @Hook(in = "java.util.concurrent.ForkJoinTask", method = "helpQuiesce")
+  public static final class HelpToRest {
+    @OnMethodEnter
+    public static Pools.@Nullable Work enter() {
+      return Pools.serve(helped());
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter Pools.@Nullable Work before, @Thrown @Nullable Object thrown) {
+      HelpToEnd.exit(helped(), before, thrown == null);
+    }
+
+    private static Object helped() {
+      return Objects.requireNonNullElse(ForkJoinTask.getPool(), ForkJoinPool.commonPool());
+    }
+  }
+
+  @Hook(
+      in = {POOL, FORK_POOL, PER_TASK},
+      method = {"shutdown", "shutdownNow"})
+  public static final class ShutDown {
+    @OnMethodEnter
+    public static void enter(@This ExecutorService pool) {
+      if (pool != ForkJoinPool.commonPool()) {
+        PoolEnds.shutDown(pool);
+      }
+    }
+  }
+
+  @Hook(in = POOL, method = "tryTerminate")
+  public static final class TryToEnd {
+    @OnMethodEnter
+    public static PoolEnds.@Nullable Attempt enter(@This Object pool) {
+      return PoolEnds.begin(pool);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter PoolEnds.@Nullable Attempt attempt) {
+      PoolEnds.end(attempt);
+    }
+  }
+
+  /** The pool calls this just before and after {@code terminated()}, which is a subclass's. */
+  @Hook(in = POOL, method = "ctlOf")
+  public static final class ChangeState {
+    @OnMethodEnter
+    public static void enter(@Argument(0) int runState) {
+      PoolEnds.reach(runState);
+    }
+  }
+
   /** The other pools close by way of the methods above. The common pool does nothing. */
   @Hook(in = FORK_POOL, method = "close", optional = true)
   public static final class Close {
@@ -146,23 +203,51 @@ public final class PoolHooks {
     }
   }
 
-  @Hook(
-      in = SCOPE,
-      method = {"join", "close"})
-  public static final class JoinScope {
-    @OnMethodExit(onThrow = true)
-    public static void exit(@This Object scope) {
-      Pools.awaited(scope);
+  @Hook(in = SCOPE, method = "onComplete")
+  public static final class FinishSubtask {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object subtask) {
+      Tasks.complete(subtask, null);
     }
   }
 
-  @Hook(in = "java.util.Timer", method = "sched")
+  @Hook(
+      in = SCOPE + "$SubtaskImpl",
+      method = {"get", "exception"})
+  public static final class ReadSubtask {
+    @OnMethodExit
+    public static void exit(@This Object subtask) {
+      Waits.read(subtask);
+    }
+  }
+
+  /** A join that times out, is interrupted or is refused has no result. */
+  @Hook(in = SCOPE, method = "join")
+  public static final class JoinScope {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object scope, @Thrown @Nullable Object thrown) {
+      if (thrown == null || thrown.getClass().getName().endsWith("$FailedException")) {
+        Pools.awaited(scope);
+      }
+    }
+  }
+
+  @Hook(in = SCOPE, method = "close")
+  public static final class CloseScope {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object scope, @Thrown @Nullable Object thrown) {
+      if (thrown == null || !thrown.getClass().getName().equals("java.lang.WrongThreadException")) {
+        Pools.awaited(scope);
+      }
+    }
+  }
+
+  /** Only a task that the timer has accepted gets here. */
+  @Hook(in = TIMER_QUEUE, method = "add")
   public static final class ScheduleOnTimer {
     @OnMethodEnter
-    public static void enter(@Argument(0) @Nullable Object task) {
-      if (task != null) {
-        JdkTasks.schedule(task);
-      }
+    public static void enter(@Argument(0) Object task) {
+      JdkTasks.schedule(task);
     }
   }
 

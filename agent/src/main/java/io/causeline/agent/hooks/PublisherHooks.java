@@ -57,6 +57,19 @@ public final class PublisherHooks {
     }
   }
 
+  @Hook(in = BUFFER, method = "tryStart")
+  public static final class StartCalls {
+    @OnMethodEnter
+    public static void enter(@This Holder buffer) {
+      Subscription.of(buffer).beginStart();
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Holder buffer) {
+      Subscription.of(buffer).endStart();
+    }
+  }
+
   @Hook(in = BUFFER, method = "consumeNext")
   public static final class PassItem {
     @OnMethodEnter(replacesArgument = 1)

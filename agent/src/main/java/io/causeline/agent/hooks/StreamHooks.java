@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -21,6 +22,8 @@ public final class StreamHooks {
   private static final String EARLY_EVENT = "stream.stage.ConcurrentAsyncCallbackState$Event";
   private static final String MERGED = "stream.scaladsl.MergeHub$Element";
   private static final String MERGE_LEFT = "stream.scaladsl.MergeHub$Deregister";
+  private static final String MERGE = "stream.scaladsl.MergeHub$MergedSourceLogic";
+  private static final String STAGE = "stream.stage.GraphStageLogic";
   private static final String QUEUE_END = "stream.impl.BoundedSourceQueueStage$Done";
   private static final String BROADCAST_END = "stream.scaladsl.BroadcastHub$Closed";
   private static final String PARTITION_END = "stream.scaladsl.PartitionHub$Internal$Closed";
@@ -122,6 +125,54 @@ public final class StreamHooks {
     @OnMethodEnter
     public static void enter(@This Carrier shared) {
       HandOvers.take(shared);
+    }
+  }
+
+  /** From here on a stage refuses callbacks, and a hub turns producers away. */
+  @Hook(
+      in = {STAGE, MERGE},
+      method = {"afterPostStop", "postStop", "drainingCallback$1"})
+  public static final class StopStage {
+    @OnMethodEnter
+    public static void enter(@This Carrier stage) {
+      HandOvers.give(stage);
+    }
+  }
+
+  @Hook(in = STAGE + "$ConcurrentAsyncCallback", method = "invokeWithFeedback")
+  public static final class CallStopped {
+    @OnMethodExit
+    public static void exit(@FieldValue("$outer") Carrier stage, @Return Object feedback) {
+      HandOvers.explain(feedback, stage);
+    }
+  }
+
+  @Hook(
+      in = MERGE,
+      method = {"isShuttingDown", "isDraining"})
+  public static final class FeedLate {
+    @OnMethodExit
+    public static void exit(@This Carrier hub, @Return boolean closed) {
+      if (closed) {
+        HandOvers.take(hub);
+      }
+    }
+  }
+
+  /** A stage's reference, such as that of {@code Source.actorRef}, can be watched. */
+  @Hook(in = "actor.FunctionRef", method = "sendTerminated", arity = 0)
+  public static final class EndReference {
+    @OnMethodEnter
+    public static void enter(@This Carrier reference) {
+      HandOvers.end(reference);
+    }
+  }
+
+  @Hook(in = "actor.FunctionRef", method = "sendTerminated", arity = 2)
+  public static final class TellWatcher extends Leaves {
+    @OnMethodEnter
+    public static Frame enter(@This Carrier reference) {
+      return Frame.relay(reference);
     }
   }
 

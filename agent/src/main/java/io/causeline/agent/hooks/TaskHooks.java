@@ -41,6 +41,15 @@ public final class TaskHooks {
     }
   }
 
+  /** The default executor of futures, on JDK 17 with one or two cores. */
+  @Hook(in = "java.util.concurrent.CompletableFuture$ThreadPerTaskExecutor", method = "execute")
+  public static final class StartDefault {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Runnable enter(@Argument(0) @Nullable Runnable task) {
+      return Dispatch.enter(task);
+    }
+  }
+
   @Hook(in = PER_TASK, method = "newThread")
   public static final class NewThread {
     @OnMethodEnter(replacesArgument = 0)
@@ -71,9 +80,7 @@ public final class TaskHooks {
   public static final class Reject {
     @OnMethodEnter
     public static void enter(@This Object pool, @Argument(0) Object task) {
-      if (Frames.current().top().hasPast()) {
-        Tasks.takeBack(pool, task, true);
-      }
+      Tasks.refuse(pool, task);
     }
   }
 
@@ -83,7 +90,7 @@ public final class TaskHooks {
     public static void exit(
         @This Object pool, @Argument(0) @Nullable Object task, @Return boolean removed) {
       if (removed && task != null) {
-        Tasks.takeBack(pool, task, false);
+        Tasks.takeBack(pool, task);
       }
     }
   }

@@ -39,6 +39,25 @@ public final class HandOvers {
     take(thing, false);
   }
 
+  /** Makes a future that was born complete come after whoever gave this, if anybody has. */
+  public static void explain(Object future, Carrier thing) {
+    VarHandle.acquireFence();
+    if (thing.causelinePayload() != null && (Boolean) Reflect.call(future, "isCompleted")) {
+      Completion given =
+          new Completion(thing.causelineRecord(), thing.causelineTick(), 0, null, "", null);
+      if (given.hasPast()) {
+        Outcomes.noted(future).causelineSwap(null, given);
+      }
+    }
+  }
+
+  /** Stamps a reference with no actor behind it as it ends, for all who watch it or come to. */
+  public static void end(Carrier reference) {
+    if (reference.causelinePayload() == null) {
+      Frames.current().top().send(BuiltIn.DEATH_NOTICE, reference);
+    }
+  }
+
   /** The element with its stamp. Null is left for the queue to refuse. */
   public static @Nullable Object wrap(@Nullable Object element) {
     return element == null ? null : new Stamped(element);

@@ -14,6 +14,7 @@ public final class JdkTasks {
   }
 
   public static void fork(Object subtask) {
+    Waits.made(subtask);
     give(subtask, BuiltIn.TASK);
   }
 

@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.BuiltIn;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public final class Subscription {
 
   /** The subscribing, and the closing with or without an error, until the subscriber hears. */
   private final @Nullable SetUp[] signals = new SetUp[Signal.values().length];
+
+  /** The thread that is giving the calls to the executor, which may make them there and then. */
+  private final AtomicReference<@Nullable Thread> starter = new AtomicReference<>();
 
   // The publisher makes one call at a time.
   private @Nullable Completion lastCall;
@@ -95,7 +99,19 @@ public final class Subscription {
       } finally {
         Continuation.end(ending);
       }
+      Frame caller = Frames.current().top();
+      if (Thread.currentThread().equals(starter.get()) && caller.isRecorded()) {
+        follow(caller, lastCall);
+      }
     }
+  }
+
+  public void beginStart() {
+    starter.set(Thread.currentThread());
+  }
+
+  public void endStart() {
+    starter.compareAndSet(Thread.currentThread(), null);
   }
 
   public void request(long count) {

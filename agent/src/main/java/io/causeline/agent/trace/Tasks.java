@@ -2,7 +2,6 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
@@ -33,9 +32,6 @@ public final class Tasks {
           "org.apache.kafka.",
           "org.eclipse.jetty.");
 
-  /** A task that is given this often and never run is being discarded behind the pool's back. */
-  private static final int WAITING_MAX = 1 << 20;
-
   /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
   private static final long BY_A_LIBRARY = -1;
 
@@ -50,12 +46,6 @@ public final class Tasks {
 
   private static final ClassFacts<Origin> ORIGINS = ClassFacts.from(Tasks::originOf);
 
-  /** The set-ups of each plain task, oldest first. Its runs are alike, so any may take any. */
-  private static final IdentityTable<ArrayDeque<Given>> WAITING = new IdentityTable<>();
-
-  /** Only the pool's hash is kept, since the pool keeps the task alive. */
-  private record Given(int pool, SetUp setUp) {}
-
   private Tasks() {}
 
   /** For an executor that hides its tasks, which can therefore be wrapped. */
@@ -68,61 +58,38 @@ public final class Tasks {
   public static void give(Object pool, Object task) {
     SetUp setUp = setUp(task);
     if (setUp == null) {
-      return;
+      // Noted too, to tell it from a task that reaches the pool's queue unseen.
+      if (isApplications(task) && !(task instanceof ScheduledFuture)) {
+        Backlog.add(pool, task, null);
+      }
     } else if (task instanceof FutureTask<?> future) {
       Outcomes.noted(future).causelineSwap(null, setUp);
     } else {
-      keep(pool, task, setUp);
+      Backlog.add(pool, task, setUp);
     }
   }
 
-  @DontInline
-  private static void keep(Object pool, Object task, SetUp setUp) {
-    Given given = new Given(System.identityHashCode(pool), setUp);
-    WAITING.update(
-        task,
-        old -> {
-          ArrayDeque<Given> all = old == null ? new ArrayDeque<>(1) : old;
-          if (all.size() == WAITING_MAX) {
-            all.remove();
-            Node.recorder().loss("a task waited in an executor too many times over");
-          }
-          all.add(given);
-          return all;
-        });
+  /** Notes that a thread pool has refused a task. */
+  public static void refuse(Object pool, Object task) {
+    if (isApplications(task)) {
+      Backlog.refuse(pool, task);
+    }
   }
 
   /** Takes a task's set-up, because a pool runs it or will never run it. */
-  public static @Nullable SetUp takeBack(Object pool, Object task, boolean latest) {
+  public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {
-      return Outcomes.get(future) instanceof SetUp setUp ? setUp : null;
-    } else if (WAITING.isEmpty() || !isApplications(task)) {
-      return null;
+      Object note = Outcomes.get(future);
+      if (note != null || future.isDone() || task instanceof ScheduledFuture) {
+        return note instanceof SetUp setUp ? setUp : null;
+      }
     }
-    int hash = System.identityHashCode(pool);
-    SetUp[] found = new SetUp[1];
-    WAITING.update(
-        task,
-        all -> {
-          if (all == null) {
-            return null;
-          }
-          for (var each = latest ? all.descendingIterator() : all.iterator();
-              found[0] == null && each.hasNext(); ) {
-            Given given = each.next();
-            if (given.pool() == hash) {
-              found[0] = given.setUp();
-              each.remove();
-            }
-          }
-          return all.isEmpty() ? null : all;
-        });
-    return found[0];
+    return isApplications(task) ? Backlog.take(pool, task) : null;
   }
 
   /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
   public static void beginPooled(Object pool, Object task) {
-    SetUp setUp = takeBack(pool, task, false);
+    SetUp setUp = takeBack(pool, task);
     if (setUp != null) {
       Continuation.begin(setUp);
     }

@@ -36,6 +36,8 @@ enum Graft {
       "persistence.AtLeastOnceDelivery$Internal$Delivery",
       "persistence.Eventsourced$AsyncHandlerInvocation",
       "persistence.Eventsourced$StashingHandlerInvocation",
+      "actor.FunctionRef",
+      "stream.stage.GraphStageLogic",
       "stream.stage.ConcurrentAsyncCallbackState$Event",
       "stream.scaladsl.MergeHub$Element",
       "stream.scaladsl.MergeHub$Deregister",

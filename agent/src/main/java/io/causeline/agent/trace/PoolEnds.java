@@ -1,0 +1,80 @@
+package io.causeline.agent.trace;
+
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A pool's end comes after the call that shut it down, and after its {@code terminated()}. */
+public final class PoolEnds {
+  // Two run states of a ThreadPoolExecutor, between which it calls terminated().
+  private static final int TIDYING = 2 << 29;
+  private static final int TERMINATED = 3 << 29;
+
+  private static final ThreadLocal<@Nullable Attempt> ATTEMPT = new ThreadLocal<>();
+
+  /** A thread's try at ending a pool. */
+  public static final class Attempt {
+    private final Object pool;
+    private final @Nullable Attempt outer = ATTEMPT.get();
+    private @Nullable Frame callback;
+
+    private Attempt(Object pool) {
+      this.pool = pool;
+    }
+  }
+
+  private PoolEnds() {}
+
+  /** Only the first call counts, since the pool ends without the others. */
+  public static void shutDown(ExecutorService pool) {
+    if (Frames.current().top().hasPast() && !pool.isShutdown()) {
+      comeBeforeEnd(pool);
+    }
+  }
+
+  /** Null for the JDK's own classes, whose {@code terminated()} does nothing. */
+  public static @Nullable Attempt begin(Object pool) {
+    if (Framework.isPlatform(pool.getClass().getName()) || Framework.owns(pool.getClass())) {
+      return null;
+    }
+    Attempt attempt = new Attempt(pool);
+    ATTEMPT.set(attempt);
+    return attempt;
+  }
+
+  /** The callback has a strand of its own, as the thread that runs it has waited for nothing. */
+  public static void reach(int runState) {
+    Attempt attempt = runState >= TIDYING ? ATTEMPT.get() : null;
+    if (attempt == null) {
+      return;
+    } else if (runState == TIDYING && attempt.callback == null) {
+      attempt.callback = Continuation.begin(SetUp.callback());
+      Pools.awaited(attempt.pool);
+    } else if (runState == TERMINATED && attempt.callback != null) {
+      comeBeforeEnd(attempt.pool);
+    }
+  }
+
+  public static void end(@Nullable Attempt attempt) {
+    if (attempt != null) {
+      ATTEMPT.set(attempt.outer);
+      Frames stack = Frames.current();
+      // The thread's own pool has not waited for the tasks of this one.
+      Pools.Work own = stack.pool;
+      stack.pool = null;
+      try {
+        Continuation.end(attempt.callback);
+      } finally {
+        stack.pool = own;
+      }
+    }
+  }
+
+  private static void comeBeforeEnd(Object pool) {
+    Pools.Work before = Pools.serve(pool);
+    try {
+      Pools.endTask();
+    } finally {
+      Pools.serveAgain(before);
+    }
+  }
+}
