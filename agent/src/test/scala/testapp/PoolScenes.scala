@@ -37,6 +37,7 @@ final class PoolScenes(shared: Shared) {
     play("queuedByHandler")(queuedByHandler())
     play("droppedByHandler")(droppedByHandler())
     play("terminated")(terminated())
+    play("terminatedAtOnce")(terminatedAtOnce())
     play("shutDownByAnother")(shutDownByAnother())
     play("helpQuiesce")(helpQuiesce())
     play("directPublisher")(directPublisher())
@@ -74,11 +75,24 @@ final class PoolScenes(shared: Shared) {
     }
     step(for (_ <- 1 to 2) pool.execute(() => marks.add(mark())))
     val inside = List.fill(2)(take(marks))
-    val notWaiting = step { pool.shutdown(); mark() }
+    step(pool.shutdown())
     val atEnd = take(marks)
     inside.foreach(Claims.precedes(_, atEnd))
-    inside.foreach(Claims.notBefore(_, notWaiting))
     Claims.precedes(atEnd, step { pool.awaitTermination(60, SECONDS); mark() })
+  }
+
+  /** With no worker left, whoever shuts the pool down runs its callback. */
+  private def terminatedAtOnce(): Unit = for (sends <- List(true, false)) {
+    val ends = new LinkedBlockingQueue[(Note, Thread)]
+    val pool = new ThreadPoolExecutor(0, 1, 1, TimeUnit.MILLISECONDS, new LinkedBlockingQueue[Runnable]) {
+      override def terminated(): Unit = if (sends) ends.add((mark(), Thread.currentThread))
+    }
+    step(pool.execute(() => marks.add(mark())))
+    val inside = take(marks)
+    while (pool.getPoolSize > 0) Thread.sleep(1)
+    val (after, caller) = step { pool.shutdown(); (mark(), Thread.currentThread) }
+    if (sends) Some(take(ends)).filter(_._2 == caller).foreach(end => Claims.before(end._1, after))
+    else Claims.notBefore(inside, after)
   }
 
   private def shutDownByAnother(): Unit = {

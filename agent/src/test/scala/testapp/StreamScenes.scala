@@ -49,16 +49,17 @@ final class StreamScenes(shared: Shared) {
 
   /** Runs the source until a step ends it. Returns what that step sent before, once it has ended. */
   private def ended[M](source: Source[Note, M]): (M, Note) = {
-    val (made, switch) = step(source.viaMat(KillSwitches.single)(Keep.both).to(Sink.ignore).run())
+    val ends = new LinkedBlockingQueue[Any]
+    val (made, switch) = step(source.viaMat(KillSwitches.single)(Keep.both).to(Sink.onComplete(ends.add(_))).run())
     val ending = step { val sent = mark(); switch.shutdown(); sent }
-    // Any sign of the end would order what follows.
-    Thread.sleep(500)
+    take(ends)
     (made, ending)
   }
 
   private def offerAfterEnd(): Unit = {
     val (queue, ending) = ended(Source.queue[Note](2, OverflowStrategy.backpressure))
-    Claims.before(ending, step { Await.ready(queue.offer(Note.root("late")), patience); mark() })
+    def refusal() = step(Await.ready(queue.offer(Note.root("late")), patience).value.get.failed.toOption.map(_ => mark()))
+    Claims.before(ending, Iterator.continually(refusal()).flatten.next())
     Claims.notBefore(ending, step { queue.offer(Note.root("unread")); mark() })
   }
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -56,6 +57,14 @@ class OrderIT {
               claims ->
                   DynamicTest.dynamicTest(
                       claims.getKey(), () -> claims.getValue().forEach(this::check)));
+    }
+  }
+
+  @Test
+  void aTaskThatReachesAPoolUnseenIsNoRoot() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp");
+      assertThat(monitor.records().withUnknownPast()).hasSize(1);
     }
   }
 

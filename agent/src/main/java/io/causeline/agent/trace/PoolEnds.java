@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.wire.Stamp;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public final class PoolEnds {
     private final Object pool;
     private final @Nullable Attempt outer = ATTEMPT.get();
     private @Nullable Frame callback;
+
+    /** The latest record in the past of the callback, as it began. */
+    private long begunAfter;
 
     private Attempt(Object pool) {
       this.pool = pool;
@@ -49,24 +53,38 @@ public final class PoolEnds {
     } else if (runState == TIDYING && attempt.callback == null) {
       attempt.callback = Continuation.begin(SetUp.callback());
       Pools.awaited(attempt.pool);
+      attempt.begunAfter = recordOf(attempt.callback.pastSoFar());
     } else if (runState == TERMINATED && attempt.callback != null) {
       comeBeforeEnd(attempt.pool);
     }
   }
 
+  /** The thread goes on after the callback, if that has sent or waited. */
   public static void end(@Nullable Attempt attempt) {
-    if (attempt != null) {
-      ATTEMPT.set(attempt.outer);
-      Frames stack = Frames.current();
-      // The thread's own pool has not waited for the tasks of this one.
-      Pools.Work own = stack.pool;
-      stack.pool = null;
-      try {
-        Continuation.end(attempt.callback);
-      } finally {
-        stack.pool = own;
-      }
+    if (attempt == null) {
+      return;
     }
+    ATTEMPT.set(attempt.outer);
+    if (attempt.callback == null) {
+      return;
+    }
+    Completion past = attempt.callback.pastSoFar();
+    Frames stack = Frames.current();
+    // The thread's own pool has not waited for the tasks of this one.
+    Pools.Work own = stack.pool;
+    stack.pool = null;
+    try {
+      Continuation.end(attempt.callback);
+    } finally {
+      stack.pool = own;
+    }
+    if (recordOf(past) != attempt.begunAfter && stack.top().isRecorded()) {
+      Subscription.follow(stack.top(), past);
+    }
+  }
+
+  private static long recordOf(@Nullable Completion past) {
+    return past == null ? Stamp.NONE : past.record;
   }
 
   private static void comeBeforeEnd(Object pool) {

@@ -145,7 +145,7 @@ public final class Subscription {
     return send;
   }
 
-  private static void follow(Frame frame, @Nullable Completion sends) {
+  static void follow(Frame frame, @Nullable Completion sends) {
     for (Completion send = sends; send != null; send = send.also) {
       if (send.hasPast()) {
         Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
