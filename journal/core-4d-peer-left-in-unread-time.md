@@ -9,7 +9,8 @@ So it did if the monitors restarted while they waited for that node, and it was 
 
 **Fix.** `PeerWitnesses` notes where a skip or a hole follows a word, and the gap then opens. A late pass closes it if the node turns out to have seen the peer go, and opens it for a peer that was
 first met in that time. The first slices that lack a node repeat its last word. No format changed.
+A node that had parted from the peer long before also kept the gap from opening, as the same tester suspected. It now counts only if that was within 10 s of the last word.
 
-**Tests.** Three cases of `LastingLossTest`, two of them seen failing. The third guards against a needless gap. `lab/finds/run strain-2` shows it with monitors that are down. Our own two tries, with paused monitors, did not put that second aside.
+**Tests.** Four cases of `LastingLossTest`, three of them seen failing. The fourth guards against a needless gap. `lab/finds/run strain-2` shows it with monitors that are down. Our own two tries, with paused monitors, did not put that second aside.
 
 **Cost.** If a peer goes in time that is put aside and never checked late, an operator must close its gap. A peer that is met and lost within such time still has none.

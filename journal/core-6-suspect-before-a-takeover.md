@@ -12,5 +12,6 @@ since the backups copy it later.
 
 **Cost.** Such a takeover waits up to 0.5 s for the reading, beside its wait for the checkpoint. A reading that takes longer is used when it comes, and misses what the replay has passed by then.
 It takes the newest 8,000 suspects. A suspect that is missed stays under its gap, and is never a report.
+That limit is open as core-6b, and known only from the code: one run with 15,000 suspects and two monitors killed left none. Past it we could only clear every trigger of the replay, in the midst of a flood.
 
 **Test.** `SingleFaultsTest.aSuspectThatWasShownJustBeforeItsOwnerDiedIsCleared`, seen failing.

@@ -169,6 +169,18 @@ class LastingLossTest {
   }
 
   @Test
+  void aNodeThatPartedFromAPeerLongAgoDoesNotVouchForItsEnd() {
+    scene.east.hasPeerWithNoAgent(true);
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(30));
+    end(scene.west, "exits");
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  @Test
   void theGapOfAPeerThatWasLeftTakesInNewRulesUntilAnOperatorClosesIt() throws RuleException {
     scene.west.hasPeerWithNoAgent(true);
     scene.pass(ofSeconds(3));

@@ -131,11 +131,8 @@ final class PeerWitnesses {
     for (Witness witness : unheard) {
       byNode.remove(witness.node);
       long since = blindSince(witness);
-      // One that is heard for longer would see the peer go, or has done so.
       if (lastKnownOrUnread(witness) >= since - Timing.RETRY
-          && byNode.values().stream()
-              .noneMatch(
-                  other -> other.peer.equals(witness.peer) && (witness.isLate || !other.isLate))) {
+          && byNode.values().stream().noneMatch(other -> takesOver(other, witness))) {
         last.add(
             witness.hasLeft || witness.skippedThrough != 0
                 ? new Last(witness, witness.at, false)
@@ -143,6 +140,16 @@ final class PeerWitnesses {
       }
     }
     return last;
+  }
+
+  /**
+   * One that is heard for longer would see the peer go, or has done so. That says nothing if the
+   * other went on knowing the peer for long afterwards.
+   */
+  private static boolean takesOver(Witness heard, Witness blind) {
+    return heard.peer.equals(blind.peer)
+        && (blind.isLate || !heard.isLate)
+        && lastKnownOrUnread(heard) >= blind.at - Timing.PROMISE;
   }
 
   private long blindSince(Witness witness) {
