@@ -10,6 +10,8 @@
 
 A loss for the whole time was not chosen: it would turn the races between monitored nodes into suspects until an operator acts.
 
+The first version also read refused findings outside the ledger's guard, so malformed ones would have stopped it. `StoreTest` caught that.
+
 **Tests.** `UnheardRacesTest.aPeerThatIsGoneLeavesRacesUncheckedForAWindowAfterThat`, seen failing, and `lab/finds/run strain-3`.
 
 **Cost.** It takes one of the four places in that list.

@@ -47,7 +47,6 @@ final class State {
   Outcome apply(Command command, Database.Writing writing) {
     Outcome outcome = attempt(() -> command, writing);
     if (outcome.refusal() != null && command instanceof Command.Submit submit) {
-      UnheardTime.notePeersGone(submit.findings(), head);
       storeWhatIsSound(submit.findings(), writing);
     } else if (outcome.refusal() != null && command instanceof Command.Reports) {
       execute(new Command.Lost(true, "its reports are malformed"), writing);
