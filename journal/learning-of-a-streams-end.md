@@ -11,3 +11,5 @@ An `offer` whose result nobody reads orders nothing.
 **Tests.** `OrderIT`'s `offerAfterEnd`, `feedAfterEnd` and `watchAfterEnd`, all seen failing.
 
 **Cost.** Each stage, message adapter and stage's reference has three more fields, about 24 bytes.
+
+**A slip.** The first hook on a hub's draining took a static method for an instance's, so `drainAndComplete` gave a gap. `feedWhileDraining` covers it.

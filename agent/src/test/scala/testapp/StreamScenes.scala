@@ -7,6 +7,8 @@ import org.apache.pekko.stream.{KillSwitches, OverflowStrategy}
 import org.apache.pekko.stream.scaladsl._
 import org.apache.pekko.util.ByteString
 import scala.concurrent.{Await, ExecutionContext, Future, Promise}
+import scala.concurrent.duration._
+import scala.util.Try
 
 /** Elements reach a stream while it is busy, so that no message wakes it for them. */
 final class StreamScenes(shared: Shared) {
@@ -44,6 +46,7 @@ final class StreamScenes(shared: Shared) {
     play("inputStream")(inputStream())
     play("offerAfterEnd")(offerAfterEnd())
     play("feedAfterEnd")(feedAfterEnd())
+    play("feedWhileDraining")(feedWhileDraining())
     play("watchAfterEnd")(watchAfterEnd())
   }
 
@@ -67,6 +70,20 @@ final class StreamScenes(shared: Shared) {
     val (hub, ending) = ended(MergeHub.source[Note])
     val producer = Source.never[Note].watchTermination()(Keep.right).to(hub)
     Claims.before(ending, step { Await.ready(producer.run(), patience); mark() })
+  }
+
+  /** One producer keeps the hub from ending. Others come until one is turned away. */
+  private def feedWhileDraining(): Unit = {
+    val fed = new LinkedBlockingQueue[Note]
+    val (hub, control) = step(MergeHub.sourceWithDraining[Note](4).to(Sink.foreach(fed.add(_))).run())
+    step(Source.single(Note.root("first")).concat(Source.never).runWith(hub))
+    take(fed)
+    val draining = step { val sent = mark(); control.drainAndComplete(); sent }
+    def refusal() = step {
+      val end = Source.never[Note].watchTermination()(Keep.right).to(hub).run()
+      Try(Await.ready(end, 200.millis)).toOption.map(_ => mark())
+    }
+    Claims.before(draining, Iterator.continually(refusal()).flatten.next())
   }
 
   private def watchAfterEnd(): Unit = {

@@ -131,11 +131,20 @@ public final class StreamHooks {
   /** From here on a stage refuses callbacks, and a hub turns producers away. */
   @Hook(
       in = {STAGE, MERGE},
-      method = {"afterPostStop", "postStop", "drainingCallback$1"})
+      method = {"afterPostStop", "postStop"})
   public static final class StopStage {
     @OnMethodEnter
     public static void enter(@This Carrier stage) {
       HandOvers.give(stage);
+    }
+  }
+
+  /** The body of a function, which is static. */
+  @Hook(in = MERGE, method = "drainingCallback$1", arity = 2, optional = true)
+  public static final class Drain {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Carrier hub) {
+      HandOvers.give(hub);
     }
   }
 
