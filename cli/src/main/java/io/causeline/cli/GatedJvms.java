@@ -1,20 +1,16 @@
 package io.causeline.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 
-/** Runs the gate's command, and knows the processes that it leaves by a mark they inherit. */
+/** Runs the gate's command, and tells what the processes that it leaves may still do. */
 final class GatedJvms {
-  private static final String MARK = "CAUSELINE_GATE";
   private static final String CALLERS = "CAUSELINE_CALLERS_";
 
   /** The agent's jar has it in another package than its source. */
@@ -23,12 +19,11 @@ final class GatedJvms {
   private static final List<String> ACTOR_SYSTEMS =
       List.of("org/apache/pekko/actor/ActorSystem.class", "akka/actor/ActorSystem.class");
 
-  private final String token = UUID.randomUUID().toString();
+  private final Offspring offspring = new Offspring();
 
   /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
   int run(List<String> command, AgentFlag agent) throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-    builder.environment().put(MARK, token);
+    ProcessBuilder builder = offspring.marked(command).inheritIO();
     // The launcher has set aside the caller's locale and JVM options. An empty one was not set.
     for (Map.Entry<String, String> aside : System.getenv().entrySet()) {
       if (aside.getKey().startsWith(CALLERS)) {
@@ -48,14 +43,12 @@ final class GatedJvms {
 
   /** The command's processes that still run. Any of them may yet start an actor system. */
   List<ProcessHandle> left() {
-    return ProcessHandle.allProcesses()
-        .filter(process -> read(process, "environ").contains(token))
-        .toList();
+    return offspring.running();
   }
 
   /** Whether an agent's process still runs. The monitor knows none that has yet to connect. */
   boolean maySendMore() {
-    return left().stream().anyMatch(process -> read(process, "cmdline").contains(SENDER));
+    return left().stream().anyMatch(it -> Offspring.read(it.pid(), "cmdline").contains(SENDER));
   }
 
   /**
@@ -75,14 +68,6 @@ final class GatedJvms {
       return ACTOR_SYSTEMS.stream().anyMatch(name -> jar.getEntry(name) != null);
     } catch (IOException noJar) {
       return false;
-    }
-  }
-
-  private static String read(ProcessHandle process, String file) {
-    try {
-      return Files.readString(Path.of("/proc", String.valueOf(process.pid()), file), ISO_8859_1);
-    } catch (IOException endedOrAnotherUsers) {
-      return "";
     }
   }
 }

@@ -1,0 +1,93 @@
+package io.causeline.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.causeline.api.Refusal;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Knows all that a command has started, whoever is its parent now, by marks that it inherits. */
+final class Offspring {
+  private static final String MARK = "CAUSELINE_GATE";
+
+  private static final String WITH_LIMIT =
+      "[ \"$(ulimit -f)\" != unlimited ] || ulimit -S -f %d; exec \"$@\"";
+
+  private final String token = UUID.randomUUID().toString();
+
+  /**
+   * The second mark is a limit on a file's size, of over 2^59 bytes. A process that sets its title
+   * overwrites its environment, and none can be read during an exec.
+   */
+  private final long blocks = ThreadLocalRandom.current().nextLong(1L << 50, 1L << 51);
+
+  ProcessBuilder marked(List<String> command) throws IOException, InterruptedException {
+    var lookUp = new ProcessBuilder("/bin/sh", "-c", "command -v -- \"$0\"", command.get(0));
+    if (lookUp.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
+      throw Refusal.badInput("cannot run " + command.get(0) + ": no such program");
+    }
+    List<String> words =
+        new ArrayList<>(List.of("/bin/sh", "-c", WITH_LIMIT.formatted(blocks), "causeline"));
+    words.addAll(command);
+    ProcessBuilder builder = new ProcessBuilder(words);
+    builder.environment().put(MARK, token);
+    return builder;
+  }
+
+  /**
+   * A process that ends between the listing and the reading may have left a child that is not
+   * listed. So this lists again, until no newly listed process has ended.
+   */
+  List<ProcessHandle> running() {
+    List<ProcessHandle> found = new ArrayList<>();
+    Set<String> listed = new HashSet<>();
+    // The second listing also finds a child whose id has wrapped around to below its parent's.
+    for (int calmListings = 0; calmListings < 2; calmListings++) {
+      for (String name : Objects.requireNonNullElse(new File("/proc").list(), new String[0])) {
+        if (Character.isDigit(name.charAt(0)) && listed.add(name)) {
+          long pid = Long.parseLong(name);
+          boolean marked = isMarked(pid);
+          Optional<ProcessHandle> process = ProcessHandle.of(pid);
+          if (process.isEmpty() || hasEnded(pid)) {
+            calmListings = -1;
+          } else if (marked) {
+            found.add(process.get());
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Shells differ in the size of a block. */
+  private boolean isMarked(long pid) {
+    String limits = read(pid, "limits");
+    return limits.contains(" " + blocks * 512 + " ")
+        || limits.contains(" " + blocks * 1024 + " ")
+        || read(pid, "environ").contains(token);
+  }
+
+  /** One that no parent has collected is still listed. */
+  private static boolean hasEnded(long pid) {
+    String status = read(pid, "status");
+    return status.isEmpty() || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+  }
+
+  static String read(long pid, String file) {
+    try {
+      return Files.readString(Path.of("/proc", String.valueOf(pid), file), ISO_8859_1);
+    } catch (IOException endedOrAnotherUsers) {
+      return "";
+    }
+  }
+}
