@@ -254,3 +254,51 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Cluster time, which dates the reports, is over 5 s from the wall clock. See: causeline status"}
+
+  - name: a monitor that is out of touch silences nothing
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x20"}
+      - {series: 'causeline_ready{instance="out"}', values: "0x20"}
+      - {series: 'causeline_nodes{instance="a", state="live"}', values: "0x20"}
+      - {series: 'causeline_nodes{instance="out", state="live"}', values: "1x20"}
+      - {series: 'causeline_checked_lag_seconds{instance="a"}', values: "7x20"}
+      - {series: 'causeline_checked_lag_seconds{instance="out"}', values: "0x20"}
+      - {series: 'causeline_triggers_total{instance="out", rule="paid"}', values: "3x20"}
+    promql_expr_test:
+      - eval_time: 15m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="CauselineNoAgent"}', value: 1}
+          - {labels: '{alertname="CauselineNoRules"}', value: 1}
+          - {labels: '{alertname="CauselineNotChecking"}', value: 1}
+
+  - name: nor does it keep anything firing
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x90"}
+      - {series: 'causeline_ready{instance="out"}', values: "0x90"}
+      - {series: 'causeline_triggers_total{instance="a", rule="busy"}', values: "1+1x90"}
+      - {series: 'causeline_monitors{instance="a"}', values: "4x90"}
+      - {series: 'causeline_monitors_up{instance="a"}', values: "4x90"}
+      - {series: 'causeline_monitors{instance="out"}', values: "5x90"}
+      - {series: 'causeline_switches_off{instance="out"}', values: "1x90"}
+      - {series: 'causeline_open_gaps{instance="out"}', values: "1x90"}
+      - {series: 'causeline_rule_errors{instance="out", rule="old"}', values: "1x90"}
+      - {series: 'causeline_rule_triggered{instance="out", rule="new"}', values: "0x90"}
+      - {series: 'causeline_triggers_total{instance="out", rule="old"}', values: "3x90"}
+      - {series: 'causeline_verdicts_total{instance="out", rule="old", verdict="violated"}', values: "3x90"}
+      - {series: 'causeline_rule_unmatched_patterns{instance="out", rule="old"}', values: "1x90"}
+      - {series: 'causeline_oldest_open_match_seconds{instance="out", rule="old"}', values: "0+60x90"}
+    promql_expr_test:
+      - {eval_time: 85m, expr: ALERTS, exp_samples: []}
+
+  - name: an election does not end an alert
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x5 0 1x5"}
+      - {series: 'causeline_nodes{instance="a", state="live"}', values: "0x12"}
+    promql_expr_test:
+      - eval_time: 7m
+        expr: count(ALERTS{alertname="CauselineNoAgent", alertstate="firing"})
+        exp_samples: [{labels: "{}", value: 1}]

@@ -2,6 +2,11 @@
 groups:
   - name: causeline
     rules:
+      # A monitor that is cut off or removed shows the cluster as it last knew it. Alerts on the
+      # cluster's state leave it out, as long as there is a better one to ask.
+      - record: causeline:out_of_touch
+        expr: causeline_ready == 0 and on () causeline_ready == 1
+
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       - alert: CauselineViolation
         expr: |
@@ -32,21 +37,21 @@ groups:
 
       # In the next three cases checkedThrough stays current, and no gap need be open.
       - alert: CauselineNoAgent
-        expr: max(causeline_nodes{state="live"}) == 0
+        expr: max(causeline_nodes{state="live"} unless on (instance) causeline:out_of_touch) == 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "No application is connected, so nothing is checked. See the agent's standard error."
 
       - alert: CauselineSwitchedOff
-        expr: max(causeline_switches_off) > 0
+        expr: max(causeline_switches_off unless on (instance) causeline:out_of_touch) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "A rule, a node or the fleet is switched off. See: causeline status"
 
       - alert: CauselineNoRules
-        expr: max(causeline_ready) == 1 unless on () causeline_triggers_total
+        expr: max(causeline_ready) == 1 unless on () (causeline_triggers_total unless on (instance) causeline:out_of_touch)
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -55,10 +60,10 @@ groups:
       # Widen the hour for a rule whose trigger is rare.
       - alert: CauselineRuleIdle
         expr: |
-          (max by (rule) (causeline_rule_triggered) == 0
-            or (max by (rule) (changes(causeline_triggers_total[1h])) == 0
+          (max by (rule) (causeline_rule_triggered unless on (instance) causeline:out_of_touch) == 0
+            or (max by (rule) (changes(causeline_triggers_total[1h]) unless on (instance) causeline:out_of_touch) == 0
               and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h))
-            unless on (rule) causeline_rule_says_never == 1
+            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch)
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -66,15 +71,15 @@ groups:
 
       - alert: CauselinePatternNeverMatched
         expr: |
-          max by (rule) (causeline_rule_unmatched_patterns) > 0
-            and on (rule) causeline_verdicts_total{verdict="violated"} > 0
-            unless on (rule) causeline_rule_says_never == 1
+          max by (rule) (causeline_rule_unmatched_patterns unless on (instance) causeline:out_of_touch) > 0
+            and on (rule) (causeline_verdicts_total{verdict="violated"} > 0 unless on (instance) causeline:out_of_touch)
+            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch)
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"
 
       - alert: CauselineOldOpenMatch
-        expr: min by (rule) (causeline_oldest_open_match_seconds) > 3600
+        expr: min by (rule) (causeline_oldest_open_match_seconds unless on (instance) causeline:out_of_touch) > 3600
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -82,7 +87,7 @@ groups:
 
       # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
-        expr: min(causeline_checked_lag_seconds) > 5 or absent(causeline_ready == 1)
+        expr: min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 5 or absent(causeline_ready == 1)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -96,7 +101,7 @@ groups:
           summary: "The monitors are giving up checking to keep pace. See: causeline gaps"
 
       - alert: CauselineOpenGap
-        expr: max(causeline_open_gaps) > 0
+        expr: max(causeline_open_gaps unless on (instance) causeline:out_of_touch) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -112,14 +117,14 @@ groups:
           summary: "Over 1% of the triggers of {{ $labels.rule }} are unchecked. See: causeline gaps"
 
       - alert: CauselineMonitorDown
-        expr: max(causeline_monitors_up) < max(causeline_monitors)
+        expr: max(causeline_monitors_up unless on (instance) causeline:out_of_touch) < max(causeline_monitors unless on (instance) causeline:out_of_touch)
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "A monitor is down. See: causeline status"
 
       - alert: CauselineRuleError
-        expr: max by (rule) (causeline_rule_errors) > 0
+        expr: max by (rule) (causeline_rule_errors unless on (instance) causeline:out_of_touch) > 0
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} does not fit the running application. See: causeline status"
