@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.View;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +73,9 @@ final class Webhook implements Runnable {
   @Override
   public void run() {
     try {
-      if (!backend.status().monitor().equals(backend.ledger().view().health().leader())) {
+      View view = backend.ledger().view();
+      // A monitor can lead before its view shows the store, and so the receiver's place.
+      if (view.clusterId() == 0 || !backend.status().monitor().equals(view.health().leader())) {
         backlog = null;
         hasAside = false;
         startAfresh();

@@ -3,17 +3,23 @@ package io.causeline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -306,6 +312,45 @@ class WebhookTest {
     assertThat(taken.stream().flatMap(it -> it.gaps().stream()).map(Gap::id))
         .containsExactly("first", "held");
     assertThat(ids()).hasSize(1);
+  }
+
+  @Test
+  void aLeaderWhoseViewIsStillBlankRepeatsNothing() throws Exception {
+    monitor.store(Samples.reports(4000, 1, "taken-long-ago"));
+    run(1);
+    assertThat(ids()).hasSize(1);
+
+    ObjectNode view = Json.MAPPER.valueToTree(monitor.ledger().view());
+    view.put("clusterId", 0).put("sequence", 0).putObject("cursors");
+    var blank = new AtomicReference<>(Json.MAPPER.treeToValue(view, View.class));
+    // The store shows by the time that a write is acknowledged.
+    Ledger ledger =
+        proxy(
+            Ledger.class,
+            (self, method, arguments) -> {
+              if (method.getName().equals("advanceCursor")) {
+                blank.set(null);
+              }
+              return method.getName().equals("view") && blank.get() != null
+                  ? blank.get()
+                  : method.invoke(monitor.ledger(), arguments);
+            });
+    Backend restarted =
+        proxy(
+            Backend.class,
+            (self, method, arguments) ->
+                method.getName().equals("ledger") ? ledger : method.invoke(monitor, arguments));
+    webhook = new Webhook(receiver(""), restarted, () -> nanos);
+    run(1);
+    blank.set(null);
+    monitor.store(Samples.reports(4001, 1, "new"));
+    run(2);
+
+    assertThat(ids()).containsExactly(Samples.id(4000), Samples.id(4001));
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static Gap until(String id, int second) {
