@@ -15,8 +15,10 @@ let surplusSeen = "";
 export async function allGaps(status) {
   // The feed does not tell of deletions, but the total does.
   const held = new Set([...known.gaps.values()].map((gap) => gap.incident ?? gap.id)).size;
-  if (held > status.gaps && surplusSeen !== `${held} ${status.gaps}`) {
-    surplusSeen = `${held} ${status.gaps}`;
+  // Under a retention, each new gap can bring the same two numbers again.
+  const surplus = `${held} ${status.gaps} ${[...known.gaps.keys()].at(-1)}`;
+  if (held > status.gaps && surplusSeen !== surplus) {
+    surplusSeen = surplus;
     known = unread();
   }
   const own = known;

@@ -106,6 +106,7 @@ interface RuleStatus {
   name: string;
   counts: { triggers: number; held: number; violated: number; unchecked: number; errors: string[] };
   neverMatched: string[];
+  deletedThrough?: string;
 }
 
 interface NodeStatus {
@@ -119,6 +120,8 @@ interface NodeStatus {
 interface Status {
   monitor: string;
   lineage?: string;
+  position?: number;
+  formats: { ledger: number };
   now: string;
   checkedThrough: string | null;
   problem?: string;

@@ -163,7 +163,7 @@ export function truthTests(given) {
     await page.close();
   });
 
-  test("deleting one report leaves some rule's time checked", { todo: "page-11" }, async () => {
+  test("deleting one report leaves some rule's time checked", async () => {
     const counts = { triggers: 1, held: 1, violated: 0, unchecked: 0, matched: [], errors: [] };
     const rules = ["a", "b"].map((name) => ({ name, since: ago(100), counts, neverMatched: [] }));
     const { page } = await open("coverage", { status: { rules, deletedThrough: ago(20) } });
@@ -172,6 +172,53 @@ export function truthTests(given) {
     await page.close();
 
     assert.ok(whole > 0);
+  });
+
+  test("a deletion greys its own rule, and in an older cluster every rule", async () => {
+    const counts = { triggers: 1, held: 1, violated: 0, unchecked: 0, matched: [], errors: [] };
+    const [since, deletedThrough] = [ago(100), ago(20)];
+    const rule = { name: "a", since, counts, neverMatched: [] };
+    const rules = [rule, { ...rule, name: "b", deletedThrough }];
+    for (const ledger of [3, 4]) {
+      const status = { rules, deletedThrough, formats: { ledger } };
+      const { page } = await open("coverage", { status });
+      const start = await page.locator(".timeline rect.pending").first().getAttribute("x");
+      const whole = await page.locator(`.timeline rect.checked[x="${start}"]`).count();
+      await page.close();
+
+      assert.equal(whole, ledger === 4 ? 1 : 0);
+    }
+  });
+
+  test("a new report is listed though it pushes an old one out", async () => {
+    const status = { reports: 1, openGaps: 0, position: 1 };
+    const answers = { status, groups: [], reports: { reports: [report(1)] } };
+    const { page, refresh } = await open("reports", answers);
+    await page.getByRole("link", { name: "Dock 1 sent" }).waitFor();
+    await page.clock.fastForward(20_000);
+    await refresh();
+    answers.reports.reports = [report(2)];
+    status.position = 2;
+    await refresh();
+
+    await page.getByRole("link", { name: "Dock 2 sent" }).waitFor();
+    await page.close();
+  });
+
+  test("Coverage forgets each gap that a new one pushes out", async () => {
+    let at = 1;
+    const gaps = (/** @type {URLSearchParams} */ query) => {
+      const changes = Number(query.get("after")) < at ? [{ gap: gap(`g${at}`) }] : [];
+      return { changes, next: at, more: false, lineage: "l" };
+    };
+    const { page, refresh } = await open("coverage", { gaps });
+    const listed = page.getByRole("table").getByRole("link");
+    for (; at <= 3; at++) {
+      await refresh();
+      await listed.getByText(`gap g${at}`).waitFor();
+      await listed.getByText(`gap g${at - 1}`).waitFor({ state: "detached" });
+    }
+    await page.close();
   });
 
   test("the button for news waits to be pressed, and an odd address shows the reports", async () => {

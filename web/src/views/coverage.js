@@ -131,14 +131,16 @@ function timeline(status, gaps, span, width) {
       height: ROW_HEIGHT - 6,
     });
   const through = status.checkedThrough ? millis(status.checkedThrough) : 0;
-  const deleted = status.deletedThrough ? millis(status.deletedThrough) : 0;
 
   // With no node to tell of it, no gap says since when the fleet has been off.
   const fleetOff = status.off.some(({ scope }) => scope === "fleet");
 
-  const rows = status.rules.flatMap(({ name, since }, at) => {
+  const rows = status.rules.flatMap(({ name, since, deletedThrough }, at) => {
     const y = (at + 1) * ROW_HEIGHT;
     const start = millis(since);
+    // `causeline web` also serves this page for a cluster that keeps one time for all rules.
+    const deletion = status.formats.ledger < 4 ? status.deletedThrough : deletedThrough;
+    const deleted = deletion ? millis(deletion) : 0;
     /** Thousands of gaps fall on the same pixels. @type {Map<string, Gap>} */
     const distinct = new Map();
     for (const gap of gaps.filter((it) => it.rules.includes(name))) {

@@ -36,7 +36,9 @@ export function reportsView(search) {
     element: html("div", {}, form.element, held.button, results.element),
     async refresh(status) {
       form.offerRules(status.rules.map((rule) => rule.name));
-      const stored = `${status.reports} ${status.gaps} ${status.openGaps && status.now}`;
+      // The totals show a deletion. They miss what is new if it pushes out something old.
+      const totals = `${status.reports} ${status.gaps}`;
+      const stored = `${status.position} ${totals} ${status.openGaps && status.now}`;
       if (stored !== storedBefore) {
         [storedBefore, changedAt] = [stored, performance.now()];
       } else if (loaded && performance.now() - changedAt > GROWS_MS) {

@@ -86,7 +86,10 @@ final class ReadRoutes {
   private void status(Context http) {
     ObjectNode status = Json.MAPPER.valueToTree(backend.status());
     View view = backend.ledger().view();
-    http.json(view.clusterId() == 0 ? status : status.put("lineage", Feed.lineageOf(view)));
+    if (view.clusterId() != 0) {
+      status.put("lineage", Feed.lineageOf(view)).put("position", view.sequence());
+    }
+    http.json(status);
   }
 
   /** Any read of the archive waits until this monitor is current, or says why it is not. */

@@ -53,13 +53,15 @@ public record Status(
    * @param since when its counts began. Switches do not change it, nor do edits that keep a clause
    * @param clausesSince for each clause, when it was last new or switched on
    * @param neverMatched the text of each of its patterns that no event has matched
+   * @param deletedThrough the latest time of a deleted report or gap that may have been this rule's
    */
   public record Rule(
       String name,
       Instant since,
       List<Instant> clausesSince,
       RuleCounts counts,
-      List<String> neverMatched) {}
+      List<String> neverMatched,
+      @Nullable Instant deletedThrough) {}
 
   /**
    * A member of the cluster.

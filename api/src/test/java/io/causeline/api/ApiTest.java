@@ -521,6 +521,9 @@ class ApiTest {
     assertThat(client.groupsOf(all)).isEmpty();
     assertThat(monitor.ledger().view().storage().deletedThrough())
         .isEqualTo(Times.micros(whole.get(2).settledAt()));
+    var deletions = monitor.ledger().view().storage().deletions();
+    assertThat(deletions.through("grouped")).isEqualTo(Times.micros(whole.get(2).settledAt()));
+    assertThat(deletions.through("untouched")).isZero();
   }
 
   @Test

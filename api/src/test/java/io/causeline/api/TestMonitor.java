@@ -69,7 +69,8 @@ final class TestMonitor implements Backend, AutoCloseable {
             Samples.START,
             List.of(Samples.START),
             new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1, 1),
-            List.of());
+            List.of(),
+            null);
     var monitor =
         new Status.Monitor(
             self.name(),

@@ -72,7 +72,8 @@ final class GapWriter {
     old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
-    head.deleted(Times.micros(old.gap().to()), old.sequence(), new View.Missed(0, 1));
+    head.deleted(
+        old.gap().rules(), Times.micros(old.gap().to()), old.sequence(), new View.Missed(0, 1));
     incidents.remove(old.gap());
   }
 

@@ -50,6 +50,10 @@ final class Head implements Cloneable {
 
   long reportBytes;
   long deletedThrough;
+
+  /** Null until the first deletion in format 4. */
+  @Nullable Deletions deletions;
+
   Retention retention = Retention.EVERYTHING;
   boolean fleetOff;
   Set<String> nodesOff = Set.of();
@@ -84,7 +88,8 @@ final class Head implements Cloneable {
   }
 
   /** Notes that the report or gap of this time and this latest change has been deleted. */
-  void deleted(long itsTime, long change, View.Missed one) {
+  void deleted(List<String> rules, long itsTime, long change, View.Missed one) {
+    deletions = knownDeletions().plus(rules, itsTime);
     deletedThrough = Math.max(deletedThrough, itsTime);
     Map<String, View.Missed> now = new HashMap<>(missed);
     cursors.forEach(
@@ -94,6 +99,10 @@ final class Head implements Cloneable {
           }
         });
     missed = Map.copyOf(now);
+  }
+
+  private Deletions knownDeletions() {
+    return deletions == null ? Deletions.ofUnknownRules(deletedThrough) : deletions;
   }
 
   View.Storage storage() {
@@ -113,6 +122,7 @@ final class Head implements Cloneable {
         reportBytes,
         retention,
         deletedThrough,
+        knownDeletions(),
         missed,
         lineage,
         forgottenNodes,

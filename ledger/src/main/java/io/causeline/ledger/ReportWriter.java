@@ -68,7 +68,8 @@ final class ReportWriter {
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
-    head.deleted(old.settledMicros(), old.sequence(), new View.Missed(1, 0));
+    head.deleted(
+        List.of(old.asPacked().rule()), old.settledMicros(), old.sequence(), new View.Missed(1, 0));
     deleted.add(old.asPacked());
     head.reports--;
     head.reportBytes -= old.diskBytes();

@@ -108,6 +108,7 @@ public record View(
    * @param fullSince since when no majority has had room, so that new reports become a gap; else 0
    * @param reportBytes about how much of each voter's disk the reports take
    * @param deletedThrough the latest time of any report or gap that has been deleted; else 0
+   * @param deletions the same for each rule
    * @param missed by consumer, what was deleted before its cursor had passed it
    * @param lineage the history that they keep
    * @param outages the latest few times of which they know nothing
@@ -118,6 +119,7 @@ public record View(
       long reportBytes,
       Retention retention,
       long deletedThrough,
+      Deletions deletions,
       Map<String, Missed> missed,
       Lineage lineage,
       ForgottenNodes forgottenNodes,
@@ -129,12 +131,14 @@ public record View(
             0,
             Retention.EVERYTHING,
             0,
+            Deletions.ofUnknownRules(0),
             Map.of(),
             Lineage.FIRST,
             ForgottenNodes.NONE,
             List.of());
 
     public Storage {
+      deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));
       outages = Objects.requireNonNullElse(outages, List.of());
     }
 

@@ -124,16 +124,18 @@ final class StatusPage {
             .map(InstalledRule::rule)
             .filter(rule -> rule.name().equals(name))
             .flatMap(rule -> rule.patterns().stream())
+            .filter(pattern -> !pattern.isAmong(counts.matched()))
             .map(pattern -> pattern.text())
             .distinct()
-            .filter(text -> !counts.matched().contains(text))
             .toList();
+    long deleted = view.storage().deletions().through(name);
     return new Status.Rule(
         name,
         Times.instant(installed.installedAt()),
         installed.clauses().stream().map(clause -> Times.instant(clause.installedAt())).toList(),
         counts,
-        neverMatched);
+        neverMatched,
+        deleted == 0 ? null : Times.instant(deleted));
   }
 
   private Status.Monitor monitor(String name, View view, long now) {

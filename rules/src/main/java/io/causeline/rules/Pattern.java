@@ -49,6 +49,12 @@ public record Pattern(
         && terms().equals(other.terms());
   }
 
+  /** Whether one of these is its text, however that is spaced. */
+  public boolean isAmong(List<String> texts) {
+    return texts.contains(text)
+        || texts.stream().map(Source::words).anyMatch(Source.words(text)::equals);
+  }
+
   private Set<Term> terms() {
     return fields.stream().map(FieldPattern::term).collect(Collectors.toSet());
   }

@@ -81,6 +81,11 @@ final class Source {
     return tokensOf(part).stream().map(Token::getText).collect(Collectors.joining(" "));
   }
 
+  static List<String> words(String text) {
+    return new RulesLexer(CharStreams.fromString(text))
+        .getAllTokens().stream().map(Token::getText).toList();
+  }
+
   /** The part as its author spaced it, on one line and without comments. */
   String text(ParserRuleContext part) {
     StringBuilder text = new StringBuilder();

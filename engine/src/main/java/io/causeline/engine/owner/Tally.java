@@ -39,9 +39,10 @@ final class Tally {
       stored = counts;
       for (Check check : plan.checks()) {
         List<String> matched = counts.getOrDefault(check.rule.name(), RuleCounts.NONE).matched();
-        check.target.hasMatched |=
-            check.target.selector.alternatives().stream()
-                .anyMatch(pattern -> matched.contains(pattern.text()));
+        check.target.hasMatched =
+            check.target.hasMatched
+                || check.target.selector.alternatives().stream()
+                    .anyMatch(it -> it.isAmong(matched));
       }
     }
   }

@@ -1,0 +1,18 @@
+package io.causeline.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PatternTest {
+  @Test
+  void spacingCountsOnlyInsideQuotes() throws RuleException {
+    String rule = "rule r { never Till sends Pay( note:\"a, b\" ) }";
+    Pattern pattern = RuleCompiler.compile("", rule).rules().get(0).patterns().get(0);
+
+    assertThat(pattern.isAmong(List.of("Till fails", "Till sends Pay(note: \"a, b\")"))).isTrue();
+    assertThat(pattern.isAmong(List.of("Till sends Pay(note: \"a,b\")"))).isFalse();
+    assertThat(pattern.isAmong(List.of())).isFalse();
+  }
+}
