@@ -56,6 +56,23 @@ class ReportContentTest {
   }
 
   @Test
+  void aPatternHasStillMatchedAfterAnEditOfSpacingAndARestart() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.west.start("Payment", 6).wakes().sends(new Ack(6));
+    scene.pass(ofSeconds(3));
+    scene.apply(PAID.replace("Ack(shipment: s)", "Ack(shipment:s)"));
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(3));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(3));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+
+    assertThat(onlyReport(scene).neverMatched()).isFalse();
+  }
+
+  @Test
   void aRootLaterThanTheMatchAssumesNoOutsideOrder() throws RuleException {
     Scene scene = new Scene(PAID);
     scene.west.start("Payment", 7).wakes().sends(new Ack(7));
