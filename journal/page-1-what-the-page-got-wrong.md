@@ -15,8 +15,8 @@
 | page-10 | 29 violated against 15 reports | Not a wrong count: both events of a concurrent pair are triggers, and share one report | The table says so |
 
 Of page-11, red bars are now drawn over amber ones, `#//` shows the reports, bars are no tab stops, "Time shown" keeps the focus, and the button for news waits
-to be pressed. **Open:** deleting one report still greys all earlier time for every rule. The ledger keeps one `deletedThrough` for reports and gaps together,
-and grey is the safe side.
+to be pressed. Deleting one report greyed all earlier time for every rule, since the ledger kept one `deletedThrough`. Format 4 also keeps `Deletions`, a time for each rule.
+What an earlier format deleted counts for every rule, and so does everything once over 1,000 names have piled up. `DeletionsTest` has both.
 
 For page-6, a browser that has dropped the page from its cache shows its own error, which no page can mend.
 
