@@ -79,6 +79,32 @@ class RoomTest {
   }
 
   @Test
+  void triggersThatARestoreHasNoRoomForAreCountedAsUnchecked() throws RuleException {
+    AtomicLong left = new AtomicLong(Long.MAX_VALUE);
+    config.stateMemory = longs -> left.addAndGet(-longs) < 0 ? null : LongBuffer.allocate(longs);
+    Scene scene = new Scene(config, CONFIRMED.replace("5 steps or 1h", "1m"));
+    Entity dock = scene.east.start("Dock", 1);
+    List<Scene.Sent> releases =
+        keysOf(0).limit(3_000).mapToObj(id -> dock.wakes().sends(new Release(id))).toList();
+    scene.pass(ofSeconds(2));
+    scene.checkpoint(true);
+    for (Scene.Sent release : releases.subList(0, 500)) {
+      long shipment = ((Release) release.message()).shipment();
+      scene.east.start("Truck", shipment).receives(release).sends(new Freight.Confirm(shipment));
+    }
+    scene.pass(ofSeconds(2));
+    scene.checkpoint(false);
+    left.set(10_000);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(100));
+
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains("no room"));
+    assertThat(scene.counts("confirmed"))
+        .extracting(RuleCounts::triggers, RuleCounts::held, RuleCounts::unchecked)
+        .containsExactly(3_000L, 500L, 2_500L);
+  }
+
+  @Test
   void aCheckpointAndItsCopyForLateCheckingLieInSmallPagesThatBothShare() throws RuleException {
     Scene scene = new Scene(config, CONFIRMED);
     Entity dock = scene.east.start("Dock", 1);

@@ -82,6 +82,17 @@ public final class Counts {
     add(latest, check, Kind.UNCHECKED, -1);
   }
 
+  /** Counts a trigger that there is no room to keep. {@code use} is its word in its row. */
+  public void addForgotten(long time, Check check, long use) {
+    TriggerState state = TriggerState.of(use);
+    if (state == TriggerState.NEW) {
+      add(time, check, Kind.TRIGGERS, 1);
+    }
+    if (!state.hasVerdict()) {
+      add(time, check, Kind.UNCHECKED, 1);
+    }
+  }
+
   /** Adds the counts up to a time to the totals. Returns whether there were any. */
   public boolean settle(long through, Plan plan) {
     boolean any = false;

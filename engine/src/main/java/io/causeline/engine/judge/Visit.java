@@ -223,18 +223,7 @@ public final class Visit {
     Check check = slot.check;
     if (slot.part == Slot.Part.TRIGGER && check != null) {
       scope.output.addUnjudged(new Unjudged(clock, clock, List.of(check.rule.name()), reason));
-      countForgotten(scope, check, use);
-    }
-  }
-
-  private void countForgotten(Scope scope, Check check, int use) {
-    TriggerState state = TriggerState.of(row.use(use));
-    long clock = row.clock(row.cellOf(use));
-    if (state == TriggerState.NEW) {
-      scope.output.counts.add(clock, check, Counts.Kind.TRIGGERS, 1);
-    }
-    if (!state.hasVerdict()) {
-      scope.output.counts.add(clock, check, Counts.Kind.UNCHECKED, 1);
+      scope.output.counts.addForgotten(clock, check, row.use(use));
     }
   }
 
@@ -328,7 +317,7 @@ public final class Visit {
     int cell = row.cellOf(use);
     if (next == TriggerLifecycle.DONE || row.clock(cell) < forgetBefore) {
       if (next != TriggerLifecycle.DONE) {
-        countForgotten(key.scope, check, use);
+        key.scope.output.counts.addForgotten(row.clock(row.cellOf(use)), check, row.use(use));
       }
       row.drop(use);
       return;

@@ -4,7 +4,9 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -12,6 +14,9 @@ import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -93,20 +98,28 @@ final class Snapshots {
     }
     Head last = heads.get(heads.size() - 1);
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
-    boolean fits = true;
+    Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (ByteReader in : readers) {
       Legend legend = Legend.read(in, typeReader, plan);
       pass.scope.output.counts.read(in, plan);
-      fits &= pass.rows.read(in, scratch, row -> row.translate(legend, removed));
+      pass.rows.read(in, scratch, row -> row.translate(legend, removed), lost);
       pass.residences.read(in);
       pass.scope.ended.read(in);
       pass.scope.suspects.read(in);
     }
-    if (!fits) {
+    if (!lost.isEmpty()) {
+      lost.values().stream().flatMapToLong(Arrays::stream).forEach(use -> countLost(pass, use));
       pass.forget(0, Slices.lastMicro(last.nextSlice), "there was no room for more open matches");
     }
     pass.restorePosition(last.afterHole);
     return pass;
+  }
+
+  private void countLost(Pass pass, long use) {
+    Slot slot = Use.slot(use) == 0 ? null : plan.slot(Use.slot(use));
+    if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
+      pass.scope.output.counts.addForgotten(Slices.firstMicro(pass.nextSlice), slot.check, use);
+    }
   }
 
   private static Head readHead(ByteReader in, int partition) {

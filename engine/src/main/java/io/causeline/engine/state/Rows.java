@@ -6,10 +6,12 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -284,24 +286,33 @@ public final class Rows {
     }
   }
 
-  /** Applies what {@link #write} wrote. Returns false if there was no room for all of it. */
-  public boolean read(ByteReader in, Row scratch, Consumer<Row> translate) {
+  /**
+   * Applies what {@link #write} wrote.
+   *
+   * @param lost holds, by key, the uses of each row that there was no room for
+   */
+  public void read(
+      ByteReader in, Row scratch, Consumer<Row> translate, Long2ObjectMap<long[]> lost) {
     // Rows come in the order of their hashes, which would pile up in a table that is still growing.
     blocks.ensureCapacity(Math.min(in.count(), in.remaining()));
     for (long key : Messages.words(in)) {
       load(key, scratch);
       scratch.length = 0;
       store(scratch, false, NEVER);
+      lost.remove(key);
     }
-    boolean fits = true;
     for (int length = in.count(); length > 0; length = in.count()) {
       long key = in.int64();
       scratch.reset(key, blocks.get(key), Math.min(length, in.remaining()));
       in.words(scratch.words, 0, length);
       translate.accept(scratch);
-      fits &= store(scratch, true, NEVER);
+      if (store(scratch, true, NEVER)) {
+        lost.remove(key);
+      } else {
+        scratch.parse();
+        lost.put(key, IntStream.range(0, scratch.useCount).mapToLong(scratch::use).toArray());
+      }
     }
-    return fits;
   }
 
   private static int length(long header) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -67,7 +68,9 @@ class RowsTest {
       ByteWriter out = new ByteWriter();
       rows.write(out, checkpoint == 0, true, row);
 
-      assertThat(restored.read(new ByteReader(out.toArray()), row, unchanged -> {})).isTrue();
+      var lost = new Long2ObjectOpenHashMap<long[]>();
+      restored.read(new ByteReader(out.toArray()), row, unchanged -> {}, lost);
+      assertThat(lost.keySet().toLongArray()).isEmpty();
       assertHoldsWhatWasStored(restored);
     }
   }
