@@ -24,7 +24,7 @@ A key owner's rows live for hours. So after 50 edits it hands its partitions ove
 
 **Not chosen.** Reusing numbers in place. Types, slots and checks index some ten arrays, and one that was forgotten would give a wrong verdict. A handover is tested already, and clears all of them.
 
-**Tests.** `SingleFaultsTest.afterManyEditsEachKeyOwnerIsRenewedWithNoGap` and `TypesAcrossEditsTest`. In `lab/finds/run record-6b`, 118 types became 474 after 100 edits.
+**Tests.** `SingleFaultsTest.afterManyEditsEachKeyOwnerIsRenewedWithNoGap` and `VertexWriterTest`, both seen failing. In `lab/finds/run record-6b`, 118 types became 474 after 100 edits.
 With a new rule in each edit, 109 became 431, and no slot or check piled up.
 
 **Cost.** A takeover's delay after each 50 edits.
