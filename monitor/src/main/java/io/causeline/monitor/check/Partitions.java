@@ -19,19 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
-  private static final long CHECKPOINT_MICROS = Timing.PROMISE / 2;
-
-  /** Much state means a high rate, at which a takeover has little time to spare for its replay. */
-  private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
-
-  /** While checking is late, catching up comes before a large checkpoint for up to this long. */
-  private static final long PUT_OFF_MICROS_MAX = LARGE_CHECKPOINT_MICROS;
-
-  /** While time is being put aside, a takeover could not replay from a recent one either. */
-  private static final long PUT_OFF_UNDER_OVERLOAD_MICROS = 2 * Timing.PROMISE;
-
   private static final long LARGE_BYTES = 256 << 10;
-  private static final long IDLE_CHECKPOINT_MICROS = 60_000_000;
 
   /** Changes smaller than this in all are not worth a new chain, whose file must be synced. */
   private static final long CHANGE_BYTES_MIN = 64 << 10;
@@ -43,17 +31,14 @@ final class Partitions {
   private final long bytesMax;
   private final List<Partition> all =
       IntStream.range(0, Keys.PARTITIONS).mapToObj(Partition::new).toList();
+  private final CheckpointSchedule schedule = new CheckpointSchedule();
   private long unwrittenBytes;
-
-  /** Large checkpoints that were put off must not all come in one turn. */
-  private long nextLargeAt;
 
   private static final class Partition {
     final int number;
     final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
     @Nullable CompletableFuture<List<Pages>> restored;
     StoredSuspects.@Nullable Reading suspects;
-    long dueAt;
     boolean needsWhole;
     long wholeBytes;
     long changeBytes;
@@ -112,25 +97,19 @@ final class Partitions {
   /** Takes the checkpoints that are due. */
   void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
     boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
-    long putOff = overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? PUT_OFF_MICROS_MAX : 0;
-    for (Partition partition : all) {
-      boolean large = partition.wholeBytes > LARGE_BYTES;
-      long busy = large ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
-      long period = idle ? IDLE_CHECKPOINT_MICROS : busy;
-      // Each partition has its own moment in the period, so that they do not all come at once.
-      long phase = period * partition.number / Keys.PARTITIONS;
-      long next = now + period - Math.floorMod(now - phase, period);
-      if (now >= partition.dueAt + (large ? putOff : 0)
-          && (!large || now >= nextLargeAt)
-          && partition.unwritten.isEmpty()
-          && unwrittenBytes < bytesMax
-          && engine.holds(partition.number)) {
-        take(engine, partition);
-        partition.dueAt = next;
-        nextLargeAt = large ? now + LARGE_CHECKPOINT_MICROS / Keys.PARTITIONS : nextLargeAt;
-      }
-      partition.dueAt = Math.min(partition.dueAt, next);
-    }
+    schedule.takeDue(
+        now,
+        CheckpointSchedule.Pace.of(idle, late, overloaded),
+        number -> all.get(number).wholeBytes > LARGE_BYTES,
+        number -> {
+          Partition partition = all.get(number);
+          boolean may =
+              partition.unwritten.isEmpty() && unwrittenBytes < bytesMax && engine.holds(number);
+          if (may) {
+            take(engine, partition);
+          }
+          return may;
+        });
   }
 
   /** Hands on the checkpoints whose findings are stored. */
@@ -191,7 +170,8 @@ final class Partitions {
       partition.needsWhole = true;
       partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length();
       // While the restored chain still serves, catching up comes before a new one.
-      partition.dueAt = checkpoints.isEmpty() ? 0 : situation.now() + 2 * Timing.RETRY;
+      schedule.setDue(
+          partition.number, checkpoints.isEmpty() ? 0 : situation.now() + 2 * Timing.RETRY);
     }
   }
 
