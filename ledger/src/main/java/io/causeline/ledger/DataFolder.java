@@ -70,6 +70,7 @@ final class DataFolder implements AutoCloseable {
     }
     FileUtils.deleteFully(dir.resolve("scratch"));
     DiskRoom.makeRoomToStart(this.dir, limits);
+    DiskRoom.awaitRoomToStart(this.dir);
     if (lock.size() == 0) {
       lock.write(UTF_8.encode(Release.NAME));
     }

@@ -4,9 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps enough of the disk free that reports can always be deleted, which itself takes writes.
@@ -20,6 +23,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * </ol>
  */
 public final class DiskRoom {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
+
   private static final long MEGABYTE = 1 << 20;
   private static final long RESERVE_BYTES_MIN = 96 * MEGABYTE;
   private static final long RESERVE_BYTES_MAX = 512 * MEGABYTE;
@@ -33,6 +38,8 @@ public final class DiskRoom {
 
   /** About what the {@link NativeLibraries} take. */
   private static final long START_BYTES = 20 * MEGABYTE;
+
+  private static final long LOOK_AGAIN_MILLIS = 200;
 
   private static final String SPARE = "spare";
 
@@ -60,6 +67,34 @@ public final class DiskRoom {
   static void makeRoomToStart(Path dir, Limits limits) throws IOException {
     if (limits.freeBytes().applyAsLong(dir) < START_BYTES + SPARE_DELETED_BELOW_BYTES) {
       Files.deleteIfExists(dir.resolve(SPARE));
+    }
+  }
+
+  /** A monitor that exited instead would stay away after room was made. */
+  public static void awaitRoomToStart(Path dir) throws IOException {
+    awaitRoomToStart(dir, Limits.DEFAULT);
+  }
+
+  static void awaitRoomToStart(Path dir, Limits limits) throws IOException {
+    Path existing = dir.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    for (boolean said = false;
+        limits.freeBytes().applyAsLong(existing) < START_BYTES;
+        said = true) {
+      if (!said) {
+        LOG.warn(
+            "the disk that holds {} is full; this monitor starts once {} MB are free",
+            dir,
+            START_BYTES / MEGABYTE);
+      }
+      try {
+        Thread.sleep(LOOK_AGAIN_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the disk that holds " + dir + " is full");
+      }
     }
   }
 

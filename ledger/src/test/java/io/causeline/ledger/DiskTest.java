@@ -8,6 +8,7 @@ import io.causeline.report.RuleCounts;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,23 @@ class DiskTest {
       cluster.assertAllServe(500);
       assertThat(cluster.get(1).view().counts()).containsEntry("a", one);
     }
+  }
+
+  @Test
+  void aStartWaitsUntilTheNativeCodeFitsOnTheDiskThatWillHoldTheFolder() throws Exception {
+    var megabytesFree = new ArrayDeque<>(List.of(0L, 10L, 30L));
+    var limits =
+        new Limits(
+            1,
+            disk -> {
+              assertThat(disk).isEqualTo(dir);
+              return megabytesFree.remove() << 20;
+            },
+            1);
+
+    DiskRoom.awaitRoomToStart(dir.resolve("new/ledger"), limits);
+
+    assertThat(megabytesFree).isEmpty();
   }
 
   @Test

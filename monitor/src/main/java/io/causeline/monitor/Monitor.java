@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.api.ApiConfig;
 import io.causeline.api.ApiServer;
+import io.causeline.ledger.DiskRoom;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.RaftLedger;
@@ -87,6 +88,10 @@ public final class Monitor implements AutoCloseable {
   }
 
   private void open() throws IOException {
+    if (!Files.exists(config.dir().resolve("ledger"))) {
+      // Even a folder takes room. A ledger that is there first gives up its spare file.
+      DiskRoom.awaitRoomToStart(config.dir());
+    }
     lockFolder();
     memory.warnIfTooLarge();
     Path credentials = config.credentials();
