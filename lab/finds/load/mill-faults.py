@@ -198,7 +198,13 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
             say("steady" if steady else f"NOT STEADY {c.call(i, 'steady')}", hit)
             busy.difference_update(hit if len(hit) == 1 else ["everyone"])
 
-    taken = set()
+    taken, undeclared = set(), set()
+
+    def declare_gone(i):
+        """It is refused while the monitors are down, or do not yet miss the node."""
+        done = c.run("nodes", "gone", f"mill-{i}")
+        say("nodes gone", i, done.returncode, done.stderr.strip())
+        return done.returncode == 0
 
     def strike_apps(dice, kinds):
         while kinds and time.time() < end:
@@ -245,7 +251,8 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
             say("node end", kind, i)
             if kind == "kill-both":
                 time.sleep(7)
-                say("nodes gone", i, c.run("nodes", "gone", f"mill-{i}").returncode)
+                if not declare_gone(i):
+                    undeclared.add(i)
             time.sleep(2)
             wait_for(lambda: is_up(i), 40)
             taken.discard(i)
@@ -315,6 +322,8 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                 c.start(i)
     say("the faults are over")
     time.sleep(8)
+    for i in undeclared:
+        declare_gone(i)
     (out / "quiet").touch()
     time.sleep(24)
     for i in places:
