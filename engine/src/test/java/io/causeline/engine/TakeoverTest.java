@@ -19,6 +19,7 @@ import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,6 +148,23 @@ class TakeoverTest {
         .extracting(
             RuleCounts::triggers, RuleCounts::held, RuleCounts::violated, RuleCounts::unchecked)
         .containsExactly(2L, 1L, 1L, 0L);
+  }
+
+  /** The open bug load-3. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aStoredReportStaysCountedThoughTheTakerCannotCheckItsTimeAgain() {
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(8));
+    scene.west.start("Truck", 8).receives(release).wakes().wakes().wakes().wakes().wakes();
+    scene.pass(ofSeconds(3));
+    assertThat(scene.counts("confirmed").violated()).isEqualTo(1);
+
+    scene.restartMonitors();
+    scene.skip(ofMinutes(30));
+    scene.pass(ofMinutes(1));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.counts("confirmed").violated()).isEqualTo(1);
   }
 
   @Test
