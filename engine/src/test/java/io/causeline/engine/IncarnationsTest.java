@@ -298,6 +298,26 @@ class IncarnationsTest {
     assertThat(release(first)).isEqualTo(Verdict.UNCHECKED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"stopped, 1, HELD", "stopped, 2, UNCHECKED", "twin, 1, UNCHECKED"})
+  void aTwinDoesNotHideTheWayFromAStopToALaterStart(String told, int cluster, Verdict expected) {
+    Node north = scene.join("north");
+    scene.east.seesMember(SHOP, 1);
+    north.seesMember(SHOP, 1);
+    scene.west.seesMember(SHOP, cluster);
+    Sent word = paid(scene.east.start("Payment", 7, SHOP)).sends("paid");
+    Entity stopped = scene.east.start("Order", 7, SHOP);
+    Entity twin = north.start("Order", 7, SHOP);
+    scene.pass(ofSeconds(1));
+    (told.equals("twin") ? twin : stopped).receives(word);
+    stopped.stops();
+    scene.pass(ofSeconds(1));
+    Sent go = scene.west.start("Order", 7, SHOP).wakes().sends("go");
+    scene.pass(ofSeconds(1));
+
+    assertThat(release(scene.west.start("Dock", 1, SHOP).receives(go))).isEqualTo(expected);
+  }
+
   @Test
   void aRestartJustAfterARecordDoesNotVouchForThatRecordsIncarnation() {
     Entity first = scene.east.start("Order", 7);

@@ -215,6 +215,9 @@ final class TriggerLifecycle {
       }
     }
     Doubt doubt = ruling.doubt;
+    if (ruling.verdict == Ruling.Verdict.IN_DOUBT && wasProvedToLackEarlierEvent(trial)) {
+      ruling.verdict = Ruling.Verdict.VIOLATED;
+    }
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
       boolean reported = report(trial, Row.NO_CELL);
       long growsUntil = reported ? evidence.growsUntil(trials.withValues(trial), ruling) : 0;
@@ -234,6 +237,16 @@ final class TriggerLifecycle {
     }
     // With no count and no deadline nothing could ever close the window.
     return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER ? DONE : ruling.closesAt;
+  }
+
+  /** A later look may take another way and prove less, and the report must go on growing. */
+  private boolean wasProvedToLackEarlierEvent(Trial trial) {
+    return ruling.closed
+        && trial.check.clause.needsMatch()
+        && trial.check.relation.backward()
+        && TriggerState.of(row.use(trial.use)).isReported()
+        && row.notes.get(Keys.code(evidence.reportId(trials.withValues(trial), Row.NO_CELL)))
+            != Notes.ABSENT;
   }
 
   private void conclude(Check check, int use) {

@@ -63,6 +63,32 @@ public final class HandOffs {
     return edge.type.mark != null ? acrossJournal(edge, from, to) : acrossLives(edge, from, to);
   }
 
+  /**
+   * As {@link #across}, for a search that can follow many ways. Among twins no incarnation is the
+   * next one, but a stop still comes before every start that is surely later.
+   */
+  Crossing everyWayAcross(Vertex edge, long from, long to) {
+    Crossing crossing = across(edge, from, to);
+    if (edge.type.mark != null || !crossing.unsure) {
+      return crossing;
+    }
+    long skew = graph.skewSince(from);
+    List<Vertex> others =
+        edges(edge, from, to).stream()
+            .filter(
+                other -> surelyEndsBefore(edge, other, skew) || surelyEndsBefore(other, edge, skew))
+            .toList();
+    return new Crossing(others, true, crossing.partial);
+  }
+
+  private boolean surelyEndsBefore(Vertex stop, Vertex start, long skew) {
+    return stop.kind() == RecordKind.STOP
+        && start.kind() == RecordKind.START
+        && stop.clock < start.clock
+        && !clocksMislead(stop, start, skew)
+        && shareCluster(stop.node(), stop.actor, start);
+  }
+
   private Crossing acrossJournal(Vertex mark, long from, long to) {
     List<Vertex> marks = records.around(mark.state(), from, to);
     long skew = graph.skewSince(from);

@@ -193,7 +193,8 @@ public final class Related {
       throw NotYet.INSTANCE;
     }
     for (Reached.Visit edge : edges) {
-      HandOffs.Crossing crossing = graph.handOffs.across(edge.record, from - skew, to + skew);
+      HandOffs.Crossing crossing =
+          graph.handOffs.everyWayAcross(edge.record, from - skew, to + skew);
       if (crossing.unsure()) {
         doubt(Doubt.HAND_OFF);
       } else if (crossing.partial() || (future == null && graph.coverage.lacksLinks(from, to))) {

@@ -243,7 +243,8 @@ public final class Search {
       Reached.Visit edge = all.next();
       if (graph.handOffs.isHere(edge.record, since, to.clock + skew)) {
         all.remove();
-        HandOffs.Crossing crossing = graph.handOffs.across(edge.record, since, to.clock + skew);
+        HandOffs.Crossing crossing =
+            graph.handOffs.everyWayAcross(edge.record, since, to.clock + skew);
         handOffInDoubt |= crossing.unsure();
         lostLink |= crossing.partial();
         for (Vertex other : crossing.others()) {

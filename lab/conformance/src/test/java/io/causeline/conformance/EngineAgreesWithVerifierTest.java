@@ -94,7 +94,17 @@ class EngineAgreesWithVerifierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {840028166, 930289197, 950084279, 2001288623, 31000070096L})
+  @ValueSource(
+      longs = {
+        840028166,
+        930289197,
+        950084279,
+        2001288623,
+        31000070096L,
+        31000073562L,
+        31000077021L,
+        31000080393L
+      })
   void onRareCrowdsThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
