@@ -15,14 +15,23 @@ That doubt was raised only from the first start or stop in the new form, which h
 
 **Test.** The seed, in `EngineAgreesWithVerifierTest`, seen failing. **Cost.** None.
 
-## untidy-4: a chain leaves out what twins may have ordered (open)
+## untidy-4: a chain left out a match or a path (fixed)
 
-In three cases the verdict is right and every link is real, but the verifier misses something in the chain. All three have an entity that lives twice at once.
+In three cases the verdict was right and every link was real, but the chain lacked something. All three have an entity that lives twice at once.
+The engine was wrong in each, and the verifier is unchanged.
 
-| Seed | The chain lacks |
-|---|---|
-| 31000073562 | One of the three nearest matches that are not ordered before the trigger |
-| 31000077021 | A match that counted towards `3 distinct` |
-| 31000080393 | The path to the actor's first step |
+| Seed | The chain lacked | Cause |
+|---|---|---|
+| 31000077021 | A match that counted towards `3 distinct` | Its path led from a stop to a later start. Once two incarnations overlapped, a search crossed no hand-off of that entity, because it could follow only one |
+| 31000080393 | The path to the actor's first step | The same |
+| 31000073562 | One of the three nearest matches that are not ordered before the trigger | The walk of a hot key proved the violation. At the next look the key was no longer hot, the search from pair to pair was in doubt, and the report stopped growing |
 
-By our reading the engine does not know these orders, and the ground truth does. No fix was tried. `lab/finds/run untidy-4` is expected to fail.
+**Fix.** Among twins, a search goes from a stop to every start in the same cluster that is later by more than the clocks' error, as the contract says. Finding no path still proves nothing.
+Step counts still cross only a sure hand-off. A missing earlier event that has been reported stays a violation when a later look is in doubt.
+
+**Wrong guess.** We first took all three for orders that the engine cannot know.
+
+**Tests.** The seeds, in `EngineAgreesWithVerifierTest`, and `IncarnationsTest.aTwinDoesNotHideTheWayFromAStopToALaterStart`, all seen failing.
+20,000 new cases then passed, 8,000 of them with twins in one JVM or incarnations that never stop.
+
+**Cost.** A search that meets twins can read more records. That was not measured.
