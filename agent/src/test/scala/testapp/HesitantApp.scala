@@ -51,6 +51,7 @@ object HesitantApp {
       case note: Note if note.is("stashes-by-reflection") => block(); getClass.getMethod("stash").invoke(this)
       case note: Note if note.is("handles-and-calls-out") => block(); new Guard(() => ()).refuse()
       case note: Note if note.is("handles-with-lambdas") => block(); Some(note).map(_.id).foreach(id => s"$id")
+      case note: Note if note.is("handles-and-recovers") => Try(block()).recover { case _: Error => false }
       case note: Note if note.is("stashed-first") => stash(); block()
       case note: Note if note.is("unsure-stashed-and-sends") => stash(); block(); self ! "loaded"
       case note: Note if note.is("unsure-handles") => if (!block()) stash()
@@ -118,6 +119,15 @@ object HesitantApp {
     }
   }
 
+  class Chained extends Actor with Stash {
+    private def waiting: Receive = {
+      case note: Note if note.is("open") => unstashAll(); context.become { case _ => opened.release() }
+      case _ => stash()
+    }
+
+    def receive: Receive = ({ case note: Note if !note.is("open") && !block() => }: Receive).orElse(waiting)
+  }
+
   class Machine extends FSM[String, Unit] with Stash {
     startWith("idle", ())
     when("idle") {
@@ -135,6 +145,7 @@ object HesitantApp {
       if (name.matches(typedNames)) system.spawn(typed, name).toClassic
       else if (name.endsWith("persistent")) system.spawn(persistent(name), name).toClassic
       else if (name.endsWith("library")) system.actorOf(Props(new Guarded), name)
+      else if (name.endsWith("guard")) system.actorOf(Props(new Chained), name)
       else if (name.endsWith("fsm")) system.actorOf(Props(new Machine), name)
       else system.actorOf(if (name.endsWith("builder")) Props(new Javaish) else Props(new Classic), name)
     }

@@ -75,6 +75,10 @@ public final class Hold {
       return (word & WITHDRAWN) == 0;
     }
 
+    public boolean isOfActorWithStash() {
+      return (word & BRIEF) == 0;
+    }
+
     /** Whether half of the sender's patience is used up after so long. */
     public boolean isHalfOver(long waitedMicros) {
       return isOver(word, 2 * waitedMicros, 2 * shareBehind);

@@ -91,20 +91,22 @@ final class HandlersCode {
     return internalName.matches(ANONYMOUS) ? methodsOf(load(internalName)).toList() : List.of();
   }
 
-  /** Every lambda of the classes on the stack. Any of them may have been made earlier. */
-  List<InvokeDynamicInsnNode> lambdasOnStack() {
-    List<InvokeDynamicInsnNode> lambdas = new ArrayList<>();
-    for (MethodNode method :
-        loaded.stream().filter(this::isNestedOnStack).flatMap(this::methodsOf).toList()) {
-      for (AbstractInsnNode step : method.instructions) {
+  /** Every instruction of the classes on the stack. */
+  Stream<AbstractInsnNode> stepsOnStack() {
+    return loaded.stream()
+        .filter(this::isNestedOnStack)
+        .flatMap(this::methodsOf)
         // Scala lists all of a class's lambdas in a method that restores serialized ones.
-        if (step instanceof InvokeDynamicInsnNode lambda
-            && !method.name.equals("$deserializeLambda$")) {
-          lambdas.add(lambda);
-        }
-      }
-    }
-    return lambdas;
+        .filter(method -> !method.name.equals("$deserializeLambda$"))
+        .flatMap(method -> Stream.of(method.instructions.toArray()));
+  }
+
+  /** Every lambda of those classes. Any of them may have been made earlier. */
+  List<InvokeDynamicInsnNode> lambdasOnStack() {
+    return stepsOnStack()
+        .filter(InvokeDynamicInsnNode.class::isInstance)
+        .map(InvokeDynamicInsnNode.class::cast)
+        .toList();
   }
 
   /** The public methods of the anonymous classes beside them, which are no actors or behaviors. */
@@ -163,7 +165,9 @@ final class HandlersCode {
 
   /** A partial function's class has only this method for all the ways to apply it. */
   private static boolean isBodyOf(MethodInsnNode call, MethodNode method) {
-    return call.name.equals("apply") && method.name.equals("applyOrElse");
+    return call.owner.equals("scala/PartialFunction")
+        && call.name.equals("apply")
+        && method.name.equals("applyOrElse");
   }
 
   /** The class, its superclasses, and then their interfaces. */

@@ -21,6 +21,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * The code that a handler may yet run, from where its thread stands: the rest of each method on its
@@ -37,6 +38,9 @@ final class RestOfHandler {
   private static final Pattern STASHES = Pattern.compile("stash");
   private static final Pattern TELLS = Pattern.compile("\\$bang|tell|forward");
 
+  /** How a state machine changes its state. */
+  private static final Pattern MOVES = Pattern.compile("go[tT]o");
+
   /** These record something too, mostly. */
   private static final Pattern ACTS =
       Pattern.compile(
@@ -52,6 +56,10 @@ final class RestOfHandler {
   private final List<StackTraceElement> stack;
   private final HandlersCode code;
   private final Set<AbstractInsnNode> reached = new HashSet<>();
+
+  /** Where a partial function on the stack calls its default. */
+  private final Set<AbstractInsnNode> fallBacks = new HashSet<>();
+
   private final Set<String> called = new HashSet<>();
   private final Deque<Place> next = new ArrayDeque<>();
 
@@ -79,11 +87,20 @@ final class RestOfHandler {
     return List.copyOf(frames.subList(0, applications));
   }
 
-  /** Whether it may stash before it sends. After a send, the step is one either way. */
-  boolean mayStash() {
+  /**
+   * Whether it may stash before it sends. After a send, the step is one either way.
+   *
+   * @param hasStash whether another of the actor's handlers, which may get the message next, could
+   */
+  boolean mayStash(boolean hasStash) {
     return isIn(STASHES)
+        || (hasStash
+            && (isInGuard() || code.stepsOnStack().anyMatch(RestOfHandler::keepsStashEffect)))
         || mayReach(
-            call -> STASHES.matcher(call.name).matches() || handsOn(call) || reflects(call),
+            call ->
+                STASHES.matcher(call.name).matches()
+                    || reflects(call)
+                    || (hasStash && handsOn(call)),
             this::tells);
   }
 
@@ -102,10 +119,35 @@ final class RestOfHandler {
         && call.owner.matches("java/lang/(reflect/Method|invoke/MethodHandle)");
   }
 
-  /** Whether an interceptor passes the message to the handler proper. */
-  private static boolean handsOn(MethodInsnNode call) {
+  /** Whether an interceptor, or a partial function that does not apply, passes the message on. */
+  private boolean handsOn(MethodInsnNode call) {
     return call.owner.endsWith("BehaviorInterceptor$ReceiveTarget")
-        || call.name.startsWith("aroundReceive");
+        || call.name.startsWith("aroundReceive")
+        || fallBacks.contains(call);
+  }
+
+  /** Whether it stands in a test by which the framework chooses among handlers. */
+  private boolean isInGuard() {
+    for (int frame = 0; frame < stack.size(); frame++) {
+      String caller = frame + 1 < stack.size() ? stack.get(frame + 1).getClassName() : "";
+      if ((caller.isEmpty()
+              || caller.startsWith("scala.PartialFunction")
+              || !Framework.belowRoot(caller).isEmpty())
+          && code.methodsOf(stack.get(frame)).stream().anyMatch(it -> it.desc.endsWith(")Z"))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A persistent behavior stashes by returning an effect, which it may have made long before. */
+  private static boolean keepsStashEffect(AbstractInsnNode step) {
+    AbstractInsnNode use = useOf(step);
+    return step instanceof MethodInsnNode call
+        && STASHES.matcher(call.name).matches()
+        && call.owner.contains("Effect")
+        && use != null
+        && (use.getOpcode() == Opcodes.PUTFIELD || use.getOpcode() == Opcodes.PUTSTATIC);
   }
 
   private boolean tells(MethodInsnNode call) {
@@ -123,9 +165,7 @@ final class RestOfHandler {
 
   private boolean mayReach(Predicate<MethodInsnNode> sought, Predicate<MethodInsnNode> endsPath) {
     for (int frame = 0; frame < stack.size(); frame++) {
-      for (MethodNode method : code.methodsOf(stack.get(frame))) {
-        resume(method, frame);
-      }
+      resume(frame);
       enterCallbacksIfUnread(stack.get(frame).getClassName());
     }
     while (!next.isEmpty() && reached.size() < PLACES_MAX) {
@@ -146,29 +186,49 @@ final class RestOfHandler {
   }
 
   /** Goes on after each call at which this frame may stand. Overloads differ in their lines. */
-  private void resume(MethodNode method, int frame) {
-    int wanted = stack.get(frame).getLineNumber();
+  private void resume(int frame) {
     String callee = frame == 0 ? "" : stack.get(frame - 1).getMethodName();
-    List<AbstractInsnNode> onLine = new ArrayList<>();
-    int line = -1;
-    for (AbstractInsnNode step : method.instructions) {
-      line = step instanceof LineNumberNode number ? number.line : line;
-      if (line == wanted || wanted < 0) {
-        onLine.add(step);
-      }
-    }
-    List<AbstractInsnNode> calls =
+    List<Place> onLine = placesOnLine(stack.get(frame));
+    List<Place> calls =
         onLine.stream()
-            .filter(step -> step instanceof MethodInsnNode call && call.name.equals(callee))
+            .filter(at -> at.step instanceof MethodInsnNode call && call.name.equals(callee))
             .toList();
     // The frame of a lambda's own class is left out, so the call to it has another name.
-    for (AbstractInsnNode step : calls.isEmpty() ? onLine : calls) {
-      if (!calls.isEmpty() || frame == 0 || step instanceof MethodInsnNode) {
-        goOn(method, step);
+    for (Place at : calls.isEmpty() ? onLine : calls) {
+      if (frame == 0 || at.step instanceof MethodInsnNode) {
+        goOn(at.method, at.step);
+        noteFallBacks(at.method);
+      }
+      if (isCalledInLoop(frame)) {
+        enter(at.method);
       }
     }
-    if (!onLine.isEmpty() && isCalledInLoop(frame)) {
-      enter(method);
+  }
+
+  private List<Place> placesOnLine(StackTraceElement frame) {
+    List<Place> places = new ArrayList<>();
+    for (MethodNode method : code.methodsOf(frame)) {
+      int line = -1;
+      for (AbstractInsnNode step : method.instructions) {
+        line = step instanceof LineNumberNode number ? number.line : line;
+        if (line == frame.getLineNumber() || frame.getLineNumber() < 0) {
+          places.add(new Place(method, step));
+        }
+      }
+    }
+    return places;
+  }
+
+  /** The default is the second argument, and is applied to the first. */
+  private void noteFallBacks(MethodNode method) {
+    for (AbstractInsnNode step : method.instructions) {
+      if (method.name.equals("applyOrElse")
+          && step instanceof MethodInsnNode call
+          && call.owner.equals("scala/Function1")
+          && call.getPrevious().getPrevious() instanceof VarInsnNode receiver
+          && receiver.var == 2) {
+        fallBacks.add(call);
+      }
     }
   }
 
@@ -239,14 +299,32 @@ final class RestOfHandler {
     }
     code.targetsOf(call, virtual).forEach(this::enter);
     enterCallbacksIfUnread(call.owner);
+    if (isFrameworks(call, MOVES)) {
+      code.stepsOnStack()
+          .filter(this::makesTransitionHandler)
+          .toList()
+          .forEach(this::enterFunction);
+    }
     if (call.getOpcode() == Opcodes.INVOKEINTERFACE) {
       for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
         if (call.name.startsWith(lambda.name)
             && code.isA(Type.getReturnType(lambda.desc).getInternalName(), call.owner)
-            && !isKept(lambda)) {
+            && isStored(lambda)) {
           enter(lambda);
         }
       }
+    }
+  }
+
+  private boolean makesTransitionHandler(AbstractInsnNode step) {
+    return useOf(step) instanceof MethodInsnNode use && use.name.equals("onTransition");
+  }
+
+  private void enterFunction(AbstractInsnNode making) {
+    if (making instanceof InvokeDynamicInsnNode lambda) {
+      enter(lambda);
+    } else if (making instanceof MethodInsnNode constructor) {
+      code.bodiesOfFunction(constructor.owner).forEach(this::enter);
     }
   }
 
@@ -257,11 +335,23 @@ final class RestOfHandler {
     }
     code.listenersOnStack().forEach(this::enter);
     for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
-      if (!(useOf(lambda) instanceof MethodInsnNode call)
-          || (HandlersCode.mayBeOwn(call.owner.replace('/', '.')) && !isKept(lambda))) {
+      if (isStored(lambda) && !answersFramework(lambda)) {
         enter(lambda);
       }
     }
+  }
+
+  /** Whether other code may have it, as against the framework or a collection that was given it. */
+  private boolean isStored(InvokeDynamicInsnNode lambda) {
+    return !(useOf(lambda) instanceof MethodInsnNode call)
+        || (HandlersCode.mayBeOwn(call.owner.replace('/', '.')) && !isKept(lambda));
+  }
+
+  /** One that returns an effect or a behavior is a handler itself. */
+  private static boolean answersFramework(InvokeDynamicInsnNode lambda) {
+    return lambda.bsmArgs.length > 1
+        && lambda.bsmArgs[1] instanceof Handle body
+        && !Framework.belowRoot(Type.getReturnType(body.getDesc()).getClassName()).isEmpty();
   }
 
   private static @Nullable AbstractInsnNode useOf(AbstractInsnNode making) {

@@ -138,9 +138,8 @@ public final class SlowHandlers {
 
   private void look(Due slow, long now) {
     Watch watch = slow.watch;
-    boolean handled = slow.step.isPresumedHandled();
     watch.nextLook = now + LOOK_AGAIN_MICROS;
-    Boolean mayChange = mayChange(slow.thread, slow.opening.handler(), handled);
+    Boolean mayChange = mayChange(slow.thread, slow.opening.handler(), slow.step);
     if (Boolean.FALSE.equals(mayChange)) {
       watch.nextLook = Long.MAX_VALUE;
     }
@@ -148,7 +147,8 @@ public final class SlowHandlers {
   }
 
   /** Null if the thread is in none of the application's code just now. */
-  private @Nullable Boolean mayChange(Thread thread, String handler, boolean handled) {
+  private @Nullable Boolean mayChange(Thread thread, String handler, Glimpse step) {
+    boolean handled = step.isPresumedHandled();
     if (handled && UNFORESEEN.contains(handler)) {
       return true;
     } else if (looks >= LOOKS_MAX && byHandler.containsKey(handler + handled)) {
@@ -160,14 +160,15 @@ public final class SlowHandlers {
       return null;
     }
     boolean answer =
-        byStack.computeIfAbsent(List.of(stack, handled), unused -> read(stack, handled));
+        byStack.computeIfAbsent(
+            List.of(stack, handled, step.isOfActorWithStash()), unused -> read(stack, step));
     byHandler.put(handler + handled, answer);
     return answer;
   }
 
-  private static boolean read(List<StackTraceElement> stack, boolean handled) {
+  private static boolean read(List<StackTraceElement> stack, Glimpse step) {
     var rest = new RestOfHandler(stack, requireNonNull(classes).getAllLoadedClasses());
-    return handled ? rest.mayStash() : rest.maySend();
+    return step.isPresumedHandled() ? rest.mayStash(step.isOfActorWithStash()) : rest.maySend();
   }
 
   private static long micros() {
