@@ -24,10 +24,18 @@ From outside, a handler that hangs and one that will stash look alike. The first
 
 ## Tests
 
-`SlowHandlersIT` has 24 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
+`SlowHandlersIT` has 26 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
 
-The first version threw at every lambda that it met, and left the step in doubt without a word. That gave needless gaps, and tests that wanted a doubt passed by it.
-A failure is now printed, which fails those tests too.
+## What the fix's tester found
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| wary-1 | Any lambda after the slow call gave a gap | The reading threw, and left the step in doubt without a word. Tests that wanted a doubt passed by that | It no longer throws. A failure is printed, which fails those tests |
+| wary-3 | 12 false reports of 12: a stash after a slow guard, in `onTransition`, or by an effect kept in a field | The framework calls that code, and the handler does not | A guard, a partial function's fall-back, a `goto` and a kept effect each count |
+| wary-2 | Gaps for `recover`, `collect`, a function value, and an interceptor with no stash | Any function could be the actor's `receive` | Only a partial function can. Handing on counts only for an actor with a stash |
+| wary-6 | A gap for a persistent behavior that waits in a library | Its command handler passed for a callback | A function that returns the framework's type is none |
+
+`lab/finds/run wary-1 wary-2 wary-3 wary-6`. The reading is a list of known ways, and proves nothing: each way that it lacks is a late stash that counts as received.
 
 ## Cost
 
@@ -41,6 +49,7 @@ A failure is now printed, which fails those tests too.
 | Id | What | Why |
 |---|---|---|
 | hooks-6d | The gap | No wait within the 10 seconds covers every handler. The monitors would have to leave a record unjudged until its node says more |
+| wary-5 | In a burst, a handler that never stashes can give a gap | Probably three fifths of the ring fill before the look ends. To take the step unexamined would bring seen-7's false reports back. Reading each handler's code ahead of time was not tried |
 | hooks-6f | If a library stashes by reflection, or through a named class or another class's function, the message is still received too early, the first time | To count all such code as stashing would give a gap to any slow handler that calls a library |
 | hooks-6f | So is the first stash of a typed actor, if another class makes it and a burst ends the hold before a look | To doubt every typed step would give gaps in bursts to applications with no stash |
 

@@ -28,6 +28,7 @@ A field in the rules that the framework's class lacks settles it too. Otherwise 
 **Tests.** `NamesIT`, `RouteTest` and `lab/finds/run turns-5`, whose 10 triggers are now under a gap. rules-1b has no false report, as before.
 
 **Cost.** The thread that first meets such a message reads the application's class files, once for each namesake. That was not timed. A classic message that is only sent as an `Object`, or only from another JVM's code, leaves the name in doubt.
+The fix's tester showed that with one that is only piped: 10 reports of 10 became a gap (wary-4, open). To count a lambda's result as sent would let a state pass for a message.
 No format's number changed: an older monitor takes `Done?` for no match.
 
 | Option | Why not |
