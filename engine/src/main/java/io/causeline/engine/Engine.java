@@ -11,6 +11,7 @@ import io.causeline.engine.host.Post;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
@@ -101,6 +102,7 @@ public final class Engine {
     ArchiveFiles files;
     OldSlices old;
     SliceOwner slices;
+    RecentStates states;
     KeyOwner keys;
     boolean hasMail;
 
@@ -114,7 +116,8 @@ public final class Engine {
     void start() {
       old = new OldSlices(config, pieces, () -> files, this, () -> {}, problem -> {});
       slices = new SliceOwner(config, this, old, this);
-      keys = new KeyOwner(config, this);
+      states = new RecentStates(config);
+      keys = new KeyOwner(config, this, states);
     }
 
     @Override
@@ -310,6 +313,12 @@ public final class Engine {
   /** Starts a monitor afresh. Its partitions must then be given to it with {@link #adopt}. */
   public void restart(int number) {
     monitors.get(number).start();
+  }
+
+  /** The same for its key owner alone, as after many edits of the rules. */
+  public void renew(int number) {
+    Monitor monitor = monitors.get(number);
+    monitor.keys = new KeyOwner(config, monitor, monitor.states);
   }
 
   /** As {@link KeyOwner#adopt}, with the time through which the ledger has the partition. */

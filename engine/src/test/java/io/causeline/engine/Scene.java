@@ -226,6 +226,15 @@ final class Scene {
   void restartMonitors() {
     findingsAreLost = false;
     IntStream.range(0, MONITORS).forEach(engine::restart);
+    adoptAll();
+  }
+
+  void renewKeyOwners() {
+    IntStream.range(0, MONITORS).forEach(engine::renew);
+    adoptAll();
+  }
+
+  private void adoptAll() {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       assertThat(adopt(partition, checkpoints.getOrDefault(partition, List.of()))).isTrue();
     }

@@ -129,6 +129,8 @@ class UnmonitoredWriterTest {
     "by another, undated, 1",
     "by another, dated, 1",
     "by another, dated after a restart, 1",
+    "by another, undated after a renewal, 1",
+    "by this one, undated after a renewal, 0",
     "by this one, undated, 0",
     "by this one, dated, 0",
     "by this one, undated after a restart, 0",
@@ -144,6 +146,10 @@ class UnmonitoredWriterTest {
       scene.checkpoint(true);
       scene.restartMonitors();
       scene.pass(writer.endsWith("one") ? ofSeconds(5) : ofMinutes(3));
+    }
+    if (event.endsWith("renewal")) {
+      scene.checkpoint(true);
+      scene.renewKeyOwners();
     }
     Duration age = event.startsWith("dated") ? ofSeconds(20) : Duration.ZERO;
     scene.east.start("Dock", 7).recoversEventOfAge(FOREIGN, age).wakes().sends(new Release(7));

@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
@@ -64,6 +65,7 @@ public final class Stages {
   private final Machine.Loop archiveLoop;
   private final LoadMeter load = new LoadMeter();
   private final long searchMicros;
+  private final RecentStates recentStates;
   private volatile Assignment assignment;
 
   /**
@@ -93,6 +95,7 @@ public final class Stages {
     storeLoop = machine.loop("store");
     archiveLoop = machine.loop("archive");
     searchMicros = machine.engineConfig(false).searchMicros;
+    recentStates = new RecentStates(machine.engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
     relay = new Relay(around, assigned, marks, this::hold, bytes);
@@ -244,7 +247,7 @@ public final class Stages {
     EngineConfig config = machine.engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
     config.checkedThrough = () -> Watchdog.checkedThrough(around.ledger().view());
-    return new KeyOwner(config, post);
+    return new KeyOwner(config, post, recentStates);
   }
 
   private long keepStore() {

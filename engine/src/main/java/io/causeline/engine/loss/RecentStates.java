@@ -1,5 +1,6 @@
 package io.causeline.engine.loss;
 
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
@@ -40,8 +41,8 @@ public final class RecentStates {
   /** States that were reached up to this time may be missing. It is 0 while none is. */
   private long lacksThrough;
 
-  public RecentStates(long bytes) {
-    generationMax = Math.max(1, bytes / GENERATIONS / BYTES_PER_STATE);
+  public RecentStates(EngineConfig config) {
+    generationMax = Math.max(1, config.sliceBytes / 32 / GENERATIONS / BYTES_PER_STATE);
   }
 
   /**

@@ -44,12 +44,13 @@ final class JournalWriters {
   /** One question is open at a time, and slices wait for it no longer than this. */
   private long awaitedUntil;
 
-  JournalWriters(EngineConfig config, Plan plan, Roster roster, Questions questions) {
+  JournalWriters(
+      EngineConfig config, Plan plan, Roster roster, Questions questions, RecentStates states) {
     this.config = config;
     this.plan = plan;
     this.roster = roster;
     this.questions = questions;
-    states = new RecentStates(config.sliceBytes / 32);
+    this.states = states;
   }
 
   /** Returns false while the slice must wait. Otherwise it has its {@code unmonitoredUntil}. */

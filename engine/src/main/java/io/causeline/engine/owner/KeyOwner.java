@@ -8,6 +8,7 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.judge.GraphMaker;
 import io.causeline.engine.judge.Limits;
 import io.causeline.engine.judge.Visit;
+import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.owner.Jobs.Job;
@@ -73,11 +74,12 @@ public final class KeyOwner {
   private boolean hasWork;
   private final Leftovers leftovers = new Leftovers();
 
-  public KeyOwner(EngineConfig config, Post post) {
+  /** No checkpoint has the {@code states}, so a monitor gives all its key owners the same. */
+  public KeyOwner(EngineConfig config, Post post, RecentStates states) {
     this.config = config;
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
-    writers = new JournalWriters(config, plan, roster, questions);
+    writers = new JournalWriters(config, plan, roster, questions, states);
     var memory = new Chunks(config.stateMemory);
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
