@@ -11,6 +11,6 @@ It also counts the givers that have no past. A run that nobody explains, or that
 
 **Tests.** `OrderIT`'s `queuedByHandler`, seen failing, `droppedByHandler` and `aTaskThatReachesAPoolUnseenIsNoRoot`.
 
-**Cost.** A task from a thread with no past now needs an entry in a table while it waits. That was not timed.
+**Cost.** A task from a thread with no past is now [counted](wary-7-long-queue.md) as it is given and run. That was not timed.
 
 **Left.** The sends of a task with an unknown giver are no actor's, so a rule on the giver's kind does not match them.

@@ -1,7 +1,7 @@
 package testapp
 
 import java.lang.management.ManagementFactory
-import java.util.concurrent.{CompletableFuture, CountDownLatch}
+import java.util.concurrent.{CompletableFuture, CountDownLatch, Executors}
 import org.apache.pekko.actor.ActorSystem
 import org.apache.pekko.pattern.Patterns
 import scala.concurrent.{ExecutionContext, Future, Promise}
@@ -15,6 +15,7 @@ object HeapApp {
   private def bulk(): AnyRef = new Array[Byte](20000)
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
+    queueWithNoPast()
     val shared = new Shared(ActorSystem("heap", Scene.config("")))
     import shared._
     def measure(name: String)(program: => Any): Unit = {
@@ -85,6 +86,16 @@ object HeapApp {
         next
       }
     }
+  }
+
+  private def queueWithNoPast(): Unit = {
+    val (pool, gate) = (Executors.newSingleThreadExecutor(), new CountDownLatch(1))
+    pool.execute(() => gate.await())
+    val before = heapInUse()
+    for (i <- 1 to 200000) pool.execute(() => require(i > 0))
+    println(s"longQueue ${heapInUse() - before}")
+    gate.countDown()
+    pool.shutdown()
   }
 
   private object Planned extends java.util.concurrent.CompletionException("as planned", null)

@@ -5,43 +5,47 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who gave one task to one thread pool, for each run that is still to come. The runs are alike, so
- * any may take any giver. A null set-up stands for a giver with no past.
+ * any may take any giver. A null set-up stands for a giver with no past: see {@link RootTasks}.
  */
 final class Backlog {
   /** A task that is given this often and never run is being discarded behind the pool's back. */
   private static final int WAITING_MAX = 1 << 20;
 
-  /** By task, and then by the pool's hash, since the pool keeps the task alive. */
-  private static final IdentityTable<Map<Integer, Backlog>> ALL = new IdentityTable<>();
+  private static final IdentityTable<Backlog> BY_TASK = new IdentityTable<>();
+
+  /** Only its hash, since the pool keeps the task alive. */
+  private final int pool;
+
+  /** The same task's, in another pool. */
+  private @Nullable Backlog other;
 
   private final ArrayDeque<SetUp> setUps = new ArrayDeque<>(1);
-  private long pastless;
 
   // A task that the pool has refused may still be put in its queue, or may never run.
   private long refusals;
   private @Nullable SetUp refused;
   private boolean refusedToSeveral;
 
-  private Backlog() {}
+  private Backlog(int pool) {
+    this.pool = pool;
+  }
 
   @DontInline
   static void add(Object pool, Object task, @Nullable SetUp setUp) {
-    change(pool, task, backlog -> backlog.add(setUp));
+    if (setUp == null) {
+      RootTasks.add(pool, task);
+    } else {
+      change(pool, task, backlog -> backlog.add(setUp));
+    }
   }
 
-  private void add(@Nullable SetUp setUp) {
-    if (setUp == null) {
-      pastless++;
-      return;
-    }
+  private void add(SetUp setUp) {
     if (setUps.size() == WAITING_MAX) {
       setUps.remove();
       Node.recorder().loss("a task waited in an executor too many times over");
@@ -52,17 +56,18 @@ final class Backlog {
   /** Notes that the pool has refused what the running code has just given it. */
   static void refuse(Object pool, Object task) {
     boolean hasPast = Frames.current().top().hasPast();
-    change(pool, task, backlog -> backlog.refuse(hasPast));
+    change(
+        pool,
+        task,
+        backlog -> {
+          SetUp latest = hasPast ? backlog.setUps.pollLast() : null;
+          if (latest != null || RootTasks.take(pool, task)) {
+            backlog.refuse(latest);
+          }
+        });
   }
 
-  private void refuse(boolean hasPast) {
-    SetUp latest = hasPast ? setUps.pollLast() : null;
-    if (latest == null) {
-      if (pastless == 0) {
-        return;
-      }
-      pastless--;
-    }
+  private void refuse(@Nullable SetUp latest) {
     refusedToSeveral = refusals > 0 && (refusedToSeveral || refused != latest);
     refused = latest;
     refusals++;
@@ -81,14 +86,14 @@ final class Backlog {
             // One that repeats goes back in the queue by itself.
             found[0] =
                 task instanceof ScheduledFuture ? backlog.setUps.peek() : backlog.setUps.remove();
-          } else if (backlog.pastless > 0) {
-            backlog.pastless--;
           } else if (backlog.refusals > 0) {
             backlog.refusals--;
             found[0] = backlog.refused;
-            known[0] = !backlog.refusedToSeveral;
+            // The refused run may have been dropped, and this be one that a root gave.
+            known[0] =
+                !backlog.refusedToSeveral && (found[0] == null || !RootTasks.has(pool, task));
           } else {
-            known[0] = task instanceof ScheduledFuture;
+            known[0] = task instanceof ScheduledFuture || RootTasks.take(pool, task);
           }
         });
     return known[0] ? found[0] : unknown();
@@ -104,17 +109,19 @@ final class Backlog {
   }
 
   private static void change(Object pool, Object task, Consumer<Backlog> change) {
-    Integer hash = System.identityHashCode(pool);
-    ALL.update(
-        task,
-        old -> {
-          Map<Integer, Backlog> byPool = old == null ? new HashMap<>(2) : old;
-          Backlog backlog = byPool.computeIfAbsent(hash, unused -> new Backlog());
-          change.accept(backlog);
-          if (backlog.setUps.isEmpty() && backlog.pastless == 0 && backlog.refusals == 0) {
-            byPool.remove(hash);
-          }
-          return byPool.isEmpty() ? null : byPool;
-        });
+    int hash = System.identityHashCode(pool);
+    BY_TASK.update(task, first -> changed(first, hash, change));
+  }
+
+  /** The list after one pool's backlog has changed, without it if it is then empty. */
+  private static @Nullable Backlog changed(
+      @Nullable Backlog first, int pool, Consumer<Backlog> change) {
+    if (first != null && first.pool != pool) {
+      first.other = changed(first.other, pool, change);
+      return first;
+    }
+    Backlog own = first == null ? new Backlog(pool) : first;
+    change.accept(own);
+    return own.setUps.isEmpty() && own.refusals == 0 ? own.other : own;
   }
 }

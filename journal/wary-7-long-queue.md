@@ -1,0 +1,13 @@
+# wary-7: a long queue of tasks ran the application out of memory
+
+**Found by** the tester of the agent's fixes, before the release. The fix of edge-8 caused it.
+
+**How it showed.** A main thread queued a million tasks on a fixed pool, in a heap of 256 MB. Each took 340 bytes, against 47 with no agent.
+
+**Cause.** To tell a root's task from one that reached the queue unseen, each was noted in a table, with a map for its pools.
+
+**Fix.** `RootTasks` only counts them, by pool and class. The map is gone too. If a task was refused to a giver with a past while a root's task of its class waits, its past is unknown.
+
+**Tests.** `HeapIT`'s `longQueue`, seen failing, and `lab/finds/run wary-7`, where a waiting task takes 47 bytes.
+
+**Cost.** A task that is put straight in a pool's queue passes for a root while a root's task of the same class waits there.
