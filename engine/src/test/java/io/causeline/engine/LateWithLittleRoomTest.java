@@ -93,6 +93,18 @@ class LateWithLittleRoomTest {
         .isBetween(1L, LATE - 1L);
   }
 
+  @Test
+  void copiesMakeRoomForALatePass() throws RuleException {
+    Scene scene = sceneWithOpenMatches();
+    wordsMax = wordsTaken.get() * 3 / 2;
+    breakRuleUnheard(scene);
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(60));
+
+    assertThat(reports(scene, "no-ack")).isGreaterThan(LATE / 3);
+    assertThat(scene.gaps()).noneMatch(gap -> gap.reason().contains("room"));
+  }
+
   private Scene sceneWithOpenMatches() throws RuleException {
     config.stateMemory =
         longs -> wordsTaken.addAndGet(longs) > wordsMax ? null : LongBuffer.allocate(longs);

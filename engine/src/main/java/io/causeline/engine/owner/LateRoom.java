@@ -60,10 +60,27 @@ final class LateRoom {
     List<Pass> late = latePasses(all);
     long bytes = late.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
     double keys = HeapUse.inAll(firstPasses(all)) + HeapUse.inAll(late);
-    return memory.canSpare(copy.snapshot.length() * 3L / 2)
-        && (late.isEmpty()
-            || (bytes + copy.snapshot.length() <= config.sliceBytes / 2
-                && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875));
+    long needed = copy.snapshot.length() * 3L / 2;
+    if (late.isEmpty()) {
+      return makeRoom(needed, copy.snapshot);
+    }
+    return memory.canSpare(needed)
+        && bytes + copy.snapshot.length() <= config.sliceBytes / 2
+        && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875;
+  }
+
+  /** Copies that leave no room for any late pass are of no use, so the latest give theirs up. */
+  private boolean makeRoom(long bytes, Stash kept) {
+    List<Stash> others =
+        stashes.stream()
+            .filter(stash -> !stash.equals(kept) && !stash.isLost() && stash.heapBytes() == 0)
+            .toList();
+    if (memory.canSpare(bytes - others.stream().mapToLong(Stash::length).sum())) {
+      for (int at = others.size() - 1; at >= 0 && !memory.canSpare(bytes); at--) {
+        others.get(at).drop();
+      }
+    }
+    return memory.canSpare(bytes);
   }
 
   /** Bounds the keys on the heap. Returns the partitions whose late passes must stop for that. */
