@@ -13,18 +13,16 @@ them all back. The names of retired slots and checks piled up in the same way, i
 
 **Cost.** A checkpoint reads its rows twice. That was not measured.
 
-## The heap (record-6b)
+## The heap (record-6b, open in part)
 
-**How it showed.** A running monitor kept the old types, slots and checks, and at a million types could not have read new records.
+**How it shows.** A running monitor keeps the old types, slots and checks. At a million types it cannot read new records. A restart clears them.
 
-**Cause.** Rows, kept slices and each reader's cache hold types by their numbers, so none was ever freed.
+**Cause.** Rows, kept slices and each reader's cache hold types by their numbers, so none is ever freed.
 
-**Fix.** A slice owner begins a new numbering with each version, and the old one goes with the last decoded records that have it. The archive's reader does so whenever it empties its cache.
-A key owner's rows live for hours. So after 50 edits it hands its partitions over to a new engine, by their checkpoints (`Leftovers`). It waits while checking is late or the disk fails, and for longer the more keys it has.
+**Fixed for slices.** A slice owner begins a new numbering with each version, and the old one goes with the last decoded records that have it. The archive's reader does so whenever it empties its cache.
+A reply can then hold two numberings, which `VertexWriterTest` covers.
 
-**Not chosen.** Reusing numbers in place. Types, slots and checks index some ten arrays, and one that was forgotten would give a wrong verdict. A handover is tested already, and clears all of them.
+**A try that failed.** A key owner's rows live for hours. So after 50 edits each monitor handed its partitions over to a new engine, by their checkpoints. `lab/finds/run record-6b` passed: 118 types became 474 after 100 edits.
+But all monitors then lose at once what no checkpoint holds. That gave [false reports](anew-1-edits-forget-writes.md), and by the code it also drops the witnesses of peers with no agent. It was undone, since the leak is milder.
 
-**Tests.** `SingleFaultsTest.afterManyEditsEachKeyOwnerIsRenewedWithNoGap` and `VertexWriterTest`, both seen failing. In `lab/finds/run record-6b`, 118 types became 474 after 100 edits.
-With a new rule in each edit, 109 became 431, and no slot or check piled up.
-
-**Cost.** A takeover's delay after each 50 edits.
+**What is left to try.** Free a key owner's numbers in place. Types, slots and checks index some ten arrays, and each must be swept. Or put all that a verdict needs into checkpoints first.

@@ -315,7 +315,7 @@ public final class Engine {
     monitors.get(number).start();
   }
 
-  /** The same for its key owner alone, as after many edits of the rules. */
+  /** The same for its key owner alone, as after the ledger has refused its findings. */
   public void renew(int number) {
     Monitor monitor = monitors.get(number);
     monitor.keys = new KeyOwner(config, monitor, monitor.states);

@@ -72,7 +72,6 @@ public final class KeyOwner {
   private final Collector collector;
   private boolean storeIsBehind;
   private boolean hasWork;
-  private final Leftovers leftovers = new Leftovers();
 
   /** No checkpoint has the {@code states}, so a monitor gives all its key owners the same. */
   public KeyOwner(EngineConfig config, Post post, RecentStates states) {
@@ -260,7 +259,6 @@ public final class KeyOwner {
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();
       plan.install(situation.rules());
-      leftovers.rulesChanged(situation.now());
       gaps.rulesChanged();
       tally.rulesChanged();
       if (before.stream().anyMatch(check -> plan.slot(check.trigger.id).retired)) {
@@ -395,15 +393,6 @@ public final class KeyOwner {
   public int partitionsCheckedLate() {
     return (int)
         partitions.values().stream().filter(partition -> partition.latePass != null).count();
-  }
-
-  /** Whether a new engine should go on from its checkpoints, to be rid of what old rules left. */
-  public boolean wantsRenewal(long now) {
-    return leftovers.areWorthARenewal(
-        now,
-        types.size() + plan.slots().size(),
-        partitions.values().stream().mapToLong(it -> it.pass.rows.size()).sum(),
-        partitions.values().stream().anyMatch(it -> it.copy != null && it.copy.isDue()));
   }
 
   /** The bytes that open matches and look-back events take up. */

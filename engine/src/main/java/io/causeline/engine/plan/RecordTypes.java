@@ -38,10 +38,6 @@ public final class RecordTypes {
     return type;
   }
 
-  public synchronized int size() {
-    return byParts.size();
-  }
-
   public RecordType get(int number) {
     return byNumber[number];
   }

@@ -39,7 +39,6 @@ public final class KeyStage {
   private final Outbox outbox;
   private final Partitions partitions;
   private @Nullable KeyOwner owner;
-  private boolean renewing;
   private int failures;
   private long failedAt;
   private long skipsCounted;
@@ -120,10 +119,6 @@ public final class KeyStage {
     // While the ledger is slow for all, moving partitions would only add to the work.
     stuck = outbox.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
-    if (renewing && owner != null && partitions.held(owner) == 0) {
-      dropEngine();
-      return 0;
-    }
     return more ? 0 : situations.microsToNextTurn();
   }
 
@@ -132,14 +127,7 @@ public final class KeyStage {
     failures = now - failedAt > FAILURES_REMEMBERED_MICROS ? 0 : failures;
     Assignment assigned = assignment.get();
     if (assigned.isOf(view)) {
-      // It hands its partitions over as to another monitor, with a last checkpoint of each.
-      renewing |=
-          engine.wantsRenewal(now) && !Surroundings.isLate(view) && partitions.areSaved(engine);
-      partitions.arrange(
-          engine,
-          number -> !renewing && assigned.owns(number),
-          situation,
-          failures < FAILURES_WITH_CHECKPOINTS);
+      partitions.arrange(engine, assigned, situation, failures < FAILURES_WITH_CHECKPOINTS);
       mailbox.drainTo(engine::receive);
       around
           .peers()
@@ -178,7 +166,6 @@ public final class KeyStage {
 
   private void dropEngine() {
     owner = null;
-    renewing = false;
     skipsCounted = 0;
     judging = Standing.Judging.NONE;
   }

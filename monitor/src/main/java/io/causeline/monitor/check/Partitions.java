@@ -6,13 +6,13 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +69,9 @@ final class Partitions {
     this.bytesMax = bytesMax;
   }
 
-  void arrange(KeyOwner engine, IntPredicate owns, Situation situation, boolean restoring) {
+  void arrange(KeyOwner engine, Assignment assignment, Situation situation, boolean restoring) {
     for (Partition partition : all) {
-      boolean owned = owns.test(partition.number);
+      boolean owned = assignment.owns(partition.number);
       if (owned && !engine.holds(partition.number)) {
         adopt(engine, partition, situation, restoring);
       } else if (!owned && engine.holds(partition.number)) {
@@ -134,11 +134,6 @@ final class Partitions {
         unwrittenBytes -= partition.unwritten.removeLast().checkpoint.pages().length();
       }
     }
-  }
-
-  /** Whether their checkpoints are getting to the disk. */
-  boolean areSaved(KeyOwner engine) {
-    return !keeper.diskFails() && bits(it -> it.needsWhole && engine.holds(it.number)) == 0;
   }
 
   long held(KeyOwner engine) {

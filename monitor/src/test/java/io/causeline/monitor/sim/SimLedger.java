@@ -98,11 +98,6 @@ final class SimLedger implements AutoCloseable {
     readBack();
   }
 
-  void editComment(int edit) {
-    store.applyRules(Workload.RULES + "# " + edit, Workload.definitions(), timeline.now());
-    readBack();
-  }
-
   void dismiss(String monitor) {
     store.dismiss(monitor, timeline.now());
     readBack();

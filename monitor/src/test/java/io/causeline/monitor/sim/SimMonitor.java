@@ -66,8 +66,6 @@ final class SimMonitor {
   /** The engine's state cannot grow. */
   boolean outOfRoom;
 
-  int keyOwnersMade;
-
   private final World world;
   private final Timeline timeline;
   private final long wallClockError;
@@ -201,7 +199,6 @@ final class SimMonitor {
       config.slicesMove = true;
       config.recordsWorthAThread = 0;
       config.executor = this::link;
-      keyOwnersMade += forKeys ? 1 : 0;
       config.searchMicros = Workload.SEARCH_MICROS;
       config.stateMemory = longs -> outOfRoom ? null : LongBuffer.allocate(longs);
       return config;

@@ -320,20 +320,6 @@ class SingleFaultsTest {
     assertThat(world.oracle.longestWait).isLessThan(10 * SECOND);
   }
 
-  @Test
-  void afterManyEditsEachKeyOwnerIsRenewedWithNoGap() {
-    for (int edit = 0; edit < 60; edit++) {
-      world.ledger.editComment(edit);
-      pass(300 * MILLI);
-    }
-    pass(60 * SECOND);
-
-    assertThat(world.monitors).allMatch(it -> it.keyOwnersMade == 2);
-    assertThat(world.ledger.gaps).isEmpty();
-    assertThat(world.ledger.checkedThrough()).isGreaterThan(world.timeline.now() - 3 * SECOND);
-    assertThat(world.oracle.longestLag).isLessThan(5 * SECOND);
-  }
-
   private SimMonitor follower() {
     return world.monitors.stream()
         .filter(it -> !it.equals(world.ledger.leader()))
