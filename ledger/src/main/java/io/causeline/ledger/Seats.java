@@ -36,6 +36,7 @@ final class Seats {
   final Succession succession = new Succession();
   private final Supplier<@Nullable Life> life;
   private final Supplier<Membership> membership;
+  private final Predicate<String> isLowOnDisk;
   private final Map<String, Candidate> candidates = new HashMap<>();
   private final Map<String, Long> vacancyAskedAtNanos = new HashMap<>();
 
@@ -46,7 +47,11 @@ final class Seats {
   private Set<Voter> changingTo = Set.of();
   private long changingSinceNanos;
 
-  Seats(Supplier<@Nullable Life> life, Supplier<Membership> membership) {
+  Seats(
+      Supplier<@Nullable Life> life,
+      Supplier<Membership> membership,
+      Predicate<String> isLowOnDisk) {
+    this.isLowOnDisk = isLowOnDisk;
     this.life = life;
     this.membership = membership;
   }
@@ -130,12 +135,15 @@ final class Seats {
     return granted;
   }
 
-  /** The successor of a monitor that is dead never waits. */
+  /**
+   * The successor of a monitor that is dead never waits. Nor does that of one whose disk is nearly
+   * full, since reports are at stake.
+   */
   private boolean mustWait(String name, Life current) {
     Membership members = membership.get();
     String replaced = members.replacing().get(name);
     return current.voters().stream()
-            .filter(voter -> voter.name().equals(replaced))
+            .filter(voter -> voter.name().equals(replaced) && !isLowOnDisk.test(voter.name()))
             .anyMatch(voter -> voter.equals(current.self()) || current.senders().hears(voter))
         && !succession.allows(name, members, System.nanoTime());
   }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * so they leave one at a time, and the next only once the others have made those copies again.
  */
 final class Succession {
-  /** The turn is held this long for a successor that has stopped asking. */
-  private static final long HELD_NANOS = TimeUnit.SECONDS.toNanos(15);
+  /** After this another may take the turn, so that one which cannot join keeps no one out. */
+  private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** Null for a ledger with no monitor around it. */
   private volatile @Nullable Set<String> wholeOn;
 
   private String turnOf = "";
-  private long askedAtNanos;
+  private long turnSinceNanos;
 
   void copiesAreWholeOn(Set<String> monitors) {
     wholeOn = monitors;
@@ -28,14 +28,15 @@ final class Succession {
     if (whole == null) {
       return true;
     }
-    boolean taken = members.replacing().containsKey(turnOf) && nowNanos - askedAtNanos < HELD_NANOS;
+    boolean taken =
+        members.replacing().containsKey(turnOf) && nowNanos - turnSinceNanos < TURN_NANOS;
     boolean spare =
         whole.stream().allMatch(members::admits) && (whole.size() > 2 || whole.contains(successor));
     if (taken ? !turnOf.equals(successor) : !spare) {
       return false;
     }
+    turnSinceNanos = turnOf.equals(successor) ? turnSinceNanos : nowNanos;
     turnOf = successor;
-    askedAtNanos = nowNanos;
     return true;
   }
 }

@@ -97,7 +97,7 @@ final class Supervisor implements AutoCloseable {
     room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers);
     leadership = new Leadership(() -> life, config.clock(), timers);
-    seats = new Seats(() -> life, replica::membership);
+    seats = new Seats(() -> life, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
   }
 
@@ -107,6 +107,11 @@ final class Supervisor implements AutoCloseable {
 
   boolean lowOnDisk() {
     return room.low();
+  }
+
+  private boolean isLowOnDisk(String monitor) {
+    Store.Summary stored = replica.summary();
+    return stored != null && stored.view().storage().lowMonitors().contains(monitor);
   }
 
   Succession succession() {

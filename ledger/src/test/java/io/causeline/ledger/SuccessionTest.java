@@ -57,6 +57,39 @@ class SuccessionTest {
     assertThat(succession.allows("m1", members, 0)).isTrue();
   }
 
+  @Test
+  void aSuccessorThatCannotJoinLosesItsTurn() {
+    var members =
+        new Membership(
+            IntStream.range(0, 5).mapToObj(i -> TestCluster.member(i, i)).toList(),
+            Map.of("m3", "m0", "m4", "m1"),
+            List.of());
+    var succession = new Succession();
+    succession.copiesAreWholeOn(Set.of("m0", "m1", "m2"));
+
+    for (long second = 0; second < 15; second++) {
+      assertThat(succession.allows("m3", members, second * 1_000_000_000)).isTrue();
+      assertThat(succession.allows("m4", members, second * 1_000_000_000)).isFalse();
+    }
+    succession.allows("m3", members, 16_000_000_000L);
+    assertThat(succession.allows("m4", members, 16_000_000_000L)).isTrue();
+    assertThat(succession.allows("m3", members, 17_000_000_000L)).isFalse();
+  }
+
+  @Test
+  void aMonitorWhoseDiskIsNearlyFullIsReplacedAtOnce() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
+      Ledger old = cluster.get(0);
+      old.copiesAreWholeOn(Set.of());
+      old.replaceMonitor("m0", cluster.member(1)).get();
+      cluster.freeBytes.put(0, 70L << 20);
+      cluster.start(1);
+
+      cluster.await(
+          "it votes", () -> cluster.get(1).view().health().voters().equals(List.of("m1")));
+    }
+  }
+
   private static Set<String> members(Ledger ledger) {
     return ledger.view().members().stream().map(Member::name).collect(Collectors.toSet());
   }

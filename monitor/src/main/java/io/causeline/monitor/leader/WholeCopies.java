@@ -6,6 +6,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Copies;
 import io.causeline.monitor.peer.Standing;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +31,12 @@ public final class WholeCopies {
       members = view.members();
       changedAt = now;
     } else if (now - changedAt >= SETTLED_MICROS
-        && Copies.shortage(view, List.copyOf(live.values()), members.size()) == null) {
-      ledger.copiesAreWholeOn(Set.copyOf(live.keySet()));
+        && Copies.shortage(view, List.copyOf(live.values()), members.size(), Standing::able)
+            == null) {
+      // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
+      Map<String, Standing> able = new HashMap<>(live);
+      able.values().removeIf(standing -> !standing.able());
+      ledger.copiesAreWholeOn(Set.copyOf(able.keySet()));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the copies of all that a verdict can need. A monitor votes long before it has its own. */
@@ -14,6 +15,12 @@ public final class Copies {
 
   /** Why no further monitor may be stopped yet, for an operator; null if nothing lacks a copy. */
   public static @Nullable String shortage(View view, List<Standing> live, int members) {
+    return shortage(view, live, members, standing -> true);
+  }
+
+  /** The same, but it waits only for the records of the monitors that {@code isAwaited} takes. */
+  public static @Nullable String shortage(
+      View view, List<Standing> live, int members, Predicate<Standing> isAwaited) {
     int wanted = Math.min(Standing.COPIES, members);
     int lacking = 0;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
@@ -29,7 +36,8 @@ public final class Copies {
       return "%d of %d partitions have fewer than %d current copies: %s"
           .formatted(lacking, Keys.PARTITIONS, wanted, Status.STOP_NO_MONITOR);
     }
-    long fetching = live.stream().filter(standing -> !standing.hasItsShare()).count();
+    long fetching =
+        live.stream().filter(isAwaited).filter(standing -> !standing.hasItsShare()).count();
     return fetching == 0
         ? null
         : "%d of %d monitors are still fetching their copies of the records: %s"
