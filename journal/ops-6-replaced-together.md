@@ -15,4 +15,17 @@ So a single replacement does not wait. In a cluster of one or two, the successor
 
 **Cost.** Five replacements take five rounds of fetching. While checking is late nothing is fetched, and they wait.
 
+## What the fix broke (anew-2, anew-3, fixed)
+
+**Found by** the tester of these fixes.
+
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| anew-2 | A lone monitor with a nearly full disk was never replaced | One of the copies that were awaited belonged on that disk | The successor of a monitor that is low on disk does not wait |
+| anew-3 | A successor whose ledger port was blocked kept all others out | Each of its requests renewed its turn, and its own fetching was awaited | Another may take the turn after 15 s, and turns then double. A monitor that is out of touch with the ledger is not awaited |
+
+**Tests.** Two more cases of `SuccessionTest`, and `lab/finds/run anew-2 anew-3`.
+
+**Cost.** Replacing a lone monitor whose disk is full can lose its records and checkpoints, under a gap.
+
 **What is left.** `monitors remove` takes a monitor out at once, as its page says, so three of those in a row still lose records, under a gap.

@@ -17,6 +17,7 @@ final class Succession {
 
   private String turnOf = "";
   private long turnSinceNanos;
+  private long turnNanos = TURN_NANOS;
 
   void copiesAreWholeOn(Set<String> monitors) {
     wholeOn = monitors;
@@ -28,15 +29,19 @@ final class Succession {
     if (whole == null) {
       return true;
     }
-    boolean taken =
-        members.replacing().containsKey(turnOf) && nowNanos - turnSinceNanos < TURN_NANOS;
+    boolean unfinished = members.replacing().containsKey(turnOf);
+    boolean taken = unfinished && nowNanos - turnSinceNanos < turnNanos;
     boolean spare =
         whole.stream().allMatch(members::admits) && (whole.size() > 2 || whole.contains(successor));
     if (taken ? !turnOf.equals(successor) : !spare) {
       return false;
     }
-    turnSinceNanos = turnOf.equals(successor) ? turnSinceNanos : nowNanos;
-    turnOf = successor;
+    if (!turnOf.equals(successor)) {
+      // Turns grow, so that two that are slow do not cut each other short for ever.
+      turnNanos = unfinished ? 2 * turnNanos : TURN_NANOS;
+      turnSinceNanos = nowNanos;
+      turnOf = successor;
+    }
     return true;
   }
 }

@@ -73,7 +73,7 @@ class SuccessionTest {
     }
     succession.allows("m3", members, 16_000_000_000L);
     assertThat(succession.allows("m4", members, 16_000_000_000L)).isTrue();
-    assertThat(succession.allows("m3", members, 17_000_000_000L)).isFalse();
+    assertThat(succession.allows("m3", members, 40_000_000_000L)).isFalse();
   }
 
   @Test
