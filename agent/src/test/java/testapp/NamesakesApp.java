@@ -1,12 +1,14 @@
 package testapp;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.javadsl.AskPattern;
 import org.apache.pekko.actor.typed.receptionist.Receptionist;
 import org.apache.pekko.actor.typed.receptionist.ServiceKey;
+import org.apache.pekko.pattern.Patterns;
 
 /** Sends its own {@code Done} and the framework's, and gets an answer from a service. */
 public final class NamesakesApp {
@@ -20,6 +22,9 @@ public final class NamesakesApp {
   record Year() implements Reply {}
 
   record Query(org.apache.pekko.actor.typed.ActorRef<Reply> replyTo) {}
+
+  /** It is only piped. */
+  record MonthDay() {}
 
   /** Nothing sends these two. */
   record Period() {}
@@ -38,6 +43,9 @@ public final class NamesakesApp {
           sink.tell(java.time.Year.of(states.length), ActorRef.noSender());
           sink.tell(java.time.Period.ZERO, ActorRef.noSender());
           sink.tell(java.time.YearMonth.of(1, 1), ActorRef.noSender());
+          Patterns.pipe(CompletableFuture.supplyAsync(() -> new MonthDay()), system.dispatcher())
+              .to(sink);
+          sink.tell(java.time.MonthDay.of(1, 1), ActorRef.noSender());
           var typed = Adapter.toTyped(system);
           AskPattern.<Receptionist.Command, Receptionist.Listing>ask(
                   typed.receptionist(),

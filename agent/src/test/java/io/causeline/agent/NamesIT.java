@@ -30,7 +30,8 @@ class NamesIT {
                 "Object",
                 "Year",
                 "Period",
-                "YearMonth")
+                "YearMonth",
+                "MonthDay")
             .map(
                 type ->
                     new CapturePlan.Capture(
@@ -61,13 +62,18 @@ class NamesIT {
   @Test
   void theAgentSaysOnceWhichMessageANamesakeHasHidden() {
     assertThat(errors).containsOnlyOnce("'Done' means testapp.NamesakesApp$Done");
-    assertThat(errors.lines()).filteredOn(line -> line.contains("causeline")).hasSize(4);
+    assertThat(errors.lines()).filteredOn(line -> line.contains("causeline")).hasSize(5);
   }
 
   @Test
   void aNamesakeThatNothingShowsToBeAMessageLeavesTheNameInDoubt() {
     assertThat(sends).contains("Period{}[Object, Period?]");
     assertThat(errors).containsOnlyOnce("'Period' may mean testapp.NamesakesApp$Period");
+  }
+
+  @Test
+  void aPipedResultIsAMessage() {
+    assertThat(sends).contains("MonthDay{}[Object]");
   }
 
   @Test

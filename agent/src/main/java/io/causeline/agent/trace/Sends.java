@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -50,6 +51,20 @@ public final class Sends implements SendFinder {
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] thrown) {
             return new AnalyzerAdapter(api, reader.getClassName(), access, name, descriptor, null) {
+              /** What the latest lambda returns, until a future comes from elsewhere. */
+              private String result = "";
+
+              @Override
+              public void visitInvokeDynamicInsn(
+                  String called, String makes, Handle linker, Object... with) {
+                boolean lambda = with.length > 1 && with[1] instanceof Handle;
+                result =
+                    lambda
+                        ? Type.getReturnType(((Handle) with[1]).getDesc()).getInternalName()
+                        : "";
+                super.visitInvokeDynamicInsn(called, makes, linker, with);
+              }
+
               @Override
               public void visitMethodInsn(
                   int opcode, String owner, String callee, String takes, boolean ofInterface) {
@@ -57,6 +72,12 @@ public final class Sends implements SendFinder {
                   int words = (Type.getArgumentsAndReturnSizes(takes) >> 2) - 1;
                   List<Object> arguments = stack.subList(stack.size() - words, stack.size());
                   found[0] |= types.stream().anyMatch(arguments::contains);
+                }
+                if (callee.equals("pipe") && isFrameworks(owner)) {
+                  found[0] |= types.contains(result);
+                } else if (takes.matches(".*\\)L.*(Future|Stage);")
+                    && !owner.contains("/concurrent/")) {
+                  result = "";
                 }
                 super.visitMethodInsn(opcode, owner, callee, takes, ofInterface);
               }
@@ -68,7 +89,10 @@ public final class Sends implements SendFinder {
   }
 
   private static boolean isSend(String owner, String method) {
-    return SENDING.matcher(method).matches()
-        && !Framework.belowRoot(owner.replace('/', '.')).isEmpty();
+    return SENDING.matcher(method).matches() && isFrameworks(owner);
+  }
+
+  private static boolean isFrameworks(String owner) {
+    return !Framework.belowRoot(owner.replace('/', '.')).isEmpty();
   }
 }
