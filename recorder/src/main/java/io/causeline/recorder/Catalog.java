@@ -102,6 +102,14 @@ final class Catalog {
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
     }
+    namesakes.onLateAnswer(this::forgetMessages);
+  }
+
+  /** A thread that races with this may keep a name in doubt, which is safe. */
+  private void forgetMessages() {
+    watched.clear();
+    watchedTraffic.clear();
+    roles.values().forEach(RoleReader::forgetMessages);
   }
 
   void sighted(Role role, EventKind event, @Nullable Class<?> type) {

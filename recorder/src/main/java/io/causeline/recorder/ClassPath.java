@@ -4,6 +4,7 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import java.io.File;
+import java.lang.ref.WeakReference;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -11,9 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The application's classes that the rules' names could mean. It is read once for each name. */
@@ -21,11 +20,13 @@ final class ClassPath {
   private final List<Path> places = new ArrayList<>();
   private final Set<String> namesSought = new HashSet<>();
   private final Set<String> found = new HashSet<>();
-  private final Map<String, Boolean> isMessage = new ConcurrentHashMap<>();
+  private final WeakReference<@Nullable ClassLoader> loader;
+  private @Nullable MessageSearch search;
   private @Nullable OwnClasses classes;
 
   /** The JVM's own places, and those that this loader and its parents name. */
   ClassPath(@Nullable ClassLoader loader) {
+    this.loader = new WeakReference<>(loader);
     for (ClassLoader at = loader; at != null; at = at.getParent()) {
       for (URL url : at instanceof URLClassLoader some ? some.getURLs() : new URL[0]) {
         try {
@@ -68,6 +69,12 @@ final class ClassPath {
     if (!names.isEmpty()) {
       found.addAll(list().named(names));
     }
-    return new Namesakes(Set.copyOf(found), classes, finder, isMessage);
+    if (search == null && finder != null) {
+      search = new MessageSearch(list(), finder, loader);
+    }
+    if (search != null) {
+      found.forEach(search::prepareFor);
+    }
+    return new Namesakes(Set.copyOf(found), search);
   }
 }

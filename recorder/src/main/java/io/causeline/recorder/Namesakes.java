@@ -1,11 +1,8 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * the rule may mean either.
  */
 final class Namesakes {
-  static final Namesakes NONE = new Namesakes(Set.of(), null, null, new ConcurrentHashMap<>());
+  static final Namesakes NONE = new Namesakes(Set.of(), null);
 
-  /** Whether a name stands for a class. */
+  /** An answer that may be unknown. */
   enum Fit {
     NO,
     MAYBE,
@@ -26,21 +23,19 @@ final class Namesakes {
   }
 
   private final Set<String> own;
-  private final @Nullable OwnClasses classPath;
-  private final @Nullable SendFinder finder;
-  private final Map<String, Boolean> isMessage;
+  private final @Nullable MessageSearch search;
   private final Set<String> said = ConcurrentHashMap.newKeySet();
 
-  /** What is found out about each of the application's classes is kept in {@code isMessage}. */
-  Namesakes(
-      Set<String> own,
-      @Nullable OwnClasses classPath,
-      @Nullable SendFinder finder,
-      Map<String, Boolean> isMessage) {
+  Namesakes(Set<String> own, @Nullable MessageSearch search) {
     this.own = own;
-    this.classPath = classPath;
-    this.finder = finder;
-    this.isMessage = isMessage;
+    this.search = search;
+  }
+
+  /** Runs the action whenever a name that was in doubt may no longer be. */
+  void onLateAnswer(Runnable action) {
+    if (search != null) {
+      search.onLateAnswer(action);
+    }
   }
 
   /** For a name that fits this ancestor of a message's class. */
@@ -50,10 +45,12 @@ final class Namesakes {
     }
     List<String> namesakes =
         own.stream().filter(it -> TypeNames.matches(written, it)).sorted().toList();
-    boolean hidden =
+    List<Fit> messages =
         readsAbsentField(written, type, plan)
-            || namesakes.stream().anyMatch(it -> isMessage.computeIfAbsent(it, this::search));
-    if (said.add(written)) {
+            ? List.of(Fit.YES)
+            : namesakes.stream().map(it -> search == null ? Fit.NO : search.isMessage(it)).toList();
+    boolean hidden = messages.contains(Fit.YES);
+    if ((hidden || !messages.contains(Fit.MAYBE)) && said.add(written)) {
       String meaning = hidden ? "means %s, and does not match %s" : "may mean %s, or %s";
       Log.warn(
           ("in the rules, '%s' " + meaning + ". Write the package of the one you mean")
@@ -67,28 +64,5 @@ final class Namesakes {
         .filter(capture -> written.equals(capture.type()))
         .flatMap(capture -> capture.fields().stream())
         .anyMatch(path -> new FieldPath(type, path).isAbsent());
-  }
-
-  /** It reads the application's class files, on the thread that first meets the framework's. */
-  private boolean search(String namesake) {
-    SendFinder sends = finder;
-    Set<String> types = withSupertypes(namesake);
-    return classPath != null
-        && sends != null
-        && classPath.anyBeside(namesake, file -> sends.usesAsMessage(file, types));
-  }
-
-  private static Set<String> withSupertypes(String name) {
-    Set<String> names = new HashSet<>(Set.of(name));
-    try {
-      ClassLoader loader = Thread.currentThread().getContextClassLoader();
-      Supertypes.of(Class.forName(name, false, loader)).stream()
-          .map(Class::getName)
-          .filter(it -> !TypeNames.isFrameworks(it))
-          .forEach(names::add);
-      return names;
-    } catch (ClassNotFoundException | LinkageError notInThisLoader) {
-      return names;
-    }
   }
 }

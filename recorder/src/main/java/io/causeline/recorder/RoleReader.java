@@ -57,6 +57,10 @@ final class RoleReader {
     stopped = Reading.withoutFields(this, watches(EventKind.STOP, null), null);
   }
 
+  void forgetMessages() {
+    List.of(sends, receives, deadLetters, persisted, unhandled).forEach(ClassTable::clear);
+  }
+
   Reading send(Object message) {
     return lookUp(sends, EventKind.SEND, message);
   }

@@ -49,8 +49,11 @@ public final class OwnClasses {
     boolean visit(String name, Contents contents) throws IOException;
   }
 
-  /** A jar or folder, with the hashes of its classes' simple names, and their root packages. */
-  private record Place(Path path, int[] names, Set<String> roots) {
+  /**
+   * A jar or folder, with the hashes of its classes' simple names, and how many each root package
+   * has.
+   */
+  private record Place(Path path, int[] names, Map<String, Integer> roots) {
     boolean mayHave(String simpleName) {
       return Arrays.binarySearch(names, simpleName.hashCode()) >= 0;
     }
@@ -65,12 +68,12 @@ public final class OwnClasses {
     // A jar's manifest may add paths meanwhile.
     for (int at = 0; at < paths.size(); at++) {
       IntStream.Builder names = IntStream.builder();
-      Set<String> roots = new HashSet<>();
+      Map<String, Integer> roots = new HashMap<>();
       visit(
           paths.get(at),
           (name, contents) -> {
             names.add(simpleName(name).hashCode());
-            roots.add(rootOf(name));
+            roots.merge(rootOf(name), 1, Integer::sum);
             return true;
           });
       places.add(new Place(paths.get(at), names.build().sorted().toArray(), roots));
@@ -104,6 +107,12 @@ public final class OwnClasses {
     return anyUnder(rootOf(binaryName.replace('.', '/')), test);
   }
 
+  /** How many files {@link #anyBeside} may have to read. */
+  public int countBeside(String binaryName) {
+    String root = rootOf(binaryName.replace('.', '/'));
+    return places.stream().mapToInt(place -> place.roots.getOrDefault(root, 0)).sum();
+  }
+
   private boolean isApplications(String root) {
     return anyUnder(root, OwnClasses::usesFramework);
   }
@@ -111,7 +120,8 @@ public final class OwnClasses {
   private boolean anyUnder(String root, Predicate<byte[]> test) {
     Visitor untilFound =
         (name, contents) -> !(rootOf(name).equals(root) && test.test(read(contents)));
-    return places.stream().anyMatch(it -> it.roots.contains(root) && !visit(it.path, untilFound));
+    return places.stream()
+        .anyMatch(it -> it.roots.containsKey(root) && !visit(it.path, untilFound));
   }
 
   private static boolean isFrameworks(String file) {
