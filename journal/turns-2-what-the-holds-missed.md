@@ -27,8 +27,9 @@ A field in the rules that the framework's class lacks settles it too. Otherwise 
 
 **Tests.** `NamesIT`, `RouteTest` and `lab/finds/run turns-5`, whose 10 triggers are now under a gap. rules-1b has no false report, as before.
 
-**Cost.** The thread that first meets such a message reads the application's class files, once for each namesake. That was not timed. A classic message that is only sent as an `Object`, or only from another JVM's code, leaves the name in doubt.
-The fix's tester showed that with one that is only piped: 10 reports of 10 became a gap (wary-4, open). To count a lambda's result as sent would let a state pass for a message.
+**Cost.** The thread that first meets such a message reads up to 1,000 of the application's class files, once for each namesake. A classic message that is only sent as an `Object`, or only from another JVM's code, leaves the name in doubt.
+The fix's tester found two faults. A message that was only piped gave a gap (wary-4), so a lambda's result that goes to `pipe` now counts as sent.
+And with 30,000 classes the reading stalled an actor for 2.6 s. A thread of the agent's now reads a large application, ahead of time for common names such as `Done`, and the name is in doubt until it ends (`NamesakesTest`).
 No format's number changed: an older monitor takes `Done?` for no match.
 
 | Option | Why not |
