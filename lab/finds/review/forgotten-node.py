@@ -7,6 +7,7 @@ It needs libfaketime, with which one restart of the monitor stands for two hours
 import datetime
 import glob
 import os
+import pathlib
 import signal
 import sys
 import time
@@ -55,6 +56,8 @@ with Cluster(1) as cluster:
     cluster.command("nodes", "gone", "payments")
     cluster.apply(RULE % "second")
     cluster.kill(0)
+    # With this file the monitor would see that only its wall clock has moved.
+    pathlib.Path(cluster.data(0), "time").unlink(missing_ok=True)
     cluster.start(environment=LATER)
     cluster.require_ready()
     wait_for(lambda: states(cluster) == [], 15)
