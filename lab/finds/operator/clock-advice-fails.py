@@ -32,12 +32,12 @@ with Rig() as rig:
     rig.apply(PAID)
     app = rig.app("shop", 1000)
     time.sleep(3)
-    restart_later(rig, HOUR)
+    restart_later(rig, HOUR, only_clocks=True)
     behind()
     if CONTROL:
         app.exit()
         time.sleep(13)
-    restart_later(rig, HOUR)
+    restart_later(rig, HOUR, only_clocks=True)
     behind()
     os.environ.update(
         LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],

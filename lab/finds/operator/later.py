@@ -10,7 +10,7 @@ def give_up(why):
     sys.exit(print(why) or 2)
 
 
-def restart_later(rig, offset, between=lambda: None):
+def restart_later(rig, offset, between=lambda: None, only_clocks=False):
     """Stops all monitors, and starts them with clocks that are `offset` seconds ahead."""
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or give_up("no libfaketime")
     settings = {
@@ -21,6 +21,9 @@ def restart_later(rig, offset, between=lambda: None):
     }
     rig.stop()
     between()
+    for member in [] if only_clocks else rig.members:
+        # With this file a monitor would see that only its wall clock has moved.
+        (rig.folder(member) / "time").unlink(missing_ok=True)
     os.environ.update(settings)
     rig.start()
     for name in settings:
