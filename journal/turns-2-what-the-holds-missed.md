@@ -40,3 +40,5 @@ No format's number changed: an older monitor takes `Done?` for no match.
 | Hide the framework's class only once the namesake has been sent | In rules-1b it never is |
 | Declare a loss for each hidden message | A loss touches every rule of the node |
 | Let only a top-level class hide | Typed protocols nest their messages |
+
+**Still open (wary-4b).** A result that is piped from another method's future does not count as sent, so its rule is under a gap. The tester of this fix found it. `lab/finds/run wary-4b` is expected to fail.

@@ -71,7 +71,8 @@ public final class Tasks {
 
   /** Notes that a thread pool has refused a task. */
   public static void refuse(Object pool, Object task) {
-    if (isApplications(task)) {
+    // A future keeps its own giver.
+    if (isApplications(task) && !(Outcomes.get(task) instanceof SetUp)) {
       Backlog.refuse(pool, task);
     }
   }
