@@ -9,4 +9,8 @@ No test saw it, since all the tests' authorities had one name. [The fix of kept-
 
 **Fix.** The ports for agents and monitors name no authority. That also lets in agents that are deployed already.
 
-**Tests.** `MonitorTest.anAgentOfANewAuthorityGetsInWithNoRestart`, seen failing, and `lab/finds/run ops-2`. **Cost.** None.
+**Tests.** `MonitorTest.anAgentOfANewAuthorityGetsInWithNoRestart`, seen failing. **Cost.** None.
+
+**Still open.** In two of three later runs of `lab/finds/run ops-2`, the ledger had no leader for 26 s once the old authority was out. That time was a gap, and every violation was reported. The script is expected to fail.
+By the logs, the monitors' connections still had the old certificates and all ended within 3 s, and the ledger came back only by regrouping. Why it did not simply connect again is not known.
+Left to try: have a monitor make its connections anew, one at a time, when its own certificate changes.
