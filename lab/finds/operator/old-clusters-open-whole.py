@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """
-Each release named (0.1.0, 0.2.0 and 0.3.0 unless given) writes a cluster, which the present code must
+Each release named (all earlier ones unless given) writes a cluster, which the present code must
 open whole: reports, gaps, suspects, rules, switches, deletions, retention, nodes, counts, searches,
 the feed's positions and the webhooks' places. Then it must check a new JVM.
 
-OLD_010, OLD_020 and OLD_030 may name built checkouts. KILL=1 kills the old monitors.
+OLD_010, OLD_020 and so on may name built checkouts. KILL=1 kills the old monitors.
 INTERRUPT=1 also kills the new ones as they start, several times. CONTROL=1 has the present code write.
 """
 
@@ -69,7 +69,7 @@ def picture(rig, index, name, key):
         seen["deletedThrough"] = status.get("deletedThrough")
         seen["catalog"] = fetch(rig, index, "catalog")
         seen["suspects"] = fetch(rig, index, "suspects?limit=500")
-    if name == "0.3.0":
+    if name >= "0.3.0":
         seen["lineage"] = status["lineage"]
     return seen
 
