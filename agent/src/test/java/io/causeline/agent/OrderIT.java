@@ -16,8 +16,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks what an application says of its waits, tasks, streams and requests against the records.
@@ -60,10 +61,11 @@ class OrderIT {
     }
   }
 
-  @Test
-  void aTaskThatReachesAPoolUnseenIsNoRoot() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "waiting", "cancelled", "discarded"})
+  void aTaskThatReachesAPoolUnseenIsNoRoot(String rootsTask) throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp");
+      App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp", rootsTask);
       assertThat(monitor.records().withUnknownPast()).hasSize(1);
     }
   }

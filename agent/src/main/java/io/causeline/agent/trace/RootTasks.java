@@ -1,39 +1,42 @@
 package io.causeline.agent.trace;
 
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /**
- * How many tasks of each class wait in a thread pool whose givers had no past. A batch may queue
- * millions, so they are only counted.
+ * The tasks that wait in a thread pool whose givers had no past. A batch may queue millions, so
+ * only a hash of each is kept.
  */
 final class RootTasks {
-  /** By the class's name, which keeps no class alive. */
-  private static final IdentityTable<Map<String, AtomicLong>> BY_POOL = new IdentityTable<>();
+  /** Beyond so many more than the queue holds, the oldest were discarded behind the pool's back. */
+  private static final long UNQUEUED_MAX = 1 << 16;
+
+  private static final IdentityTable<IntBag> BY_POOL = new IdentityTable<>();
 
   private RootTasks() {}
 
   static void add(Object pool, Object task) {
-    count(pool, task).incrementAndGet();
+    IntBag waiting = BY_POOL.get(pool);
+    if (waiting == null) {
+      waiting = BY_POOL.update(pool, old -> old == null ? new IntBag() : old);
+    }
+    if (Objects.requireNonNull(waiting).add(hashOf(task))) {
+      waiting.trimTo(((ThreadPoolExecutor) pool).getQueue().size() + UNQUEUED_MAX);
+    }
   }
 
   static boolean has(Object pool, Object task) {
-    return count(pool, task).get() > 0;
+    IntBag waiting = BY_POOL.get(pool);
+    return waiting != null && waiting.contains(hashOf(task));
   }
 
-  /** Returns false if none waits. */
+  /** Returns false if it does not wait. */
   static boolean take(Object pool, Object task) {
-    return count(pool, task).getAndUpdate(waiting -> Math.max(0, waiting - 1)) > 0;
+    IntBag waiting = BY_POOL.get(pool);
+    return waiting != null && waiting.remove(hashOf(task));
   }
 
-  private static AtomicLong count(Object pool, Object task) {
-    Map<String, AtomicLong> counts = BY_POOL.get(pool);
-    if (counts == null) {
-      counts = BY_POOL.update(pool, old -> old == null ? new ConcurrentHashMap<>() : old);
-    }
-    return Objects.requireNonNull(counts)
-        .computeIfAbsent(task.getClass().getName(), unused -> new AtomicLong());
+  private static int hashOf(Object task) {
+    return System.identityHashCode(task) ^ task.getClass().getName().hashCode();
   }
 }

@@ -81,8 +81,12 @@ public final class Tasks {
   public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {
       Object note = Outcomes.get(future);
-      if (note != null || future.isDone() || task instanceof ScheduledFuture) {
-        return note instanceof SetUp setUp ? setUp : null;
+      if (note instanceof SetUp setUp) {
+        return setUp;
+      } else if (note != null || future.isDone() || task instanceof ScheduledFuture) {
+        // It may be a root's that was cancelled.
+        RootTasks.take(pool, task);
+        return null;
       }
     }
     return isApplications(task) ? Backlog.take(pool, task) : null;
