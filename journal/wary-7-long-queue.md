@@ -13,6 +13,4 @@
 **A gap that this brought (close-2).** A pool that refused a handler's future took a root's count for it, so the root's tasks had an unknown past. A future keeps its own giver, and its refusal now changes no count.
 `lab/finds/run close-2` failed before, and CI repeats it.
 
-**Cost, open as close-1.** A task that is put straight in a pool's queue passes for a root while a root's task of the same class is counted there, as all such tasks did before edge-8.
-The tester of this fix found that a cancelled task stays counted for good: 20 false reports of 20. `lab/finds/run close-1` is expected to fail.
-Left to try: take a task off the count when it is found cancelled, and clear the count when the pool is idle.
+The count by class brought a false report, [close-1](close-1-a-task-passed-for-a-root.md), so a hash of each task has taken its place.

@@ -67,6 +67,9 @@ class OrderIT {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp", rootsTask);
       assertThat(monitor.records().withUnknownPast()).hasSize(1);
+      assertThat(monitor.records().of(RecordKind.ROOT))
+          .map(Records::idOf)
+          .noneMatch(id -> id.contains("mark"));
     }
   }
 
