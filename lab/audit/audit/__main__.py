@@ -8,12 +8,15 @@ import subprocess
 import sys
 import tempfile
 import threading
+from collections.abc import Callable
 from pathlib import Path
 
-from . import abuse, application, capacity, loads, restore, scenarios, schedule, timeline, upkeep
+from . import abuse, application, capacity, loads, machines, restore, scenarios, schedule
+from . import timeline, upkeep
 from .checker import check
-from .cluster import Cluster
+from .cluster import HOST, Cluster
 from .history import History
+from .one_machine import take_schedule
 from .recorder import Recorder
 from .timing import RECOVERY_SECONDS, WINDOW_SECONDS, Timing
 from .trial import Trial
@@ -103,16 +106,34 @@ def print_schedule(options: argparse.Namespace) -> bool:
 def suite(options: argparse.Namespace) -> bool:
     if unknown := set(options.names) - set(SCENARIOS):
         raise ValueError(f"no scenario {', '.join(unknown)}; there are {', '.join(SCENARIOS)}")
+    return all(
+        [try_scenario(name, SCENARIOS[name], options) for name in options.names or SCENARIOS]
+    )
+
+
+def take(options: argparse.Namespace) -> bool:
+    machines.leave_the_network()
+    lines = (line.split(maxsplit=1) for line in options.steps.read_text().splitlines())
+    steps = [(int(second), step) for second, step in lines]
+    if not steps:
+        raise ValueError(f"{options.steps} has no step")
+    return try_scenario(
+        "schedule", lambda trial: take_schedule(trial, steps, options.rate), options, machines.host
+    )
+
+
+def try_scenario(
+    name: str,
+    scenario: Callable[[Trial], None],
+    options: argparse.Namespace,
+    host: Callable[[int], str] = lambda _: HOST,
+) -> bool:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the monitors are stopped.
-    return all([try_scenario(name, options) for name in options.names or SCENARIOS])
-
-
-def try_scenario(name: str, options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"causeline-{name}."))
-    cluster = Cluster(options.causeline, folder, options.port)
+    cluster = Cluster(options.causeline, folder, options.port, host)
     trial = Trial(cluster)
     try:
-        SCENARIOS[name](trial)
+        scenario(trial)
         passed, text = trial.outcome.kept(), trial.outcome.text(broken_only=True)
     except (AssertionError, subprocess.TimeoutExpired) as failure:
         passed, text = False, str(failure)
@@ -191,10 +212,20 @@ def parser() -> argparse.ArgumentParser:
     command = commands.add_parser("suite", help="run fault scenarios on this machine")
     command.set_defaults(action=suite)
     command.add_argument("names", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
+    add_cluster_options(command)
+
+    command = commands.add_parser("take", help="take a schedule's steps on this machine")
+    command.set_defaults(action=take)
+    command.add_argument("steps", type=Path, help="what the command schedule printed")
+    command.add_argument("--rate", type=int, default=50_000, help="messages a second (%(default)s)")
+    add_cluster_options(command)
+    return root
+
+
+def add_cluster_options(command: argparse.ArgumentParser) -> None:
     command.add_argument("--causeline", type=Path, default=Path(__file__).parents[3] / "causeline")
     command.add_argument("--keep", action="store_true", help="keep a passed scenario's folder too")
     command.add_argument("--port", type=int, default=7400, help="the first of 28 (%(default)s)")
-    return root
 
 
 def main() -> int:

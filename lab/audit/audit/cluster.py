@@ -21,11 +21,13 @@ HEAP = 2 * GIB
 
 
 class Cluster:
-    def __init__(self, causeline: Path, folder: Path, port: int) -> None:
+    def __init__(
+        self, causeline: Path, folder: Path, port: int, host: Callable[[int], str] = lambda _: HOST
+    ) -> None:
         self.causeline = causeline
         self.folder = folder
         self.port = port
-        self.addresses = [f"{HOST}:{port + PORTS_EACH * i}" for i in range(PLACES)]
+        self.addresses = [f"{host(i)}:{port + PORTS_EACH * i}" for i in range(PLACES)]
         self.members = list(range(VOTERS))
         self.admin = folder / "credentials" / "admin"
         self.monitors: dict[int, subprocess.Popen[bytes]] = {}
@@ -37,7 +39,8 @@ class Cluster:
         """Words to put after it."""
         self.jvm_options = ""
         self.resources = ExitStack()
-        self.run("credentials", str(self.admin.parent), "--host", HOST)
+        hosts = ",".join(sorted(set(map(host, range(PLACES)))))
+        self.run("credentials", str(self.admin.parent), "--host", hosts)
 
     def spawn(self, log: str, command: list[str], jvm: str = "") -> subprocess.Popen[bytes]:
         environment = os.environ | {
