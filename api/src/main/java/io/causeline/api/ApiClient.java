@@ -61,6 +61,12 @@ public final class ApiClient {
 
   private byte[] statusJson() {
     try {
+      byte[] json = connection.call(STATUS, null, READ_TIMEOUT, Duration.ZERO);
+      if (parse(json, Status.class).problem() == null) {
+        return json;
+      }
+      // It was current when it was chosen. Unlike other reads, this one is never refused.
+      connection.moveOn();
       return connection.call(STATUS, null, READ_TIMEOUT, Duration.ZERO);
     } catch (Refusal noneCurrent) {
       return connection.ask(connection.firstToAnswer(STATUS), STATUS, null, READ_TIMEOUT);
@@ -326,7 +332,9 @@ public final class ApiClient {
 
   /** The answer to a read, as it came. */
   byte[] relay(String path) {
-    return path.equals(STATUS) ? statusJson() : connection.call(path, null, READ_TIMEOUT, PATIENCE);
+    return URI.create(path).getPath().equals(STATUS)
+        ? statusJson()
+        : connection.call(path, null, READ_TIMEOUT, PATIENCE);
   }
 
   private <T> T read(String path, Class<T> type) {

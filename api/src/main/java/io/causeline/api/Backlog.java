@@ -35,6 +35,9 @@ final class Backlog {
   /** The ledger counts a deletion beyond the other two cursors as missed, so those pass on. */
   private static final String ASIDE = "-aside";
 
+  /** Stays behind the gaps that are held back too, since any of them may yet be set aside. */
+  private static final String GAPS_ASIDE = GAPS + ASIDE;
+
   private final Ledger ledger;
   private final String lineage;
   private final String reportCursor;
@@ -56,7 +59,11 @@ final class Backlog {
         Math.min(
             cursors.getOrDefault(reportCursor, 0L),
             cursors.getOrDefault(cursor + ASIDE, Long.MAX_VALUE));
-    read = Math.min(cursors.getOrDefault(gapCursor, reportsPosted), reportsPosted);
+    long gapsPosted =
+        Math.min(
+            cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
+            cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
+    read = Math.min(gapsPosted, reportsPosted);
   }
 
   /** How many reports and gaps were deleted before the receiver with this cursor had taken them. */
@@ -126,8 +133,10 @@ final class Backlog {
 
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
     long reports = before(waiting.stream().mapToLong(News::position), read);
+    long gaps = before(lasting.heldPositions(), reports);
     advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));
-    advance(gapCursor, before(lasting.heldPositions(), reports));
+    advance(reportCursor + GAPS_ASIDE, before(aside.stream().mapToLong(News::position), gaps));
+    advance(gapCursor, gaps);
     advance(reportCursor, reports);
   }
 

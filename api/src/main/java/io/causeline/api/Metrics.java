@@ -136,11 +136,12 @@ final class Metrics {
     gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);
   }
 
-  /** The ledger has this only for rules with no time window. The others' windows bound it. */
+  /** A rule's time window bounds this, so the ledger's figure stands still once it has one. */
   private void addOpenMatches(Status status, OpenSince openSince) {
     for (Status.Rule rule : status.rules()) {
       Map<Integer, Long> byPartition = openSince.byRule().getOrDefault(rule.name(), Map.of());
       if (!byPartition.isEmpty()
+          && !rule.hasTimeWindow()
           && !status.off().contains(new Switch(Switch.Scope.RULE, rule.name()))) {
         long oldest = Math.max(Collections.min(byPartition.values()), Times.micros(rule.since()));
         gauge(

@@ -54,6 +54,7 @@ public record Status(
    * @param clausesSince for each clause, when it was last new or switched on
    * @param neverMatched the text of each of its patterns that no event has matched
    * @param deletedThrough the latest time of a deleted report or gap that may have been this rule's
+   * @param hasTimeWindow whether each of its triggers is settled within a known time
    */
   public record Rule(
       String name,
@@ -61,7 +62,8 @@ public record Status(
       List<Instant> clausesSince,
       RuleCounts counts,
       List<String> neverMatched,
-      @Nullable Instant deletedThrough) {}
+      @Nullable Instant deletedThrough,
+      boolean hasTimeWindow) {}
 
   /**
    * A member of the cluster.

@@ -381,6 +381,25 @@ class ApiTest {
   }
 
   @Test
+  void thePagesStatusLeavesAMonitorThatIsNoLongerCurrent(@TempDir Path own) throws Exception {
+    List<TestMonitor> two =
+        List.of(new TestMonitor(own.resolve("a")), new TestMonitor(own.resolve("b")));
+    try (ApiServer one = two.get(0).serve();
+        ApiServer other = two.get(1).serve()) {
+      ApiClient both = clientOf(one.port(), other.port());
+      int chosen = both.status().monitor().equals(two.get(0).status().monitor()) ? 0 : 1;
+
+      two.get(chosen).problem = "it is not a member";
+      two.get(chosen).close();
+      assertThat(both.relay("/api/v1/status?")).asString().doesNotContain("not a member");
+
+      two.forEach(it -> it.problem = "no majority");
+      two.get(1 - chosen).close();
+      assertThat(both.relay("/api/v1/status?")).asString().contains("no majority");
+    }
+  }
+
+  @Test
   void aMonitorIsReadyBeforeItIsSteady() throws IOException {
     monitor.state = "catching up";
     assertThat(ask("GET /api/v1/ready", "")).contains(" 200 ");

@@ -69,6 +69,14 @@ class MetricsTest {
   }
 
   @Test
+  void aRuleThatWasGivenATimeWindowHasNoOldestOpenMatch() throws IOException {
+    submit(OpenSince.of("paid", 0, Times.micros(Samples.START.plusMillis(500))), Map.of());
+    monitor.hasTimeWindow = true;
+
+    assertThat(scrape()).doesNotContain("oldest_open_match_seconds");
+  }
+
+  @Test
   void noCounterFallsWhenATriggerIsCheckedLate() throws IOException {
     count(2, 8, 0);
 

@@ -29,6 +29,8 @@ final class TestMonitor implements Backend, AutoCloseable {
 
   volatile String state = "checking";
   volatile int records = 9;
+  volatile boolean hasTimeWindow;
+  volatile String problem;
 
   private final Member self;
   private final Ledger ledger;
@@ -70,7 +72,8 @@ final class TestMonitor implements Backend, AutoCloseable {
             List.of(Samples.START),
             new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1, 1),
             List.of(),
-            null);
+            null,
+            hasTimeWindow);
     var monitor =
         new Status.Monitor(
             self.name(),
@@ -86,7 +89,7 @@ final class TestMonitor implements Backend, AutoCloseable {
         Map.of(),
         Samples.START.plusSeconds(2),
         Samples.START,
-        null,
+        problem,
         null,
         2,
         0,

@@ -315,6 +315,19 @@ class WebhookTest {
   }
 
   @Test
+  void theNextLeaderPostsAGapThatWasHeldBackAndThenSetAside() {
+    status = body -> body.contains("held-aside") ? 500 : 204;
+    monitor.store(List.of(), until("posted", 1), until("held-aside", 2));
+    run(120);
+    status = body -> 204;
+    webhook = newLeader("");
+    run(60);
+
+    assertThat(taken.stream().flatMap(it -> it.gaps().stream()).map(Gap::id))
+        .contains("held-aside");
+  }
+
+  @Test
   void aLeaderWhoseViewIsStillBlankRepeatsNothing() throws Exception {
     monitor.store(Samples.reports(4000, 1, "taken-long-ago"));
     run(1);

@@ -21,7 +21,7 @@ final class Offspring {
   private static final String MARK = "CAUSELINE_GATE";
 
   private static final String WITH_LIMIT =
-      "[ \"$(ulimit -f)\" != unlimited ] || ulimit -S -f %d; exec \"$@\"";
+      "[ \"$(ulimit -f)\" != unlimited ] || ulimit -S -f %d; exec -- \"$@\"";
 
   private final String token = UUID.randomUUID().toString();
 
@@ -32,12 +32,13 @@ final class Offspring {
   private final long blocks = ThreadLocalRandom.current().nextLong(1L << 50, 1L << 51);
 
   ProcessBuilder marked(List<String> command) throws IOException, InterruptedException {
-    var lookUp = new ProcessBuilder("/bin/sh", "-c", "command -v -- \"$0\"", command.get(0));
+    var lookUp = new ProcessBuilder("bash", "-pc", "command -v -- \"$0\"", command.get(0));
     if (lookUp.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
       throw Refusal.badInput("cannot run " + command.get(0) + ": no such program");
     }
+    // Dash would drop variables with names such as `a.b`. With -p, bash reads no start-up file.
     List<String> words =
-        new ArrayList<>(List.of("/bin/sh", "-c", WITH_LIMIT.formatted(blocks), "causeline"));
+        new ArrayList<>(List.of("bash", "-pc", WITH_LIMIT.formatted(blocks), "causeline"));
     words.addAll(command);
     ProcessBuilder builder = new ProcessBuilder(words);
     builder.environment().put(MARK, token);

@@ -42,6 +42,14 @@ class OffspringTest {
   }
 
   @Test
+  void aVariableWhoseNameIsNoShellWordReachesTheCommand() throws Exception {
+    ProcessBuilder command = offspring.marked(List.of("printenv", "shop.order"));
+    command.environment().put("shop.order", "7");
+
+    assertThat(command.start().getInputStream()).hasContent("7");
+  }
+
+  @Test
   void aProgramThatDoesNotExistIsRefused() {
     assertThatThrownBy(() -> offspring.marked(List.of(dir + "/none")))
         .hasMessageContaining("no such program");

@@ -19,6 +19,8 @@ import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.rules.Clause;
+import io.causeline.rules.Rule;
 import io.causeline.wire.Release;
 import io.causeline.wire.protocol.Frames;
 import java.time.Instant;
@@ -119,10 +121,17 @@ final class StatusPage {
   private Status.Rule rule(RuleSet.Installed installed, View view) {
     String name = installed.name();
     RuleCounts counts = view.counts().getOrDefault(name, RuleCounts.NONE);
-    List<String> neverMatched =
+    List<Rule> compiled =
         stages.rulebook.current().rules().rules().stream()
             .map(InstalledRule::rule)
             .filter(rule -> rule.name().equals(name))
+            .toList();
+    List<String> errors =
+        counts.errors().stream()
+            .filter(error -> compiled.stream().allMatch(rule -> rule.hasPlaceOf(error)))
+            .toList();
+    List<String> neverMatched =
+        compiled.stream()
             .flatMap(rule -> rule.patterns().stream())
             .filter(pattern -> !pattern.isAmong(counts.matched()))
             .map(pattern -> pattern.text())
@@ -133,9 +142,18 @@ final class StatusPage {
         name,
         Times.instant(installed.installedAt()),
         installed.clauses().stream().map(clause -> Times.instant(clause.installedAt())).toList(),
-        counts,
+        new RuleCounts(
+            counts.triggers(),
+            counts.held(),
+            counts.violated(),
+            counts.unchecked(),
+            counts.matched(),
+            errors,
+            counts.assumed(),
+            counts.suspected()),
         neverMatched,
-        deleted == 0 ? null : Times.instant(deleted));
+        deleted == 0 ? null : Times.instant(deleted),
+        compiled.stream().anyMatch(rule -> rule.reachMicros() != Clause.FOREVER));
   }
 
   private Status.Monitor monitor(String name, View view, long now) {

@@ -93,6 +93,38 @@ class MonitorTest extends WithMonitors {
         .containsExactly("Release has no readable field id");
   }
 
+  @Test
+  void anErrorEndsWithItsPatternThoughAnotherClauseIsKept() throws IOException {
+    ApiClient client = start(1);
+    String rule =
+        """
+        rule paid {
+          when Dock sends Release(id: s)
+          must be preceded by Dock receives Ack(%s: s) within 2s
+          must not be preceded by Dock sends Release(kept: s) within 2s
+        }
+        """;
+    client.applyRules("test.rules", rule.formatted("misspelt"));
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = openWithKey(sender, "app", "the key of the cluster");
+      Context context = new Context();
+      recorder.root(context, "main", new Ack(1));
+      recorder.step(context, dock(recorder), new Ack(1), context.stampId(), context.stampBits());
+      recorder.send(context, new Release(1));
+      eventually().until(() -> client.status().rules().get(0).counts().errors().size() == 2);
+    }
+
+    client.applyRules("test.rules", rule.formatted("id"));
+
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(client.status().rules().get(0).counts().errors())
+                    .singleElement()
+                    .asString()
+                    .startsWith("Release has no readable field kept"));
+  }
+
   private Recorder openWithKey(Sender sender, String name, String key) throws IOException {
     Path file = Files.writeString(folder.resolve(name + ".key"), key);
     String options = "name=%s,monitors=%s,credentials=%s,hash-key=%s";

@@ -47,6 +47,12 @@ public record Rule(
     return selectors().stream().flatMap(selector -> selector.alternatives().stream()).toList();
   }
 
+  /** Whether an error from {@link Selector#error} is still this rule's. Old ones name no place. */
+  public boolean hasPlaceOf(String error) {
+    return !error.endsWith("`)")
+        || selectors().stream().anyMatch(selector -> error.endsWith(selector.error("")));
+  }
+
   List<Selector> selectors() {
     List<Selector> selectors = new ArrayList<>();
     if (history != null) {

@@ -10,6 +10,13 @@ public record Selector(List<Pattern> alternatives, String text) {
     alternatives = List.copyOf(alternatives);
   }
 
+  /**
+   * A problem that the running system has shown here. It ends when an edit takes this text away.
+   */
+  public String error(String problem) {
+    return problem + " (in `" + text.replaceAll("\\s+", " ") + "`)";
+  }
+
   /** The variables that have a value whichever alternative matches, in ascending order. */
   public Set<Integer> alwaysBound() {
     Set<Integer> common = new TreeSet<>(alternatives.get(0).bound());

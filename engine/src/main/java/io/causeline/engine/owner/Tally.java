@@ -62,20 +62,27 @@ final class Tally {
       } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY
           || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
         if (said.add(slot.name + remark.reason())) {
-          var error = new RuleCounts(0, 0, 0, 0, List.of(), List.of(remark.reason()));
-          slot.rules.forEach(rule -> add(rule, error));
+          for (Rule rule : rulesOf(slot)) {
+            String error = selectorIn(rule, slot).error(remark.reason());
+            add(rule.name(), new RuleCounts(0, 0, 0, 0, List.of(), List.of(error)));
+          }
         }
       }
     }
   }
 
   private void noteMatch(Slot slot, int alternative) {
-    for (InstalledRule installed : plan.edition().rules()) {
-      if (slot.rules.contains(installed.rule().name())) {
-        String text = selectorIn(installed.rule(), slot).alternatives().get(alternative).text();
-        add(installed.rule().name(), new RuleCounts(0, 0, 0, 0, List.of(text), List.of()));
-      }
+    for (Rule rule : rulesOf(slot)) {
+      String text = selectorIn(rule, slot).alternatives().get(alternative).text();
+      add(rule.name(), new RuleCounts(0, 0, 0, 0, List.of(text), List.of()));
     }
+  }
+
+  private List<Rule> rulesOf(Slot slot) {
+    return plan.edition().rules().stream()
+        .map(InstalledRule::rule)
+        .filter(rule -> slot.rules.contains(rule.name()))
+        .toList();
   }
 
   /** Rules that share a history may each spell it with their own variables. */
