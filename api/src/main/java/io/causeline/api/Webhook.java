@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A body that is refused is halved until it is taken or holds one item. If the receiver takes a
  * notice of the refusal and then refuses the item once more, the others go on without it. It is
- * given up only if the receiver blames the item. After a server's error it is offered again for
- * ever.
+ * given up only if the receiver blames the item, in the same way on both sides of the notice. After
+ * a server's error it is offered again for ever.
  */
 final class Webhook implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
@@ -49,6 +49,9 @@ final class Webhook implements Runnable {
   private int noticeDue;
 
   private boolean noticeTaken;
+
+  /** The status that the receiver took a notice of in the latest call, or 0. */
+  private int justNoticed;
 
   /** When an item that was set aside is next offered. */
   private long asideDueAt;
@@ -104,6 +107,8 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<News> news = from.next(limit, nanos.getAsLong());
     News aside = from.oldestAside();
+    int noticed = justNoticed;
+    justNoticed = 0;
     if (aside != null && nanos.getAsLong() - asideDueAt >= 0) {
       offerAgain(aside, from);
     } else if (news.isEmpty()) {
@@ -115,7 +120,8 @@ final class Webhook implements Runnable {
       if (answer.accepted()) {
         from.remove(news.size());
         succeed();
-      } else if (!answer.mayBlameTheBody() || !noticeTaken) {
+      } else if (!answer.mayBlameTheBody()
+          || !(answer.isOwnFault() ? noticeTaken : answer.status() == noticed)) {
         refused(news.size(), answer);
       } else if (!answer.isOwnFault()) {
         giveUp(news.get(0), answer);
@@ -172,9 +178,11 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     Notification notice = Notification.ofRefused(kindOf(item), noticeDue);
     LOG.warn("the webhook on {} refuses {}, {}", receiver.host(), kindOf(item), item.id());
+    int refusal = noticeDue;
     noticeDue = 0;
     Receiver.Answer answer = receiver.post(notice);
     noticeTaken = answer.accepted();
+    justNoticed = noticeTaken ? refusal : 0;
     if (!noticeTaken) {
       fail("HTTP " + answer.status(), answer.retryAfter());
     }

@@ -188,6 +188,25 @@ class WebhookTest {
     assertThat(ids()).contains(Samples.id(55_000));
   }
 
+  @ParameterizedTest(name = "after {0} failures")
+  @ValueSource(ints = {1, 2, 3})
+  void failuresOfOneKindAreNoProofForARefusalOfAnother(int failures) {
+    int first = 56_000 + 10 * failures;
+    status = body -> body.contains("\"ids\"") ? 500 : 204;
+    monitor.store(Samples.reports(first, 1, "aside"));
+    run(20);
+    monitor.store(Samples.reports(first + 1, 1, "in-hand"));
+    while (bodies.stream().filter(it -> it.contains(Samples.id(first + 1))).count() < failures) {
+      run(1);
+    }
+    status = body -> 403;
+    run(120);
+    status = body -> 204;
+    run(120);
+
+    assertThat(ids()).containsExactlyInAnyOrder(Samples.id(first), Samples.id(first + 1));
+  }
+
   @Test
   void aReceiverThatIsNamedWithAndWithoutValuesIsOne() {
     URI plain = URI.create("http://127.0.0.1:1/hook");

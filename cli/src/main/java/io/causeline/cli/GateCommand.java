@@ -87,7 +87,7 @@ final class GateCommand implements Callable<Integer> {
     Instant installed = client.status().now();
     await(() -> GateResult.isCheckedThrough(client.status(), installed));
 
-    GatedJvms jvms = new GatedJvms();
+    GatedJvms jvms = new GatedJvms(cluster.dir());
     int exit = jvms.run(command, cluster.agentFlag());
     GateWait wait = new GateWait();
     await(
@@ -108,6 +108,10 @@ final class GateCommand implements Callable<Integer> {
     List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog());
     CheckedRules.warn(unseen);
     List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
+    long unheard = jvms.withActors() - status.nodes().size();
+    if (unheard > 0) {
+      failures.add(Text.count(unheard, "JVM") + " with an actor system never reached the monitor");
+    }
     if (status.nodes().stream().noneMatch(GateResult::isLive)) {
       applications.forEach(
           jvm ->

@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.wire.GateRoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +21,11 @@ final class GatedJvms {
       List.of("org/apache/pekko/actor/ActorSystem.class", "akka/actor/ActorSystem.class");
 
   private final Offspring offspring = new Offspring();
+  private final Path roll;
+
+  GatedJvms(Path folder) throws IOException {
+    roll = Files.createFile(folder.resolve("roll"));
+  }
 
   /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
   int run(List<String> command, AgentFlag agent) throws IOException, InterruptedException {
@@ -35,10 +41,14 @@ final class GatedJvms {
                 (name, own) -> aside.getValue().isEmpty() ? null : aside.getValue());
       }
     }
-    builder
-        .environment()
-        .merge("JAVA_TOOL_OPTIONS", "\"" + agent + "\"", (own, flag) -> own + " " + flag);
+    String options = "\"%s\" \"-D%s=%s\"".formatted(agent, GateRoll.PROPERTY, roll);
+    builder.environment().merge("JAVA_TOOL_OPTIONS", options, (own, added) -> own + " " + added);
     return builder.start().waitFor();
+  }
+
+  /** How many JVMs have started an actor system, whether or not they reached the monitor. */
+  long withActors() throws IOException {
+    return Files.size(roll);
   }
 
   /** The command's processes that still run. Any of them may yet start an actor system. */

@@ -2,6 +2,8 @@ package io.causeline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,19 @@ class GateIT {
     String script = "(sleep 5; \"$0\" -cp \"$1\" \"$2\") &";
 
     assertThat(gateOfScript(60, APPLICATION, script).out()).contains("FAILED: 1 violation");
+  }
+
+  @Test
+  void failsOnAJvmThatNeverReachesTheMonitor() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String elsewhere = "s/monitors=[0-9.:]*/monitors=127.0.0.1:" + silent.getLocalPort() + "/";
+      String script =
+          "JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; %2$s"
+              .formatted(elsewhere, "\"$0\" -cp \"$1\" \"$2\"");
+
+      assertThat(gateOfScript(60, APPLICATION, script).out())
+          .contains("FAILED: 1 JVM with an actor system never reached the monitor");
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.OwnProcess;
+import io.causeline.wire.GateRoll;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
@@ -84,10 +85,11 @@ public final class SystemHooks {
           Node.blind(version + " is not a version that the agent knows");
         }
       }
-      if (!ProbeRunner.isProbing()
-          && FIRST.getAndSet(false)
-          && !Node.recorder().awaitPlan(RULES_WAIT)) {
-        Node.warn("no monitor has answered yet; this node is unchecked until one does");
+      if (!ProbeRunner.isProbing() && FIRST.getAndSet(false)) {
+        GateRoll.sign();
+        if (!Node.recorder().awaitPlan(RULES_WAIT)) {
+          Node.warn("no monitor has answered yet; this node is unchecked until one does");
+        }
       }
     }
   }

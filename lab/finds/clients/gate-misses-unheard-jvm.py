@@ -1,0 +1,20 @@
+#!/usr/bin/env python3
+"""A test script runs two JVMs. The second runs with no network, as a sandboxed test does, so its agent
+never reaches the monitor, and it breaks the rule. The gate should fail. CONTROL=1 leaves the network."""
+
+import shlex
+import sys
+
+sys.dont_write_bytecode = True
+from kit import CONTROL, PAID, PORT, Run, causeline
+
+with Run() as run:
+    java, sandbox = shlex.join(run.java()), "" if CONTROL else "unshare --net"
+    script = f"{java} Shop 'good first' && {sandbox} {java} Shop 'bad second' 'say shipped'"
+    gate = causeline(
+        *["gate", "--rules", run.file("shop.rules", PAID)],
+        *["--port", PORT, "--memory", "512m", "--", "sh", "-c", script],
+        check=False,
+    )
+print(f"gate exited {gate.returncode}: {gate.stdout.strip().splitlines()[-1]}")
+sys.exit(2 if "shipped" not in gate.stdout else 1 if gate.returncode == 0 else 0)

@@ -1,0 +1,26 @@
+package io.causeline.wire;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+
+/**
+ * A file to which each JVM under {@code gate} adds one byte when it starts an actor system. The
+ * gate's monitor cannot know of a JVM that never reaches it.
+ */
+public final class GateRoll {
+  /** The system property that names the file. */
+  public static final String PROPERTY = "causeline.roll";
+
+  private GateRoll() {}
+
+  public static void sign() {
+    String file = System.getProperty(PROPERTY);
+    if (file != null) {
+      try (FileOutputStream roll = new FileOutputStream(file, true)) {
+        roll.write('+');
+      } catch (IOException e) {
+        System.err.println("causeline: the gate may not know of this JVM: " + e.getMessage());
+      }
+    }
+  }
+}
