@@ -1,6 +1,8 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.Changes;
 import io.causeline.monitor.MonitorAddress;
 import java.io.IOException;
 import java.net.URI;
@@ -28,14 +30,26 @@ final class MonitorsCommand {
     return Exit.OK;
   }
 
-  @Command(description = "Take a monitor out of the cluster.")
+  @Command(description = "Take a monitor out. One that runs waits until no copy is lacking.")
   int remove(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)
       throws IOException {
-    cluster.client().removeMonitor(monitor.toString());
-    Out.line("Removed " + monitor);
-    return Exit.OK;
+    ApiClient client = cluster.client();
+    for (boolean told = false; ; told = true) {
+      try {
+        client.removeMonitor(monitor.toString());
+        Out.line("Removed " + monitor);
+        return Exit.OK;
+      } catch (Refusal refusal) {
+        if (!String.valueOf(refusal.getMessage()).contains(Changes.MUST_STAY)) {
+          throw refusal;
+        }
+        if (!told) {
+          Out.line("Waiting: " + monitor + Changes.MUST_STAY);
+        }
+      }
+    }
   }
 
   @Command(description = "Give one monitor's place to another, in one step.")

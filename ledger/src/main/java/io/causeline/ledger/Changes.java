@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** What an operator can change. Each is a write of the {@link Ledger}. */
 public interface Changes {
+  /** How the message ends if a removal must be asked for again, once copies have been made. */
+  String MUST_STAY = " must stay until the others have made the copies that are lacking";
 
   /** Installs a rule file. Installing the current one again changes nothing. */
   CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules);
@@ -30,6 +32,7 @@ public interface Changes {
   /** Admits a monitor. If fewer than five vote, it votes once it has caught up. */
   CompletableFuture<Void> addMonitor(Member monitor);
 
+  /** Monitors that run leave one at a time; see {@link #MUST_STAY}. */
   CompletableFuture<Void> removeMonitor(String name);
 
   /** Admits a monitor that takes the other's vote, in one step, once it has caught up. */

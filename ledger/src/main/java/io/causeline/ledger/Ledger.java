@@ -102,7 +102,7 @@ public interface Ledger extends Changes, AutoCloseable {
 
   /**
    * Says on which monitors the records and checkpoints last had all their copies. Once one of them
-   * has left, no other that runs is replaced until this is said again.
+   * has left, no other that runs is replaced or removed until this is said again.
    */
   void copiesAreWholeOn(Set<String> monitors);
 

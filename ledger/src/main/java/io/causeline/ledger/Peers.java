@@ -45,6 +45,8 @@ final class Peers implements AutoCloseable {
     SEAT(1_000),
     /** Asks the leader for a vote for a {@link Voter}. */
     JOIN(1_000),
+    /** Asks the leader whether a monitor that runs may be removed; see {@link Succession}. */
+    LEAVE(2_000),
     /** Tells the leader that a {@link Voter} hears nothing; see {@link Contact}. */
     UNHEARD(1_500),
     /** Asks a voter whether its writes are going unanswered; see {@link Callers}. */

@@ -328,9 +328,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     }
     Store.Summary known = latest.get();
     return command instanceof Command.Dismiss dismiss && known != null
-        ? Survey.running(known.membership().voters(), peers)
-            .thenAccept(
-                running -> known.membership().requireMajorityWithout(dismiss.name(), running))
+        ? new Removals(peers, supervisor::leader).vet(dismiss.name(), known)
         : CompletableFuture.completedFuture(null);
   }
 

@@ -59,7 +59,8 @@ final class Seats {
   Map<Call, Peers.Handler> handlers() {
     return Map.of(
         Call.SEAT, request -> Codec.write(grant(Codec.read(request, String.class))),
-        Call.JOIN, request -> join(Codec.read(request, Voter.class)));
+        Call.JOIN, request -> join(Codec.read(request, Voter.class)),
+        Call.LEAVE, request -> Codec.write(mayLeave(Codec.read(request, String.class))));
   }
 
   /** Starts the change of voters that the membership and the candidates call for, if any. */
@@ -146,6 +147,14 @@ final class Seats {
             .filter(voter -> voter.name().equals(replaced) && !isLowOnDisk.test(voter.name()))
             .anyMatch(voter -> voter.equals(current.self()) || current.senders().hears(voter))
         && !succession.allows(name, members, System.nanoTime());
+  }
+
+  private synchronized boolean mayLeave(String name) throws IOException {
+    Life current = life.get();
+    if (current == null || !current.leading()) {
+      throw new IOException("not the leader");
+    }
+    return succession.allowsRemoval(name, membership.get(), System.nanoTime());
   }
 
   private synchronized byte[] join(Voter voter) {

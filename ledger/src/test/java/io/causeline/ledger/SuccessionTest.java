@@ -1,18 +1,21 @@
 package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Monitors that run are replaced one at a time, each once no copy of the records is lacking. */
+/** Monitors that run leave one at a time, each once no copy of the records is lacking. */
 @Timeout(200)
 class SuccessionTest {
   @TempDir Path dir;
@@ -40,6 +43,55 @@ class SuccessionTest {
       cluster.stop(Integer.parseInt(last.substring(1)));
       cluster.await("the dead one has left", () -> ledger.successors().isEmpty());
     }
+  }
+
+  @Test
+  void ofRemovalsThatAreSentTogetherOneIsMadeAndTheOthersWaitForTheCopies() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 9).startAll()) {
+      Ledger ledger = cluster.get(0);
+      Runnable whole =
+          () ->
+              IntStream.range(0, 5).forEach(i -> cluster.get(i).copiesAreWholeOn(members(ledger)));
+      whole.run();
+      cluster.stop(8);
+
+      IntStream.range(5, 8)
+          .mapToObj(i -> cluster.get(i - 4).removeMonitor("m" + i).exceptionally(waits -> null))
+          .toList()
+          .forEach(CompletableFuture::join);
+      ledger.removeMonitor("m8").get();
+      cluster.await("the dead one has left", () -> !members(ledger).contains("m8"));
+
+      assertThat(members(ledger)).hasSize(7);
+      String next = Collections.max(members(ledger));
+      assertThatThrownBy(() -> ledger.removeMonitor(next).get())
+          .hasMessageContaining(Changes.MUST_STAY);
+      whole.run();
+      cluster.await(
+          "the next may leave",
+          () -> ledger.removeMonitor(next).handle((done, failure) -> failure == null).join());
+    }
+  }
+
+  @Test
+  void aRemovalAndAReplacementWaitForEachOther() {
+    var members =
+        new Membership(
+            IntStream.range(0, 5).mapToObj(i -> TestCluster.member(i, i)).toList(),
+            Map.of("m4", "m0"),
+            List.of());
+    var replacing = new Succession();
+    var removing = new Succession();
+    replacing.copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3"));
+    removing.copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3"));
+
+    assertThat(replacing.allows("m4", members, 0)).isTrue();
+    assertThat(replacing.allowsRemoval("m1", members, 0)).isFalse();
+    assertThat(removing.allowsRemoval("m1", members, 0)).isTrue();
+    assertThat(removing.allows("m4", members, 0)).isFalse();
+    Membership fewer = members.without(Set.of("m1"));
+    assertThat(removing.allows("m4", fewer, 60_000_000_000L)).isFalse();
+    assertThat(removing.allowsRemoval("m2", fewer, 60_000_000_000L)).isFalse();
   }
 
   @Test

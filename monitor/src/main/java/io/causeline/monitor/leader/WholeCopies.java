@@ -28,6 +28,10 @@ public final class WholeCopies {
   /** {@code live} has this monitor too, and {@code now} is on the monotonic clock. */
   public void follow(View view, Map<String, Standing> live, long now) {
     if (!members.equals(view.members())) {
+      if (!view.members().containsAll(members)) {
+        // It may have had copies though it was dead, or had only just joined.
+        ledger.copiesAreWholeOn(Set.of());
+      }
       members = view.members();
       changedAt = now;
     } else if (now - changedAt >= SETTLED_MICROS

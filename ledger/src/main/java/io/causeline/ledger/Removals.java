@@ -1,0 +1,67 @@
+package io.causeline.ledger;
+
+import io.causeline.ledger.Peers.Call;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the removal of a monitor for what only running monitors can tell. */
+final class Removals {
+  private final Peers peers;
+  private final Supplier<@Nullable Voter> leader;
+
+  Removals(Peers peers, Supplier<@Nullable Voter> leader) {
+    this.peers = peers;
+    this.leader = leader;
+  }
+
+  /** Fails if the removal would cost the majority, or comes before its {@link Succession} turn. */
+  CompletableFuture<?> vet(String name, Store.Summary known) {
+    Membership members = known.membership();
+    Member leaver =
+        members.members().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
+    if (leaver == null) {
+      // It may be the repeat of a removal that was made, which only the log can tell.
+      return CompletableFuture.completedFuture(null);
+    }
+    return Survey.running(members.voters(), peers)
+        .thenAccept(
+            running -> {
+              members.requireMajorityWithout(name, running);
+              members.dismiss(name);
+            })
+        .thenCompose(allowed -> runs(leaver, known.view()))
+        .thenCompose(runs -> runs ? takeTurn(name) : CompletableFuture.completedFuture(null));
+  }
+
+  /** A worker counts though it is slow to answer, since a dead one is soon no worker. */
+  private CompletableFuture<Boolean> runs(Member monitor, View view) {
+    return view.workers().contains(monitor.name())
+        ? CompletableFuture.completedFuture(true)
+        : peers
+            .call(monitor.ledgerAddress(), Call.STANDING, Peers.NOTHING)
+            .handle((reply, failure) -> failure == null);
+  }
+
+  private CompletableFuture<Void> takeTurn(String name) {
+    Voter asked = leader.get();
+    if (asked == null) {
+      throw new UnavailableException("this monitor has no leader to ask");
+    }
+    return peers
+        .call(asked.address(), Call.LEAVE, Codec.write(name))
+        .handle(
+            (reply, failure) -> {
+              // A leader of release 0.4.0, as during an upgrade, gives no turns.
+              if (failure != null
+                  && Status.fromThrowable(failure).getCode() != Status.Code.UNIMPLEMENTED) {
+                throw new UnavailableException("the leader did not answer in time");
+              }
+              if (failure == null && !Codec.read(reply, Boolean.class)) {
+                throw new UnavailableException(name + Changes.MUST_STAY);
+              }
+              return null;
+            });
+  }
+}
