@@ -12,6 +12,12 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 
 /** Trusts the cluster's monitors, on any host, and no one else. */
 public final class MonitorTrust extends X509ExtendedTrustManager {
+  static {
+    // A resumed session would go on showing the certificate from before a renewal.
+    System.setProperty(
+        "org.apache.ratis.thirdparty.io.netty.handler.ssl.openssl.sessionCacheClient", "false");
+  }
+
   private final X509TrustManager authority;
 
   private MonitorTrust(X509TrustManager authority) {

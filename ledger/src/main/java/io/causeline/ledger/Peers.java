@@ -151,9 +151,8 @@ final class Peers implements AutoCloseable {
             }
             // gRPC and TCP would both wait ever longer before they try a silent monitor again.
             channel.resetConnectBackoff();
-            if (System.nanoTime() - line.heardAtNanos().get() > SILENCE_NANOS
-                && lines.remove(address, line)) {
-              channel.shutdown();
+            if (System.nanoTime() - line.heardAtNanos().get() > SILENCE_NANOS) {
+              hangUp(address, line);
             }
             result.completeExceptionally(error);
           }
@@ -162,6 +161,17 @@ final class Peers implements AutoCloseable {
           public void onCompleted() {}
         });
     return result;
+  }
+
+  /** Calls that are under way go on, and later ones make new connections. */
+  void hangUp() {
+    lines.forEach(this::hangUp);
+  }
+
+  private void hangUp(String address, Line line) {
+    if (lines.remove(address, line)) {
+      line.channel().shutdown();
+    }
   }
 
   @Override

@@ -55,6 +55,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final Views views;
   private final Replica replica;
   private final Peers peers;
+  private final @Nullable Renewal renewal;
   private final Observer observer;
   private final Supervisor supervisor;
   private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
@@ -106,10 +107,10 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   private RaftLedger(LedgerConfig config, Limits limits) throws IOException {
-    GrpcTlsConfig tls =
-        config.credentials() == null
-            ? null
-            : MonitorTrust.mutualTls(new RenewedCredentials(config.credentials()));
+    RenewedCredentials credentials =
+        config.credentials() == null ? null : new RenewedCredentials(config.credentials());
+    GrpcTlsConfig tls = credentials == null ? null : MonitorTrust.mutualTls(credentials);
+    renewal = credentials == null ? null : new Renewal(credentials, config.self().ledgerAddress());
     this.config = config;
     folder = new DataFolder(config.dir(), limits);
     views = new Views(config.founders());
@@ -287,6 +288,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     }
     peers.close();
     supervision.stop();
+    if (renewal != null) {
+      renewal.close();
+    }
     supervisor.close();
     events.execute(() -> outbox.failAll(new UnavailableException("this monitor is stopping")));
     events.stop();
@@ -405,6 +409,9 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   /** Returns whether all is well. */
   private boolean supervise() {
     supervisor.step();
+    if (renewal != null) {
+      renewal.follow(peers, supervisor.life());
+    }
     expire();
     return supervisor.problem() == null;
   }

@@ -80,6 +80,10 @@ public final class RenewedCredentials {
     return new Recheck(trust(), chain);
   }
 
+  X509Certificate certificate() {
+    return keysOf(current()).getCertificateChain(Credentials.OWN_ALIAS)[0];
+  }
+
   /** When the first certificate of the monitor's own chain expires. */
   public Instant expiry() {
     return Stream.of(keysOf(current()).getCertificateChain(Credentials.OWN_ALIAS))

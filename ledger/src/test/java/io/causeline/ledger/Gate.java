@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,11 @@ final class Gate implements AutoCloseable {
   /** Lets the monitor's answers pass at about this rate, on each connection. */
   void slowTo(int bytesPerSecond) {
     nanosPerByte = 1_000_000_000L / bytesPerSecond;
+  }
+
+  /** Every connection that it has let through. */
+  List<Socket> connections() {
+    return List.copyOf(sockets);
   }
 
   /** The connections that exist go on. */

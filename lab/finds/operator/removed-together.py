@@ -1,18 +1,17 @@
 #!/usr/bin/env python3
 """
-Three of eight monitors are removed, each as soon as the last command has returned, and then stopped.
-Every match that was open must get its report, with a whole chain. TOGETHER=1 gives the three commands
-at once. CONTROL=1 waits until the cluster is steady after each.
+`monitors remove` is given for three of eight monitors at once, and each is stopped when its command
+has returned. Every match that was open must get its report, with a whole chain and no gap.
+CONTROL=1 removes each once the cluster is steady after the last.
 """
 
 import sys
 
 sys.dont_write_bytecode = True
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, Rig, say
+from rig import CONTROL, Rig, say, seconds
 
 # Only the flows that skip the payment break it, 45 s after their release.
 RULE = """rule noted {
@@ -41,16 +40,16 @@ with Rig() as rig:
     time.sleep(30)
     rig.await_ready(limit=60, path="steady")
     began, rig.members = time.time(), STAYING
-    with ThreadPoolExecutor(3 if os.environ.get("TOGETHER") and not CONTROL else 1) as pool:
+    with ThreadPoolExecutor(1 if CONTROL else 3) as pool:
         list(pool.map(remove, LEAVING))
     moved = time.time()
     time.sleep(55)
     rig.show_gaps()
     result = rig.check(app, "noted", after=began - 25, before=moved)
     cut = [report for report in rig.listed("reports") if not report["complete"]]
-    say({gap["reason"] for gap in rig.listed("gaps")}, app.warnings())
+    gaps = [gap for gap in rig.listed("gaps") if seconds(gap.get("to") or gap["from"]) > began - 25]
+    say({gap["reason"] for gap in gaps}, app.warnings())
 unreported = result["violations"] - result["reported"]
-print(
-    f"{unreported} of {result['violations']} violations have no report; {len(cut)} chains are cut"
-)
-sys.exit(1 if unreported or cut or result["false"] else 0)
+print(f"{unreported} of {result['violations']} violations have no report;", end=" ")
+print(f"{len(cut)} chains are cut; {len(gaps)} gaps")
+sys.exit(1 if unreported or cut or gaps or result["false"] else 0)
