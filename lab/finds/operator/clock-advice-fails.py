@@ -1,29 +1,29 @@
 #!/usr/bin/env python3
 """
 The wall clock is an hour ahead of the monotonic one, as after a suspend, while a JVM runs. `status`
-says to stop all monitors and start them again. Doing what it says must end the warning.
-CONTROL=1 has the JVM exit first.
+says to restart all monitors. Doing what it says, and no more, must end the warning.
+CONTROL=1 has the JVM exit first, whatever it says.
 """
 
 import sys
 
 sys.dont_write_bytecode = True
-import glob
 import os
+import re
 import time
+from unittest import mock
 
 os.environ.setdefault("MONITORS", "1")
-from later import restart_later
+from later import clock_ahead, give_up, restart_later
 from rig import CONTROL, PAID, Rig, say, seconds
 
 HOUR = 3600
 
 
-def behind():
-    rig.require_ready()
-    time.sleep(5)
-    distance = time.time() + HOUR - seconds(rig.status()["now"])
-    say(f"cluster time is {distance:.0f} s behind the monitors' clocks")
+def warning():
+    with mock.patch.dict(os.environ, clock_ahead(HOUR)):
+        lines = rig.run("status", quiet=True).text.splitlines()
+    return "".join(line for line in lines if "cluster time" in line)
 
 
 with Rig() as rig:
@@ -32,20 +32,16 @@ with Rig() as rig:
     rig.apply(PAID)
     app = rig.app("shop", 1000)
     time.sleep(3)
-    restart_later(rig, HOUR, only_clocks=True)
-    behind()
-    if CONTROL:
+    advice = warning() or give_up("there is no warning, so the run shows nothing")
+    say(advice)
+    idle = re.search(r"no monitored JVM has run for (\d+) s", advice)
+    if idle or CONTROL:
         app.exit()
-        time.sleep(13)
+        time.sleep(int(idle[1]) if idle else 15)
     restart_later(rig, HOUR, only_clocks=True)
-    behind()
-    os.environ.update(
-        LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-        FAKETIME=f"+{HOUR}",
-        FAKETIME_DONT_FAKE_MONOTONIC="1",
-        FAKETIME_FORCE_MONOTONIC_FIX="0",
-    )
-    lines = rig.run("status", quiet=True).text.splitlines()
-warning = "".join(line for line in lines if "cluster time" in line)
-print(warning or "there is no warning")
-sys.exit(1 if warning.endswith("right, stop all monitors and start them again") else 0)
+    rig.require_ready()
+    time.sleep(5)
+    behind = time.time() + HOUR - seconds(rig.status()["now"])
+    left = warning()
+print(f"cluster time is {behind:.0f} s behind;", left or "there is no warning")
+sys.exit(1 if left or abs(behind) > 5 else 0)

@@ -10,7 +10,7 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from later import give_up, restart_later
+from later import give_up, require_later, restart_later
 from rig import CONTROL, Rig, say, seconds
 
 RULE = """rule confirmed {
@@ -31,7 +31,7 @@ with Rig() as rig:
     app.exit()
     time.sleep(8)
     restart_later(rig, 2 * HOUR)
-    rig.require_ready()
+    require_later(rig, 2 * HOUR)
     time.sleep(15)
     rig.status()["rules"][0]["counts"]["triggers"] or give_up("no trigger was counted")
     say(rig.apply(RULE % "150m").text)

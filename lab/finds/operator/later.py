@@ -5,20 +5,35 @@ import os
 import sys
 import time
 
+from rig import seconds, until
+
 
 def give_up(why):
     sys.exit(print(why) or 2)
 
 
-def restart_later(rig, offset, between=lambda: None, only_clocks=False):
-    """Stops all monitors, and starts them with clocks that are `offset` seconds ahead."""
+def clock_ahead(offset):
+    """The environment of a process whose wall clock is `offset` seconds ahead."""
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or give_up("no libfaketime")
-    settings = {
+    return {
         "LD_PRELOAD": library[0],
         "FAKETIME": f"+{int(offset)}",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
+
+
+def require_later(rig, offset):
+    """Gives up unless the cluster is ready, and has checked up to `offset` seconds from now."""
+    rig.require_ready()
+    target = time.time() + offset - 10
+    if not until(lambda: seconds(rig.status()["checkedThrough"]) > target, 30):
+        give_up(f"the cluster's time has not moved by {offset} s, so the run shows nothing")
+
+
+def restart_later(rig, offset, between=lambda: None, only_clocks=False):
+    """Stops all monitors, and starts them with clocks that are `offset` seconds ahead."""
+    settings = clock_ahead(offset)
     rig.stop()
     between()
     for member in [] if only_clocks else rig.members:

@@ -10,7 +10,7 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from later import give_up, restart_later
+from later import give_up, require_later, restart_later
 from rig import CONTROL, PAID, Rig, say, until
 
 
@@ -32,9 +32,11 @@ with Rig() as rig:
     rig.run("nodes", "gone", "first")
     rig.apply(PAID.replace("3s", "4s"))
     restart_later(rig, 7200)
-    rig.require_ready()
+    require_later(rig, 7200)
     until(lambda: not states(rig), 15)
     say("two hours later:", states(rig))
+    if states(rig) and not CONTROL:
+        give_up("retention has not forgotten the node, so the run shows nothing")
     second = rig.app("second", 2000, f",spool={spool}")
     time.sleep(4)
     third = rig.app("third", 3000, f",spool={spool}")
