@@ -230,7 +230,13 @@ public final class Exchange {
       for (NodeMarks.Mark mark : stages.marks.ofRunningNodes(view)) {
         newest = Math.max(newest, mark.watermark());
       }
-      clock.startAt(Math.max(peers.medianWallClock(machine.wallClock()), newest));
+      long own = machine.wallClock();
+      stages
+          .intake
+          .startingTime()
+          .choose(
+              peers.medianWallClock(own), peers.wallClocks(own), newest, !Surroundings.isIdle(view))
+          .ifPresent(clock::startAt);
     } else if (clock.now() + clock.error() + TICK_MICROS < view.rosterTime()) {
       clock.startAt(view.rosterTime());
     }

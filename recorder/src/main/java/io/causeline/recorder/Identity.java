@@ -9,7 +9,7 @@ import io.causeline.wire.protocol.Frame;
  * @param keyPrint the fingerprint of its hash key
  */
 record Identity(String name, long token, long cluster, int node, long keyPrint) {
-  Frame.Hello hello(long oldestBatch, long unheardMicros, int planVersion, long earlierToken) {
+  Frame.Hello hello(long oldestBatch, long micros, int planVersion, long earlierToken) {
     return new Frame.Hello(
         name,
         token,
@@ -17,7 +17,7 @@ record Identity(String name, long token, long cluster, int node, long keyPrint) 
         node,
         oldestBatch,
         keyPrint,
-        unheardMicros,
+        micros,
         planVersion,
         earlierToken);
   }

@@ -168,9 +168,11 @@ final class Uplink {
   }
 
   private Frame.Hello hello() {
-    return source
-        .identity()
-        .hello(spool.oldest(), source.unheardMicros(), source.planVersion(), source.earlierToken());
+    Identity identity = source.identity();
+    ClusterClock clock = source.clock();
+    long time = clock == null || clock.samples() == 0 ? 0 : clock.now();
+    long micros = identity.node() == 0 ? source.unheardMicros() : time;
+    return identity.hello(spool.oldest(), micros, source.planVersion(), source.earlierToken());
   }
 
   private void handle(Call from, Frame frame, long now) throws IOException {

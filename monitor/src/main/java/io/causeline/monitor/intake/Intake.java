@@ -11,6 +11,7 @@ import io.causeline.monitor.leader.Pulse;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters.Count;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.store.FetchServer;
 import io.causeline.report.Gap;
@@ -59,6 +60,7 @@ public final class Intake implements FetchServer.Spools {
   private final Map<AgentLink, Session> sessions = new LinkedHashMap<>();
   private final Map<Integer, Session> byNode = new LinkedHashMap<>();
 
+  private final StartingTime startingTime;
   private boolean started;
 
   private static final class Session {
@@ -94,6 +96,12 @@ public final class Intake implements FetchServer.Spools {
     this.relay = relay;
     this.marks = marks;
     catalog = new CatalogWriter(around, thread);
+    startingTime = new StartingTime(around.monotonic());
+  }
+
+  /** It knows what the agents that were turned away have said of the time. */
+  public StartingTime startingTime() {
+    return startingTime;
   }
 
   public void received(AgentLink link, Frame frame) {
@@ -239,6 +247,9 @@ public final class Intake implements FetchServer.Spools {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
       return;
     }
+    if (!around.clock().known() && resumesARun(hello, around.ledger().unconfirmed())) {
+      startingTime.agentSays(hello.time());
+    }
     if (!started
         || !around.peers().inTouchFor(0)
         || lags(view)
@@ -263,11 +274,20 @@ public final class Intake implements FetchServer.Spools {
     }
   }
 
-  private void resume(Session session, Frame.Hello hello) {
-    View view = around.ledger().view();
+  private static boolean resumesARun(Frame.Hello hello, View view) {
+    NodeState node = nodeOf(hello, view);
+    return node != null && !NodeMarks.hasEnded(node);
+  }
+
+  /** Null if these monitors do not know the node that it resumes. */
+  private static @Nullable NodeState nodeOf(Frame.Hello hello, View view) {
     Integer id = view.nodeByRun().get(run(hello));
-    NodeState node = id == null || id != hello.node() ? null : view.node(id);
-    if (node == null || !isOfThisHistory(hello, view)) {
+    return id == null || id != hello.node() || !isOfThisHistory(hello, view) ? null : view.node(id);
+  }
+
+  private void resume(Session session, Frame.Hello hello) {
+    NodeState node = nodeOf(hello, around.ledger().view());
+    if (node == null) {
       refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
     } else {
       welcome(session, hello, node);

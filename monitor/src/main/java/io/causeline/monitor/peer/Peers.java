@@ -156,6 +156,13 @@ public final class Peers {
    * that bears this monitor's own clock out, it is the own one, which no message has delayed.
    */
   public long medianWallClock(long own) {
+    List<Long> readings = wallClocks(own);
+    long median = readings.get((readings.size() - 1) / 2);
+    return own >= median && own - median <= DELAY_MICROS_MAX ? own : median;
+  }
+
+  /** The members' wall clocks, earliest first. */
+  public List<Long> wallClocks(long own) {
     long now = monotonic.getAsLong();
     List<Long> readings = new ArrayList<>(List.of(own));
     for (Peer peer : heard.values()) {
@@ -164,8 +171,7 @@ public final class Peers {
       }
     }
     readings.sort(null);
-    long median = readings.get((readings.size() - 1) / 2);
-    return own >= median && own - median <= DELAY_MICROS_MAX ? own : median;
+    return readings;
   }
 
   /** The other members that are live, in the members' order. */

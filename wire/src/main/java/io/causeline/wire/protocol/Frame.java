@@ -21,7 +21,7 @@ public sealed interface Frame {
    * @param node from an earlier {@link Welcome}, else 0
    * @param oldestBatch the first batch that the agent can still send
    * @param keyPrint the fingerprint of the agent's hash key; 0 if it has none
-   * @param unheardMicros for how long a new node's events may have gone unrecorded
+   * @param micros for a new node, {@link #unheardMicros}; for one that resumes, its {@link #time}
    * @param planVersion the latest that the node has recorded under; 0 if there is none
    * @param earlierToken that of the node whose place a new one takes; 0 if there is none
    */
@@ -32,10 +32,24 @@ public sealed interface Frame {
       int node,
       long oldestBatch,
       long keyPrint,
-      long unheardMicros,
+      long micros,
       int planVersion,
       long earlierToken)
-      implements Frame {}
+      implements Frame {
+
+    /** For how long a new node's events may have gone unrecorded. */
+    public long unheardMicros() {
+      return node == 0 ? micros : 0;
+    }
+
+    /**
+     * The time by the agent's own count. It lies decades back if the agent has none, or is of a
+     * release before 0.4.1.
+     */
+    public long time() {
+      return node == 0 ? 0 : micros;
+    }
+  }
 
   /**
    * Accepts a node.

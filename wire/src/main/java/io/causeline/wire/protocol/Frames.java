@@ -167,7 +167,7 @@ public final class Frames {
       out.writeInt(hello.node());
       out.writeLong(hello.oldestBatch());
       out.writeLong(hello.keyPrint());
-      out.writeLong(hello.unheardMicros());
+      out.writeLong(hello.micros());
       out.writeInt(hello.planVersion());
       out.writeLong(hello.earlierToken());
     } else if (frame instanceof Frame.Welcome welcome) {
