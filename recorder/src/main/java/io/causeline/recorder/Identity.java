@@ -11,14 +11,6 @@ import io.causeline.wire.protocol.Frame;
 record Identity(String name, long token, long cluster, int node, long keyPrint) {
   Frame.Hello hello(long oldestBatch, long micros, int planVersion, long earlierToken) {
     return new Frame.Hello(
-        name,
-        token,
-        cluster,
-        node,
-        oldestBatch,
-        keyPrint,
-        micros,
-        planVersion,
-        earlierToken);
+        name, token, cluster, node, oldestBatch, keyPrint, micros, planVersion, earlierToken);
   }
 }

@@ -39,7 +39,18 @@ final class SlowWorkers {
 
   private long loadedAt = Long.MIN_VALUE / 2;
 
-  private record Rest(int times, long micros, long until) {}
+  private record Rest(int times, long micros, long until) {
+    /**
+     * Workers that pass through a fault of their own look loaded for a moment. So a long rest ends
+     * like a short one if the others turn out to carry its share with ease.
+     */
+    Rest amongIdleOthers(long now) {
+      long rested = now - (until - micros);
+      boolean ends =
+          now < until && times <= SHORT_RESTS && rested >= REST_MICROS && rested < Timing.PROMISE;
+      return ends ? new Rest(times, rested, now) : this;
+    }
+  }
 
   /** Takes the slow workers out of {@code fit}. {@code load} is the median worker's. */
   void remove(List<String> workers, Map<String, Standing> fit, int load, Strain strain, long now) {
@@ -65,6 +76,9 @@ final class SlowWorkers {
     boolean late = strain != Strain.IDLE && strain != Strain.CURRENT;
     long patience =
         strain == Strain.OVERLOADED ? Timing.NODE_SILENT : idle ? 0 : Timing.AGENT_RESENDS;
+    if (idle && load <= IDLE_PERCENT && !late) {
+      rests.replaceAll((name, rest) -> rest.amongIdleOthers(now));
+    }
     // One that is saturated with no share at all has not got over its fault.
     rests.replaceAll(
         (name, rest) ->

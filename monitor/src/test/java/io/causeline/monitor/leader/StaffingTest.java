@@ -105,6 +105,29 @@ class StaffingTest {
   }
 
   @Test
+  void aRestIsShortIfTheOthersOnlySeemedToBeUnderLoad() {
+    List.of("a", "b", "c").forEach(name -> stands(name, 50));
+    after(1);
+    ALL.forEach(name -> stands(name, name.equals("b") ? 100 : 0));
+    assertThat(after(4)).doesNotContain("b");
+    strain = Staffing.Strain.CURRENT;
+    stands("b", 0);
+    assertThat(after(3)).doesNotContain("b");
+    assertThat(after(1)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aLongRestOutlastsALullThatComesLater() {
+    ALL.forEach(name -> stands(name, name.equals("b") ? 100 : 45));
+    assertThat(after(4)).doesNotContain("b");
+    strain = Staffing.Strain.CURRENT;
+    stands("b", 0);
+    after(10);
+    ALL.forEach(name -> stands(name, 0));
+    assertThat(after(60)).doesNotContain("b");
+  }
+
+  @Test
   void aMonitorJoinsLaterWhileTheOthersAreCatchingUp() {
     strain = Staffing.Strain.CATCHING_UP;
     live.remove("c");
