@@ -11,6 +11,17 @@ No test saw it, since all the tests' authorities had one name. [The fix of kept-
 
 **Tests.** `MonitorTest.anAgentOfANewAuthorityGetsInWithNoRestart`, seen failing. **Cost.** None.
 
-**Still open.** In two of three later runs of `lab/finds/run ops-2`, the ledger had no leader for 26 s once the old authority was out. That time was a gap, and every violation was reported. The script is expected to fail.
-By the logs, the monitors' connections still had the old certificates and all ended within 3 s, and the ledger came back only by regrouping. Why it did not simply connect again is not known.
-Left to try: have a monitor make its connections anew, one at a time, when its own certificate changes.
+## The ledger then stopped for 26 s
+
+**How it showed.** In two of three later runs of `lab/finds/run ops-2`, the ledger had no leader for 26 s once the old authority was out. That time was a gap, and every violation was reported.
+
+| Cause | Fix |
+|---|---|
+| The ledger's connections kept the certificate that they were made with, so all were refused within 5 s. Ratis keeps a connection whose calls are refused | A monitor makes them anew when its certificate changes (`Renewal`). It first calls itself with the new one, so that a bad certificate, or one whose key has not been copied yet, costs no connection |
+| Ratis has one TLS context for a whole life, so a new connection resumed its session, and showed the old certificate again. Only the new lives of a regrouping got out of that | The ledger's clients keep no sessions |
+
+The first fix alone made it worse, with 35 s in the one run, which is how the second cause was found. Probably the runs that passed had elected a monitor with no session to resume.
+
+**Test.** `RenewalTest`, seen failing without either fix.
+
+**Cost.** Each connection of the ledger has a full handshake. The connections on the other ports still end when the old authority goes, and are made again at once.

@@ -28,4 +28,4 @@ So a single replacement does not wait. In a cluster of one or two, the successor
 
 **Cost.** Replacing a lone monitor whose disk is full can lose its records and checkpoints, under a gap.
 
-**What is left.** `monitors remove` takes a monitor out at once, as its page says, so three of those in a row still lose records, under a gap.
+`monitors remove` had the same fault: [ops-6b](ops-6b-removed-together.md).

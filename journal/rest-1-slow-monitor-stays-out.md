@@ -1,12 +1,17 @@
-# rest-1: a monitor that was slow gets its share back late (open)
+# rest-1: a monitor that was slow stayed out for two minutes
 
 **Found by** the seeded simulation, seed 8308535.
 
-**How it shows.** Three monitors are very slow, and one stays so for 7 s. It is taken out as it recovers, and has no share 12 s later, when the simulation wants all five at work.
-No answer is wrong or late, and the slow time has no gap.
+**How it showed.** Three monitors of an idle cluster were very slow, and one stayed so for 7 s. It was taken out, and had no share 12 s later, when the simulation wants all five at work.
+No answer was wrong or late, and the slow time had no gap.
 
-**Cause.** By the trace and the code, `SlowWorkers` lets a monitor rest before it may join again, since each change moves partitions.
+**Cause.** A slow monitor rests for 4 s if the others are idle, and for 2 minutes if three were lately under load. A load is measured over 2 s, so on their way to saturation the three slow ones looked loaded.
+The first guess was that the rest is simply too long.
 
-No fix was tried. A shorter rest would bring a monitor that is still slow back sooner, and every verdict waits for it.
+**Fix.** A long rest ends if, from its 4th to its 10th second, checking is up to date and the others have been idle for 5 s, though they carry its share. From the fifth rest on it does not.
 
-**Test.** `lab/finds/run rest-1`, expected to fail.
+**Not chosen.** Leaving out of the count the workers that were lately saturated. That count also says how soon a worker is taken out, and a hiccup under real load would then move partitions.
+
+**Tests.** Two cases of `StaffingTest`, of which the first was seen failing, and `lab/finds/run rest-1`.
+
+**Cost.** A weak machine is tried again sooner if the load ends just as it is taken out.

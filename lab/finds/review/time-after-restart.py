@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """K16b: all five monitors restart under a running application, three of them with wall clocks that
 were stepped by STEP (+1h). The cluster's time must go on as before, and the gaps must stay near the
-outage. CONTROL=1 leaves the clocks alone. K16c sets REBOOT=1: the machines have also rebooted."""
+outage. CONTROL=1 leaves the clocks alone. K16c sets REBOOT=1: the machines have also rebooted.
+K16d also sets ALL=1: all five clocks were stepped."""
 
 import glob
 import os
@@ -44,7 +45,7 @@ with Cluster() as cluster:
         for note in Path(cluster.dir).glob("monitor-*/time"):
             note.write_text("an-earlier-boot " + note.read_text().split(" ", 1)[1])
     cluster.start(0, 1, 2, environment=None if CONTROL else STEPPED)
-    cluster.start(3, 4)
+    cluster.start(3, 4, environment=STEPPED if os.environ.get("ALL") and not CONTROL else None)
     cluster.require_ready()
     up = time.time()
     time.sleep(25)
