@@ -119,6 +119,126 @@ object HesitantApp {
     }
   }
 
+  class Deferral(stash: Stash) extends Runnable {
+    def run(): Unit = stash.stash()
+  }
+
+  class Postponer(actor: Lender) {
+    def guard(): Guard = new Guard(() => actor.postpone())
+  }
+
+  abstract class Opens extends Actor with Stash {
+    def work(note: Note): Unit
+    def receive: Receive = {
+      case note: Note if note.is("open") => unstashAll(); context.become { case _ => opened.release() }
+      case note: Note => work(note)
+    }
+  }
+
+  class Lender extends Actor with Stash {
+    private val guard = new Postponer(this).guard()
+    def postpone(): Unit = stash()
+    def receive: Receive = {
+      case note: Note if note.is("open") => unstashAll(); context.become { case _ => opened.release() }
+      case _ => block(); guard.refuse()
+    }
+  }
+
+  def byName(name: String): Props = Props(name match {
+    case "stashes-through-helper" => new Lender
+    case "stashes-through-named-class" => new ByNamedClass
+    case "stashes-through-new-class" => new ByNewClass
+    case "stashes-through-itself" => new ByItself
+    case "stashes-through-name" => new ByName
+    case "stashes-through-old-name" => new ByOldName
+    case "stashes-through-jdk" => new ByJdk
+    case "stashes-through-table" => new ByTable
+    case "stashes-through-recovery" => new ByRecovery
+    case "handles-through-library" => new Bystander
+  })
+
+  class ByNamedClass extends Opens {
+    private val guard = new Guard(new Deferral(this))
+    def work(note: Note): Unit = { block(); guard.refuse() }
+  }
+
+  class NewDeferral(stash: Stash) extends Runnable {
+    def run(): Unit = stash.stash()
+  }
+
+  class ByNewClass extends Opens {
+    def work(note: Note): Unit = { block(); new Guard(new NewDeferral(this)).refuse() }
+  }
+
+  class ByItself extends Opens with Runnable {
+    private val guard = new Guard(this)
+    def run(): Unit = stash()
+    def work(note: Note): Unit = { block(); guard.refuse() }
+  }
+
+  class ByName extends Opens {
+    def work(note: Note): Unit = { block(); new java.beans.Statement(this, "stash", null).execute() }
+  }
+
+  class ByOldName extends Opens {
+    private val call = new java.beans.Statement(this, "stash", null)
+    def work(note: Note): Unit = { block(); call.execute() }
+  }
+
+  class ByJdk extends Opens {
+    private val later: java.util.function.Consumer[Note] = _ => stash()
+    def work(note: Note): Unit = { block(); java.util.Optional.of(note).ifPresent(later) }
+  }
+
+  class ByTable extends Opens {
+    private val handlers = Map[Boolean, Note => Unit](true -> (_ => stash()))
+    def work(note: Note): Unit = handlers(block())(note)
+  }
+
+  class ByRecovery extends Opens {
+    private val later: PartialFunction[Throwable, Unit] = { case _ => stash() }
+    def work(note: Note): Unit = Try { block(); sys.error("refused") }.recover(later)
+  }
+
+  /** It calls a library, and logs itself. Only a child of its own has a callback that stashes. */
+  class Bystander extends Actor with Stash with AutoCloseable {
+    private val guard = new Guard(() => ())
+    def child(): Props = Props(new ByNamedClass)
+    def postpone(): Unit = stash()
+    def close(): Unit = ()
+    def receive: Receive = {
+      case note: Note if note.is("open") => opened.release()
+      case note: Note if note.is("handles-through-library") =>
+        block()
+        org.slf4j.LoggerFactory.getLogger(getClass).debug("{}", this)
+        guard.refuse()
+      case _ => postpone()
+    }
+  }
+
+  /** A command handler with a class of its own, which no library calls. */
+  class Commands extends ((String, Note) => Effect[String, String]) {
+    def apply(state: String, note: Note): Effect[String, String] =
+      if (note.is("open")) { opened.release(); Effect.none }
+      else if (note.is("handles-in-named-function")) { block(); new Guard(() => ()).refuse(); Effect.none }
+      else Effect.stash()
+  }
+
+  /** Its stash and its library are given to it by another class. */
+  object Wired {
+    def apply(stash: StashBuffer[Note], held: Array[Note], guard: Guard): Behavior[Note] = Behaviors.receiveMessage {
+      case note if note.is("open") => stash.unstashAll(Behaviors.receiveMessage { _ => opened.release(); Behaviors.same })
+      case note => held(0) = note; block(); guard.refuse(); Behaviors.same
+    }
+  }
+
+  object Wiring {
+    def apply(): Behavior[Note] = Behaviors.withStash(1) { stash =>
+      val held = new Array[Note](1)
+      Wired(stash, held, new Guard(() => stash.stash(held(0))))
+    }
+  }
+
   class Chained extends Actor with Stash {
     private def waiting: Receive = {
       case note: Note if note.is("open") => unstashAll(); context.become { case _ => opened.release() }
@@ -138,11 +258,15 @@ object HesitantApp {
   }
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
-    val threads = "pekko.actor.default-dispatcher.fork-join-executor { parallelism-min = 32, parallelism-max = 32 }"
+    val threads = "pekko.actor.default-dispatcher.fork-join-executor { parallelism-min = 40, parallelism-max = 40 }"
     val system = ActorSystem("hesitant", Scene.config(threads))
-    val typedNames = "stashes-typed|.*-(interface|function|set-up|busy)"
+    val typedNames = "stashes-typed|.*-(interface|by-function|set-up|busy)"
     val actors = arguments.toList.map { name =>
       if (name.matches(typedNames)) system.spawn(typed, name).toClassic
+      else if (name.endsWith("named-function"))
+        system.spawn(EventSourcedBehavior[Note, String, String](PersistenceId.ofUniqueId(name), "", new Commands, (_, event) => event), name).toClassic
+      else if (name.endsWith("wiring")) system.spawn(Wiring(), name).toClassic
+      else if (name.contains("through")) system.actorOf(byName(name), name)
       else if (name.endsWith("persistent")) system.spawn(persistent(name), name).toClassic
       else if (name.endsWith("library")) system.actorOf(Props(new Guarded), name)
       else if (name.endsWith("guard")) system.actorOf(Props(new Chained), name)

@@ -12,9 +12,10 @@ object StuckApp {
     val system = ActorSystem("stuck", Scene.config(""))
     val (go, done) = (new Semaphore(0), new Semaphore(0))
     val actor = system.spawnAnonymous(Behaviors.withStash[Note](1) { stash =>
+      val hidden = Array[AnyRef](stash)
       Behaviors.receiveMessage { note =>
         if (note.is("open")) stash.unstashAll(Behaviors.receiveMessage { _ => done.release(); Behaviors.same })
-        else { go.acquire(); new java.beans.Statement(stash, "stash", Array[AnyRef](note)).execute(); done.release(); Behaviors.same }
+        else { go.acquire(); new java.beans.Statement(hidden(0), "stash", Array[AnyRef](note)).execute(); done.release(); Behaviors.same }
       }
     })
     actor ! Note.root("early")

@@ -9,8 +9,12 @@ final class ClassFiles {
 
   /** Empty if the class has no file, or it cannot be read. */
   static byte[] of(Class<?> type) {
-    String file = "/" + type.getName().replace('.', '/') + ".class";
-    try (InputStream in = type.getResourceAsStream(file)) {
+    return of(type.getName().replace('.', '/'), type);
+  }
+
+  /** The same for a class that another names. */
+  static byte[] of(String internalName, Class<?> user) {
+    try (InputStream in = user.getResourceAsStream("/" + internalName + ".class")) {
       return in == null ? new byte[0] : in.readAllBytes();
     } catch (IOException unreadable) {
       return new byte[0];

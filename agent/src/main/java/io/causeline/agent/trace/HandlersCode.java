@@ -16,25 +16,27 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Finds the methods that a handler's calls may run. It reads the classes that name the framework,
- * and those in the handler's own package. Any other is a library's, which neither stashes nor
- * sends.
+ * or a class on the stack, and those in the handler's own package. Any other is a library's, which
+ * stashes or sends only through {@link Callbacks} and {@link Loans}.
  */
 final class HandlersCode {
-  private static final String ANONYMOUS = ".*\\$(\\$anon.*|\\d+)";
+  private static final Pattern ANONYMOUS = Pattern.compile(".*\\$(\\$anon.*|\\d+)");
   private static final Pattern UNNAMED_PART = Pattern.compile("\\$(\\$+anon.*|\\d.*)?$");
   private static final List<String> FOREIGN = List.of("jdk.", "sun.", "io.causeline.agent.");
 
   private final List<Class<?>> loaded = new ArrayList<>();
   private final Map<String, Class<?>> onStack = new LinkedHashMap<>();
   private final Set<String> nests = new HashSet<>();
+  private final Map<String, List<Class<?>>> byNest = new HashMap<>();
+  private final Map<String, String> texts = new HashMap<>();
   private final Map<Class<?>, Optional<ClassNode>> read = new HashMap<>();
   private final Map<String, Optional<Class<?>>> byName = new HashMap<>();
 
@@ -60,7 +62,8 @@ final class HandlersCode {
 
   static boolean mayBeOwn(String className) {
     return Framework.belowRoot(className).isEmpty()
-        && !Framework.isPlatform(className)
+        // That package calls listeners and methods by name, as other libraries do.
+        && (!Framework.isPlatform(className) || className.startsWith("java.beans."))
         && !Framework.startsWithAny(className, FOREIGN);
   }
 
@@ -88,48 +91,65 @@ final class HandlersCode {
 
   /** The methods of an anonymous class, which whoever is given its object may call. */
   List<MethodNode> bodiesOfFunction(String internalName) {
-    return internalName.matches(ANONYMOUS) ? methodsOf(load(internalName)).toList() : List.of();
+    return isAnonymous(internalName) ? methodsOf(load(internalName)).toList() : List.of();
   }
 
-  /** Every instruction of the classes on the stack. */
+  static boolean isAnonymous(String className) {
+    return ANONYMOUS.matcher(className).matches();
+  }
+
+  Stream<Class<?>> onStack() {
+    return onStack.values().stream();
+  }
+
+  /** The classes on the stack, with their anonymous classes and companions. */
+  List<Class<?>> nestedOnStack() {
+    return onStack().flatMap(this::nestOf).distinct().toList();
+  }
+
+  Stream<Class<?>> nestOf(Class<?> type) {
+    if (byNest.isEmpty()) {
+      byNest.putAll(loaded.stream().collect(Collectors.groupingBy(it -> named(it.getName()))));
+    }
+    return Stream.concat(
+        Stream.of(type), byNest.getOrDefault(named(type.getName()), List.of()).stream());
+  }
+
+  Stream<Class<?>> subclassesOf(Class<?> type) {
+    return loaded.stream().filter(type::isAssignableFrom);
+  }
+
+  Stream<Class<?>> inHandlersPackage() {
+    return loaded.stream().filter(this::isInHandlersPackage);
+  }
+
   Stream<AbstractInsnNode> stepsOnStack() {
-    return loaded.stream()
-        .filter(this::isNestedOnStack)
+    return stepsOf(nestedOnStack());
+  }
+
+  Stream<AbstractInsnNode> stepsOf(List<Class<?>> classes) {
+    return classes.stream()
         .flatMap(this::methodsOf)
         // Scala lists all of a class's lambdas in a method that restores serialized ones.
         .filter(method -> !method.name.equals("$deserializeLambda$"))
         .flatMap(method -> Stream.of(method.instructions.toArray()));
   }
 
-  /** Every lambda of those classes. Any of them may have been made earlier. */
-  List<InvokeDynamicInsnNode> lambdasOnStack() {
-    return stepsOnStack()
-        .filter(InvokeDynamicInsnNode.class::isInstance)
-        .map(InvokeDynamicInsnNode.class::cast)
-        .toList();
-  }
-
-  /** The public methods of the anonymous classes beside them, which are no actors or behaviors. */
-  List<MethodNode> listenersOnStack() {
-    return loaded.stream()
-        .filter(type -> isNestedOnStack(type) && type.getName().matches(ANONYMOUS))
-        .filter(type -> ancestors(type).noneMatch(HandlersCode::takesMessages))
-        .flatMap(this::methodsOf)
-        .filter(method -> Modifier.isPublic(method.access) && !Modifier.isStatic(method.access))
-        .toList();
-  }
-
-  private static boolean takesMessages(Class<?> type) {
-    return Framework.owns(type) || type.getName().equals("scala.PartialFunction");
+  boolean isRead(Class<?> type) {
+    return mayBeOwn(type.getName()) && read.computeIfAbsent(type, this::parse).isPresent();
   }
 
   /** Whether it is a library's class, whose code is not followed. */
   boolean isUnread(String name) {
-    Class<?> type = load(name);
-    return type != null
-        && !type.isArray()
-        && mayBeOwn(type.getName())
-        && read.computeIfAbsent(type, this::parse).isEmpty();
+    Class<?> type = mayBeOwn(name.replace('/', '.')) ? load(name) : null;
+    return type != null && !type.isArray() && !isRead(type);
+  }
+
+  /** Whether it calls an abstract method of the application's. */
+  boolean isAbstract(MethodInsnNode call) {
+    return ancestors(load(call.owner))
+        .flatMap(this::methodsOf)
+        .anyMatch(method -> Modifier.isAbstract(method.access) && method.name.equals(call.name));
   }
 
   boolean isA(String internalName, String supertype) {
@@ -138,8 +158,9 @@ final class HandlersCode {
     return type != null && above != null && above.isAssignableFrom(type);
   }
 
-  boolean isOrExtendsFrameworks(String internalName) {
-    return ancestors(load(internalName)).anyMatch(Framework::owns);
+  boolean isFrameworks(MethodInsnNode call, Pattern names) {
+    return names.matcher(call.name).matches()
+        && ancestors(load(call.owner)).anyMatch(Framework::owns);
   }
 
   /** Whether it lies in the same named class as one on the stack. */
@@ -152,7 +173,7 @@ final class HandlersCode {
     return className.contains("$") ? UNNAMED_PART.matcher(className).replaceFirst("") : className;
   }
 
-  private List<MethodNode> inherited(@Nullable Class<?> type, MethodInsnNode call) {
+  List<MethodNode> inherited(@Nullable Class<?> type, MethodInsnNode call) {
     return ancestors(type)
         .flatMap(this::methodsOf)
         .filter(
@@ -171,7 +192,7 @@ final class HandlersCode {
   }
 
   /** The class, its superclasses, and then their interfaces. */
-  private static Stream<Class<?>> ancestors(@Nullable Class<?> type) {
+  static Stream<Class<?>> ancestors(@Nullable Class<?> type) {
     List<Class<?>> all = new ArrayList<>();
     for (Class<?> at = type; at != null; at = at.getSuperclass()) {
       all.add(at);
@@ -182,27 +203,60 @@ final class HandlersCode {
     return all.stream();
   }
 
-  private Stream<MethodNode> methodsOf(@Nullable Class<?> type) {
+  Stream<MethodNode> methodsOf(@Nullable Class<?> type) {
     return type == null || !mayBeOwn(type.getName())
         ? Stream.of()
         : read.computeIfAbsent(type, this::parse).stream().flatMap(it -> it.methods.stream());
   }
 
+  /** Whether a class file refers to this class. */
+  static boolean names(String text, Class<?> type) {
+    String name = Type.getInternalName(type);
+    return text.contains("L" + name + ";") || text.contains("\0" + (char) name.length() + name);
+  }
+
+  boolean namesClassOnStack(Class<?> type) {
+    return onStack().filter(this::isInHandlersPackage).anyMatch(it -> names(textOf(type), it));
+  }
+
+  private boolean isInHandlersPackage(Class<?> type) {
+    return type.getPackageName().equals(handler.getPackageName());
+  }
+
+  /** Its class file, a character for each byte. */
+  String textOf(Class<?> type) {
+    return textOf(Type.getInternalName(type), type);
+  }
+
+  /** The same with no need to load the class. */
+  String textOf(String internalName) {
+    return textOf(internalName, handler);
+  }
+
+  private String textOf(String internalName, Class<?> user) {
+    String known = texts.getOrDefault(internalName, "");
+    if (known.isEmpty()) {
+      known = new String(ClassFiles.of(internalName, user), ISO_8859_1);
+      texts.put(internalName, known);
+    }
+    return known;
+  }
+
   private Optional<ClassNode> parse(Class<?> type) {
-    byte[] file = ClassFiles.of(type);
-    String text = new String(file, ISO_8859_1);
-    if (file.length == 0
-        || !(type.getPackageName().equals(handler.getPackageName())
+    String text = textOf(type);
+    if (text.isEmpty()
+        || !(isInHandlersPackage(type)
             || text.contains("org/apache/pekko/")
-            || text.contains("akka/"))) {
+            || text.contains("akka/")
+            || namesClassOnStack(type))) {
       return Optional.empty();
     }
     ClassNode parsed = new ClassNode();
-    new ClassReader(file).accept(parsed, ClassReader.SKIP_FRAMES);
+    new ClassReader(text.getBytes(ISO_8859_1)).accept(parsed, ClassReader.EXPAND_FRAMES);
     return Optional.of(parsed);
   }
 
-  private @Nullable Class<?> load(String internalName) {
+  @Nullable Class<?> load(String internalName) {
     return byName.computeIfAbsent(internalName.replace('/', '.'), this::find).orElse(null);
   }
 

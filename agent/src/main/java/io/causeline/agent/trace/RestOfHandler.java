@@ -9,11 +9,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
@@ -47,14 +44,11 @@ final class RestOfHandler {
           "\\$qmark.*|ask.*|pipe.*|spawn.*|actorOf|stop|publish|persist.*|unstash.*"
               + "|start\\w*Timer\\w*|schedule.*|.*[rR]eply|run(With|Foreach|Fold)?");
 
-  /** The framework's methods that keep a function for a later message. */
-  private static final Pattern KEEPS =
-      Pattern.compile("receive.*|become|match.*|on(Any)?(Message|Signal|Command|Event).*");
-
   private record Place(MethodNode method, AbstractInsnNode step) {}
 
   private final List<StackTraceElement> stack;
   private final HandlersCode code;
+  private final Makings makings;
   private final Set<AbstractInsnNode> reached = new HashSet<>();
 
   /** Where a partial function on the stack calls its default. */
@@ -63,10 +57,18 @@ final class RestOfHandler {
   private final Set<String> called = new HashSet<>();
   private final Deque<Place> next = new ArrayDeque<>();
 
+  /** Whether the question is about a stash that the actor has, which its helpers may reach. */
+  private boolean seeksStash;
+
+  // Most handlers need neither.
+  private @Nullable Callbacks callbacks;
+  private @Nullable Loans loans;
+
   /** The stack is one that {@link #framesOf} has given, and is not empty. */
   RestOfHandler(List<StackTraceElement> stack, Class<?>[] loaded) {
     this.stack = stack;
     code = new HandlersCode(stack, loaded);
+    makings = new Makings(code);
   }
 
   /** A handler's part of its thread's stack, innermost first. Empty outside the application. */
@@ -93,13 +95,16 @@ final class RestOfHandler {
    * @param hasStash whether another of the actor's handlers, which may get the message next, could
    */
   boolean mayStash(boolean hasStash) {
+    seeksStash = hasStash;
     return isIn(STASHES)
         || (hasStash
             && (isInGuard() || code.stepsOnStack().anyMatch(RestOfHandler::keepsStashEffect)))
+        || stack.stream().anyMatch(frame -> hasBorrowedStash(frame.getClassName()))
         || mayReach(
             call ->
                 STASHES.matcher(call.name).matches()
                     || reflects(call)
+                    || hasBorrowedStash(call.owner)
                     || (hasStash && handsOn(call)),
             this::tells);
   }
@@ -107,7 +112,8 @@ final class RestOfHandler {
   boolean maySend() {
     return isIn(TELLS)
         || mayReach(
-            call -> tells(call) || isFrameworks(call, ACTS) || usesFuture(call), call -> false);
+            call -> tells(call) || code.isFrameworks(call, ACTS) || usesFuture(call),
+            call -> false);
   }
 
   private boolean isIn(Pattern names) {
@@ -117,6 +123,29 @@ final class RestOfHandler {
   private static boolean reflects(MethodInsnNode call) {
     return call.name.startsWith("invoke")
         && call.owner.matches("java/lang/(reflect/Method|invoke/MethodHandle)");
+  }
+
+  private boolean hasBorrowedStash(String className) {
+    return lentTo(className).stream()
+        .flatMap(HandlersCode::ancestors)
+        .anyMatch(type -> Framework.nameOf(type).matches(".*\\.Stash(Support|Buffer)"));
+  }
+
+  private List<Class<?>> lentTo(String className) {
+    if (!seeksStash || !code.isUnread(className)) {
+      return List.of();
+    } else if (loans == null) {
+      loans = new Loans(code, callbacks().classes());
+    }
+    return loans.to(className);
+  }
+
+  private Callbacks callbacks() {
+    if (callbacks == null) {
+      callbacks =
+          new Callbacks(code, makings, seeksStash ? Circle.around(code) : code.nestedOnStack());
+    }
+    return callbacks;
   }
 
   /** Whether an interceptor, or a partial function that does not apply, passes the message on. */
@@ -142,7 +171,7 @@ final class RestOfHandler {
 
   /** A persistent behavior stashes by returning an effect, which it may have made long before. */
   private static boolean keepsStashEffect(AbstractInsnNode step) {
-    AbstractInsnNode use = useOf(step);
+    AbstractInsnNode use = Makings.useOf(step);
     return step instanceof MethodInsnNode call
         && STASHES.matcher(call.name).matches()
         && call.owner.contains("Effect")
@@ -151,16 +180,12 @@ final class RestOfHandler {
   }
 
   private boolean tells(MethodInsnNode call) {
-    return isFrameworks(call, TELLS);
+    return code.isFrameworks(call, TELLS);
   }
 
   private static boolean usesFuture(MethodInsnNode call) {
     return call.owner.matches(
         "(scala|java/util)/concurrent/(\\w*(Future|Promise|Stage|Await|Execut)[\\w$]*)");
-  }
-
-  private boolean isFrameworks(MethodInsnNode call, Pattern names) {
-    return names.matcher(call.name).matches() && code.isOrExtendsFrameworks(call.owner);
   }
 
   private boolean mayReach(Predicate<MethodInsnNode> sought, Predicate<MethodInsnNode> endsPath) {
@@ -177,8 +202,9 @@ final class RestOfHandler {
           continue;
         }
         follow(call);
-      } else if (at.step instanceof InvokeDynamicInsnNode lambda && !isKept(lambda)) {
-        enter(lambda);
+      }
+      if (!makings.bodiesOf(at.step).isEmpty() && !makings.isKept(at.step)) {
+        enterFunction(at.step);
       }
       goOn(at.method, at.step);
     }
@@ -276,21 +302,13 @@ final class RestOfHandler {
     reach(method, method.instructions.getFirst());
   }
 
-  private void enter(InvokeDynamicInsnNode lambda) {
-    if (lambda.bsmArgs.length > 1 && lambda.bsmArgs[1] instanceof Handle body) {
-      // It stands alone, so that a method reference is judged as the call that it is.
-      MethodNode caller = new MethodNode(0, "", "()V", null, null);
-      boolean virtual =
-          body.getTag() == Opcodes.H_INVOKEVIRTUAL || body.getTag() == Opcodes.H_INVOKEINTERFACE;
-      int opcode = virtual ? Opcodes.INVOKEVIRTUAL : Opcodes.INVOKESTATIC;
-      caller.visitMethodInsn(opcode, body.getOwner(), body.getName(), body.getDesc(), false);
-      enter(caller);
-    }
+  private void enterFunction(AbstractInsnNode making) {
+    makings.bodiesOf(making).forEach(this::enter);
   }
 
   private void follow(MethodInsnNode call) {
-    if (call.name.equals("<init>") && !isKept(call)) {
-      code.bodiesOfFunction(call.owner).forEach(this::enter);
+    if (seeksStash && isPlatforms(call.owner)) {
+      enterOlderFunctions(call);
     }
     boolean virtual =
         call.getOpcode() == Opcodes.INVOKEVIRTUAL || call.getOpcode() == Opcodes.INVOKEINTERFACE;
@@ -299,75 +317,41 @@ final class RestOfHandler {
     }
     code.targetsOf(call, virtual).forEach(this::enter);
     enterCallbacksIfUnread(call.owner);
-    if (isFrameworks(call, MOVES)) {
+    if (code.isFrameworks(call, MOVES)) {
       code.stepsOnStack()
           .filter(this::makesTransitionHandler)
           .toList()
           .forEach(this::enterFunction);
     }
-    if (call.getOpcode() == Opcodes.INVOKEINTERFACE) {
-      for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
-        if (call.name.startsWith(lambda.name)
-            && code.isA(Type.getReturnType(lambda.desc).getInternalName(), call.owner)
-            && isStored(lambda)) {
-          enter(lambda);
-        }
+    if (call.getOpcode() == Opcodes.INVOKEINTERFACE || (virtual && code.isAbstract(call))) {
+      callbacks().ofInterface(call).forEach(this::enter);
+    }
+  }
+
+  private static boolean isPlatforms(String internalName) {
+    return Framework.isPlatform(internalName.replace('/', '.'));
+  }
+
+  private void enterOlderFunctions(MethodInsnNode call) {
+    for (String type : Callbacks.olderFunctionsOf(call)) {
+      if (called.add(type)) {
+        callbacks().ofFunction(type).forEach(this::enter);
       }
     }
   }
 
   private boolean makesTransitionHandler(AbstractInsnNode step) {
-    return useOf(step) instanceof MethodInsnNode use && use.name.equals("onTransition");
+    return Makings.useOf(step) instanceof MethodInsnNode use && use.name.equals("onTransition");
   }
 
-  private void enterFunction(AbstractInsnNode making) {
-    if (making instanceof InvokeDynamicInsnNode lambda) {
-      enter(lambda);
-    } else if (making instanceof MethodInsnNode constructor) {
-      code.bodiesOfFunction(constructor.owner).forEach(this::enter);
-    }
-  }
-
-  /** A library may call any function that the actor could have given it earlier. */
   private void enterCallbacksIfUnread(String className) {
-    if (!code.isUnread(className) || !called.add("callbacks")) {
+    if (!code.isUnread(className)) {
       return;
+    } else if (called.add("callbacks")) {
+      callbacks().ofLibrary().forEach(this::enter);
     }
-    code.listenersOnStack().forEach(this::enter);
-    for (InvokeDynamicInsnNode lambda : code.lambdasOnStack()) {
-      if (isStored(lambda) && !answersFramework(lambda)) {
-        enter(lambda);
-      }
+    for (Class<?> lent : lentTo(className)) {
+      HandlersCode.ancestors(lent).flatMap(code::methodsOf).forEach(this::enter);
     }
-  }
-
-  /** Whether other code may have it, as against the framework or a collection that was given it. */
-  private boolean isStored(InvokeDynamicInsnNode lambda) {
-    return !(useOf(lambda) instanceof MethodInsnNode call)
-        || (HandlersCode.mayBeOwn(call.owner.replace('/', '.')) && !isKept(lambda));
-  }
-
-  /** One that returns an effect or a behavior is a handler itself. */
-  private static boolean answersFramework(InvokeDynamicInsnNode lambda) {
-    return lambda.bsmArgs.length > 1
-        && lambda.bsmArgs[1] instanceof Handle body
-        && !Framework.belowRoot(Type.getReturnType(body.getDesc()).getClassName()).isEmpty();
-  }
-
-  private static @Nullable AbstractInsnNode useOf(AbstractInsnNode making) {
-    AbstractInsnNode use = making.getNext();
-    while (use != null && (use.getOpcode() < 0 || use.getOpcode() == Opcodes.CHECKCAST)) {
-      use = use.getNext();
-    }
-    return use;
-  }
-
-  /** Whether the function that this step has made is for later messages only. */
-  private boolean isKept(AbstractInsnNode making) {
-    AbstractInsnNode use = useOf(making);
-    // A classic actor's behaviors are partial functions that its methods return.
-    return use instanceof MethodInsnNode call
-        ? isFrameworks(call, KEEPS)
-        : use != null && use.getOpcode() == Opcodes.ARETURN && making instanceof MethodInsnNode;
   }
 }
