@@ -50,8 +50,7 @@ From outside, a handler that hangs and one that will stash look alike. The first
 |---|---|---|
 | hooks-6d | The gap | No wait within the 10 seconds covers every handler. The monitors would have to leave a record unjudged until its node says more |
 | wary-5 | In a burst, a handler that never stashes can give a gap | Probably three fifths of the ring fill before the look ends. To take the step unexamined would bring seen-7's false reports back. Reading each handler's code ahead of time was not tried |
-| hooks-6f | If a library stashes by reflection, or through a named class or another class's function, the message is still received too early, the first time | To count all such code as stashing would give a gap to any slow handler that calls a library |
-| hooks-6f | So is the first stash of a typed actor, if another class makes it and a burst ends the hold before a look | To doubt every typed step would give gaps in bursts to applications with no stash |
+| hooks-6h | A stash by a way that the code does not show is still received too early, the first time | See [hooks-6f](hooks-6f-a-library-stashes.md) |
 
 ## Designs that lost
 
