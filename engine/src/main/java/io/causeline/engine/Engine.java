@@ -27,6 +27,7 @@ import io.causeline.report.Outage;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
+import io.causeline.report.ViolatedTrigger;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Pages;
@@ -374,6 +375,7 @@ public final class Engine {
   /** The findings of several turns. */
   private final class Merged {
     final List<Report> reports = new ArrayList<>();
+    final List<ViolatedTrigger> violated = new ArrayList<>();
     final Map<String, Gap> gaps = new LinkedHashMap<>();
     final List<String> cleared = new ArrayList<>();
     final Map<Integer, Long> through = new HashMap<>();
@@ -383,6 +385,7 @@ public final class Engine {
 
     void add(Findings findings) {
       reports.addAll(findings.reports());
+      violated.addAll(findings.violated());
       findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
       cleared.addAll(findings.cleared());
       through.putAll(findings.checkedThrough());
@@ -408,7 +411,7 @@ public final class Engine {
         openLosses = open;
       }
       return new Findings(
-          reports, List.copyOf(gaps.values()), cleared, through, added, since, totals);
+          reports, List.copyOf(gaps.values()), cleared, through, added, since, totals, violated);
     }
   }
 }

@@ -19,7 +19,6 @@ import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,9 +149,7 @@ class TakeoverTest {
         .containsExactly(2L, 1L, 1L, 0L);
   }
 
-  /** The open bug load-3. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aStoredReportStaysCountedThoughTheTakerCannotCheckItsTimeAgain() {
     Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(8));
     scene.west.start("Truck", 8).receives(release).wakes().wakes().wakes().wakes().wakes();
@@ -165,6 +162,59 @@ class TakeoverTest {
 
     assertThat(scene.reports()).hasSize(1);
     assertThat(scene.counts("confirmed").violated()).isEqualTo(1);
+    assertThat(scene.counts("confirmed").triggers()).isEqualTo(1);
+  }
+
+  /** Two concurrent triggers share one report, and four have six. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void reportedTriggersWhoseRecordsTheTakerLacksStayViolated(int docks) throws RuleException {
+    Scene alone =
+        new Scene(
+            """
+            rule alone {
+              when Dock sends Release(shipment: s)
+              must not be concurrent with Dock sends Release(shipment: s) within 1s
+            }
+            """);
+    alone.pass(ofSeconds(2));
+    alone.checkpoint(true);
+    Instant checkpointed = alone.now();
+    for (int dock = 0; dock < docks; dock++) {
+      alone.east.start("Dock", dock).wakes().sends(new Release(7));
+    }
+    alone.pass(ofSeconds(3));
+    assertThat(alone.reports()).hasSize(docks * (docks - 1) / 2);
+
+    alone.engine.losePieces(Times.micros(checkpointed));
+    alone.restartMonitors();
+    alone.pass(ofSeconds(5));
+    alone.east.start("Dock", 8).wakes().sends(new Release(8));
+    alone.west.start("Dock", 9).wakes().sends(new Release(8));
+    alone.pass(ofSeconds(5));
+
+    assertThat(alone.counts("alone"))
+        .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
+        .containsExactly(docks + 2L, docks + 2L, 0L);
+  }
+
+  @Test
+  void aReportedTriggerThatTheTakerLeavesUncheckedCountsOnlyAsViolated() {
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(8));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    Instant checkpointed = scene.now();
+    scene.west.start("Truck", 8).receives(release).wakes().wakes().wakes().wakes().wakes();
+    scene.pass(ofSeconds(3));
+
+    scene.engine.losePieces(Times.micros(checkpointed));
+    scene.restartMonitors();
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.counts("confirmed"))
+        .extracting(RuleCounts::triggers, RuleCounts::violated, RuleCounts::unchecked)
+        .containsExactly(1L, 1L, 0L);
   }
 
   @Test

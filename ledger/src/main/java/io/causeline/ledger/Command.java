@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.ViolatedTrigger;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
   @JsonSubTypes.Type(Command.Reports.class),
+  @JsonSubTypes.Type(Command.Violated.class),
   @JsonSubTypes.Type(Command.Suspect.class),
   @JsonSubTypes.Type(Command.Retain.class),
   @JsonSubTypes.Type(Command.Expire.class),
@@ -48,6 +50,11 @@ sealed interface Command {
   record Submit(Findings findings) implements Command {}
 
   record Reports(List<PackedReport> reports) implements Command {}
+
+  /** It goes ahead of these triggers' reports, so that none is stored and left uncounted. */
+  record Violated(List<ViolatedTrigger> triggers) implements Command {
+    static final int TRIGGERS_MAX = 1_000;
+  }
 
   /** It follows its gap, which a {@link Submit} states. */
   record Suspect(String gap, PackedReport report) implements Command {}

@@ -19,8 +19,7 @@ final class CountWriter {
     if (findings.counts().isEmpty() && findings.totals().isEmpty()) {
       return;
     }
-    Map<String, Long> installedAt = new HashMap<>();
-    rules.current().rules().forEach(rule -> installedAt.put(rule.name(), rule.installedAt()));
+    Map<String, Long> installedAt = rules.installedAt();
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     Map<String, Meter> meters = new HashMap<>(head.meters);
     add(findings.counts(), counts, meters);

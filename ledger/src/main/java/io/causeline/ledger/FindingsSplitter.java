@@ -5,6 +5,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.ViolatedTrigger;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class FindingsSplitter {
     List<byte[]> reports = new ArrayList<>();
     List<byte[]> commands = new ArrayList<>();
     try {
+      addViolated(findings.violated(), reports);
       List<Gap> gaps = new ArrayList<>(addReports(findings.reports(), reports));
       for (Gap gap : findings.gaps()) {
         if (gap.suspects().isEmpty()) {
@@ -49,6 +51,13 @@ final class FindingsSplitter {
           Codec.write(new Command.Lost(true, "see the log of the monitor that found them")));
     }
     return new Commands(reports, commands);
+  }
+
+  private static void addViolated(List<ViolatedTrigger> triggers, List<byte[]> commands) {
+    for (int from = 0; from < triggers.size(); from += Command.Violated.TRIGGERS_MAX) {
+      int to = Math.min(triggers.size(), from + Command.Violated.TRIGGERS_MAX);
+      commands.add(Codec.write(new Command.Violated(triggers.subList(from, to))));
+    }
   }
 
   /** Returns the gaps that stand for those that cannot be stored. */

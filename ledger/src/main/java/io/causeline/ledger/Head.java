@@ -59,7 +59,13 @@ final class Head implements Cloneable {
   Set<String> nodesOff = Set.of();
   List<Long> checkedThrough = List.of();
   OpenSince openSince = OpenSince.UNKNOWN;
+
+  /** The sums of the partitions' totals. Readers get them as {@link ViolatedMarks} raises them. */
   Map<String, RuleCounts> counts = Map.of();
+
+  /** Null until the first entry of format 5. */
+  @Nullable ViolatedMarks violated;
+
   Map<String, Meter> meters = Map.of();
   Map<String, Long> cursors = Map.of();
   Map<String, View.Missed> missed = Map.of();

@@ -156,6 +156,15 @@ final class Layout {
     return "deleted/" + round + "/";
   }
 
+  /** One of the {@link ViolatedMarks}. */
+  static String violated(long code) {
+    return "violated/" + sortable(code);
+  }
+
+  static String violatedList(long number) {
+    return "violated-list/" + sortable(number);
+  }
+
   static String byRule(String rule) {
     return prefix("by/rule/", rule);
   }

@@ -5,7 +5,9 @@ import io.causeline.report.InstalledClause;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The rule file and its recent past. Each change gives a new book. */
@@ -31,6 +33,12 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
     }
     boolean same = text.equals(current.text()) && rules.equals(current.rules());
     return same ? this : next(text, rules, serial, now);
+  }
+
+  /** By rule, when its counts began. */
+  Map<String, Long> installedAt() {
+    return current.rules().stream()
+        .collect(Collectors.toMap(Installed::name, Installed::installedAt, Math::max));
   }
 
   RuleBook switched(String name, boolean on, long now) {

@@ -50,7 +50,7 @@ final class State {
       storeWhatIsSound(submit.findings(), writing);
     } else if (outcome.refusal() != null && command instanceof Command.Reports) {
       execute(new Command.Lost(true, "its reports are malformed"), writing);
-    } else if (!(command instanceof Command.Suspect)) {
+    } else if (!(command instanceof Command.Suspect || command instanceof Command.Violated)) {
       return outcome;
     }
     return new Outcome(0, null);
@@ -135,6 +135,8 @@ final class State {
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
       found.reports().forEach(new ReportWriter(head, writing, gaps)::add);
+    } else if (command instanceof Command.Violated violated) {
+      ViolatedMarks.add(violated.triggers(), rules, head, writing);
     } else if (command instanceof Command.Suspect suspect) {
       gaps.addSuspect(suspect.gap(), suspect.report());
     } else if (command instanceof Command.Retain retain) {

@@ -150,7 +150,7 @@ final class Store implements AutoCloseable {
             state.roster.idByRun(),
             head.checkedThrough,
             head.openSince,
-            head.counts,
+            ViolatedMarks.counts(head, state.rules),
             head.meters,
             head.fleetOff,
             head.nodesOff,
@@ -215,6 +215,7 @@ final class Store implements AutoCloseable {
         continue;
       }
       UnheardTime.flagUpTo(entry, state, writing);
+      ViolatedMarks.begin(entry, state);
       state.head.time = Math.max(state.head.time + 1, entry.time());
       Outcome outcome = state.apply(command, writing);
       if (outcome.value() != 0 || outcome.refusal() != null) {

@@ -1,12 +1,18 @@
 package io.causeline.report;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Adds up the counts of findings in memory, for an engine that runs without a ledger. */
 public final class CountBook {
   private final Map<Integer, Totals> byPartition = new HashMap<>();
   private final Map<String, RuleCounts> byRule = new HashMap<>();
+  private final Map<String, Long> installedAt = new HashMap<>();
+  private final Map<Integer, Long> checkedThrough = new HashMap<>();
+  private final Set<Long> violatedCodes = new HashSet<>();
+  private ViolatedCounts violated = ViolatedCounts.NONE;
 
   public void add(Findings findings) {
     add(findings.counts());
@@ -18,7 +24,17 @@ public final class CountBook {
               Totals after = before.then(stated);
               byPartition.put(partition, after);
               add(after.beyond(before));
+              stated
+                  .shares()
+                  .forEach(it -> installedAt.merge(it.rule(), it.installedAt(), Math::max));
             });
+    findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
+    var fresh = findings.violated().stream().filter(it -> violatedCodes.add(it.code())).toList();
+    violated = violated.plus(fresh, through());
+  }
+
+  private long through() {
+    return checkedThrough.values().stream().reduce(Math::min).orElse(0L);
   }
 
   private void add(Map<String, RuleCounts> more) {
@@ -26,14 +42,14 @@ public final class CountBook {
   }
 
   public RuleCounts of(String rule) {
-    return byRule.getOrDefault(rule, RuleCounts.NONE);
+    return byRule().getOrDefault(rule, RuleCounts.NONE);
   }
 
   public RuleCounts ofAllRules() {
-    return byRule.values().stream().reduce(RuleCounts.NONE, RuleCounts::plus);
+    return byRule().values().stream().reduce(RuleCounts.NONE, RuleCounts::plus);
   }
 
   public Map<String, RuleCounts> byRule() {
-    return Map.copyOf(byRule);
+    return violated.current(installedAt).raise(Map.copyOf(byRule), through());
   }
 }

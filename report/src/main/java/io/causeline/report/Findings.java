@@ -1,5 +1,6 @@
 package io.causeline.report;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param checkedThrough for each partition that the monitor acts for, microseconds of cluster time
  * @param counts by rule name, to be added: the patterns that have matched, and the errors
  * @param totals by partition, its triggers and verdicts
+ * @param violated like the reports, they go to the ledger apart from the rest
  */
 public record Findings(
     List<Report> reports,
@@ -19,10 +21,24 @@ public record Findings(
     Map<Integer, Long> checkedThrough,
     Map<String, RuleCounts> counts,
     OpenSince openSince,
-    Map<Integer, Totals> totals) {
+    Map<Integer, Totals> totals,
+    @JsonIgnore List<ViolatedTrigger> violated) {
   /** An entry that an earlier release wrote has no totals. */
   public Findings {
     totals = totals == null ? Map.of() : totals;
+    violated = violated == null ? List.of() : violated;
+  }
+
+  /** Findings that name no violated trigger. */
+  public Findings(
+      List<Report> reports,
+      List<Gap> gaps,
+      List<String> cleared,
+      Map<Integer, Long> checkedThrough,
+      Map<String, RuleCounts> counts,
+      OpenSince openSince,
+      Map<Integer, Totals> totals) {
+    this(reports, gaps, cleared, checkedThrough, counts, openSince, totals, List.of());
   }
 
   /** Findings that state no totals. */
@@ -36,7 +52,10 @@ public record Findings(
     this(reports, gaps, cleared, checkedThrough, counts, openSince, Map.of());
   }
 
-  /** The same progress and counts, with other reports, gaps and cleared suspects. */
+  /**
+   * The same progress and counts, with other reports, gaps and cleared suspects, and no {@code
+   * violated}.
+   */
   public Findings with(List<Report> otherReports, List<Gap> otherGaps, List<String> otherCleared) {
     return new Findings(
         otherReports, otherGaps, otherCleared, checkedThrough, counts, openSince, totals);

@@ -37,6 +37,25 @@ public record RuleCounts(
     return triggers - held - violated - unchecked;
   }
 
+  /**
+   * These counts with at least so many violated. The missing ones were counted as unchecked, or
+   * else as open, or else not at all.
+   */
+  RuleCounts atLeast(long leastViolated, long leastAssumed) {
+    long missing = Math.max(0, leastViolated - violated);
+    long wereUnchecked = Math.min(missing, unchecked);
+    long uncounted = Math.max(0, missing - wereUnchecked - Math.max(0, open()));
+    return new RuleCounts(
+        triggers + uncounted,
+        held,
+        violated + missing,
+        unchecked - wereUnchecked,
+        matched,
+        errors,
+        Math.max(assumed, leastAssumed),
+        suspected);
+  }
+
   RuleCounts negated() {
     return new RuleCounts(
         -triggers, -held, -violated, -unchecked, matched, errors, -assumed, -suspected);

@@ -3,12 +3,14 @@ package io.causeline.engine.judge;
 import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.report.Report;
+import io.causeline.report.ViolatedTrigger;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What one partition has found since its findings were last collected. */
 public final class Output {
   public final List<Report> reports = new ArrayList<>();
+  public final List<ViolatedTrigger> violated = new ArrayList<>();
   public final List<Unchecked> unchecked = new ArrayList<>();
   public final List<Unjudged> unjudged = new ArrayList<>();
   public final List<String> cleared = new ArrayList<>();

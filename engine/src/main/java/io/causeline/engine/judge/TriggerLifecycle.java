@@ -12,6 +12,7 @@ import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.report.Report;
+import io.causeline.report.ViolatedTrigger;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -331,14 +332,25 @@ final class TriggerLifecycle {
         charge(chains, report);
         key.scope.output.reports.add(report);
       }
-      if (change(check, trial.use, TriggerState.Change.BROKEN)
-          && report != null
-          && !report.assumptions().isEmpty()) {
-        count(settledAt, check, Counts.Kind.ASSUMED);
-      }
+      markBroken(trial, report != null && !report.assumptions().isEmpty());
+    } else {
+      markBroken(trial, false);
     }
-    change(check, trial.use, TriggerState.Change.BROKEN);
     return true;
+  }
+
+  /** The ledger counts the trigger by itself too, since a later pass may be unable to decide it. */
+  private void markBroken(Trial trial, boolean assumes) {
+    Check check = trial.check;
+    if (!change(check, trial.use, TriggerState.Change.BROKEN)) {
+      return;
+    }
+    if (assumes) {
+      count(settledAt, check, Counts.Kind.ASSUMED);
+    }
+    long code = Keys.combine(Keys.combine(check.code, trial.record), row.key);
+    key.scope.output.violated.add(
+        new ViolatedTrigger(check.rule.name(), check.countedSince, code, settledAt, assumes));
   }
 
   /** Whether a chain may be made. Once begun it is finished, however the allowance changes. */

@@ -11,6 +11,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Totals;
+import io.causeline.report.ViolatedTrigger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,6 +56,7 @@ final class Collector {
             latestTold,
             Math.max(situation.flaggedThrough(), Collections.min(situation.checkedThrough())));
     List<Report> reports = new ArrayList<>();
+    List<ViolatedTrigger> violated = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
     List<Gap> checkedLate = new ArrayList<>();
     Map<Integer, Long> checkedThrough = new HashMap<>();
@@ -67,14 +69,14 @@ final class Collector {
         continue;
       }
       partition.pass.hasNews = false;
-      collect(partition, partition.pass, situation, reports, cleared);
+      collect(partition, partition.pass, situation, reports, violated, cleared);
       long through = partition.pass.vouchesThrough();
       Totals stated = partition.statements.next(partition, through, plan, situation);
       if (stated != null) {
         totals.put(partition.number, stated);
       }
       if (partition.latePass != null) {
-        collect(partition, partition.latePass, situation, reports, cleared);
+        collect(partition, partition.latePass, situation, reports, violated, cleared);
         partition.latePass.scope.output.counts.settle(through, plan);
       }
       if (through > partition.covered) {
@@ -91,7 +93,8 @@ final class Collector {
         checkedThrough,
         tally.take(),
         openSince,
-        totals);
+        totals,
+        violated);
   }
 
   private long covered(Partition partition) {
@@ -116,11 +119,13 @@ final class Collector {
       Pass pass,
       Situation situation,
       List<Report> reports,
+      List<ViolatedTrigger> violated,
       List<String> cleared) {
     pass.asking.forEach(key -> questions.ask(key, situation));
     pass.asking.clear();
     Output output = pass.scope.output;
     reports.addAll(output.reports);
+    violated.addAll(output.violated);
     cleared.addAll(output.cleared);
     long covered = covered(partition);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
@@ -131,6 +136,7 @@ final class Collector {
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
     output.reports.clear();
+    output.violated.clear();
     output.cleared.clear();
     output.unchecked.clear();
     output.unjudged.clear();

@@ -10,6 +10,7 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.report.Totals;
+import io.causeline.report.ViolatedTrigger;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ final class Outbox {
   private final Ledger ledger;
   private final long bytesMax;
   private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final List<ViolatedTrigger> violated = new ArrayList<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final List<String> cleared = new ArrayList<>();
   private final Map<Integer, Long> checkedThrough = new HashMap<>();
@@ -115,6 +117,7 @@ final class Outbox {
       unsentBytes -= bytes(gaps.get(gap.id()));
       unsentBytes += bytes(gaps.merge(gap.id(), gap, Gap::mergedWith));
     }
+    violated.addAll(findings.violated());
     cleared.addAll(findings.cleared());
     openSince = openSince.mergedWith(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
@@ -136,9 +139,11 @@ final class Outbox {
     return series.isRefused();
   }
 
-  /** Drops all but the reports, which are true whatever else is stored, for a new engine. */
+  /** Drops all but the violations, which are true whatever else is stored, for a new engine. */
   void startAfresh() {
-    takeAll().reports().forEach(report -> reports.put(report.id(), report));
+    Findings all = takeAll();
+    all.reports().forEach(report -> reports.put(report.id(), report));
+    violated.addAll(all.violated());
     unsentBytes = reports.values().stream().mapToLong(Outbox::bytes).sum();
     series = new Series();
   }
@@ -211,6 +216,7 @@ final class Outbox {
 
   private boolean isEmpty() {
     return reports.isEmpty()
+        && violated.isEmpty()
         && gaps.isEmpty()
         && cleared.isEmpty()
         && checkedThrough.isEmpty()
@@ -227,7 +233,9 @@ final class Outbox {
             Map.copyOf(checkedThrough),
             Map.copyOf(counts),
             openSince,
-            Map.copyOf(totals));
+            Map.copyOf(totals),
+            List.copyOf(violated));
+    violated.clear();
     reports.clear();
     gaps.clear();
     cleared.clear();

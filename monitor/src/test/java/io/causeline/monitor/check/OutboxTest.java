@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.ledger.Ledger;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
+import io.causeline.report.ViolatedTrigger;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,6 +48,27 @@ class OutboxTest {
     Report report = Samples.report("rule", Instant.EPOCH, 3);
     tick(List.of(report), List.of(), 20);
     assertThat(written.get(2).reports()).containsExactly(report);
+  }
+
+  @Test
+  void aNewEngineKeepsTheViolatedTriggersOfTheOldOne() {
+    var violated = List.of(new ViolatedTrigger("rule", 1, 2, 3, false));
+    outbox.add(
+        new Findings(
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            OpenSince.UNKNOWN,
+            Map.of(),
+            violated),
+        0);
+
+    outbox.startAfresh();
+    outbox.send(now, false);
+
+    assertThat(written).flatMap(Findings::violated).isEqualTo(violated);
   }
 
   @Test

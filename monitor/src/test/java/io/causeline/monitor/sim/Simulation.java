@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.Standing;
 import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
@@ -199,6 +201,19 @@ final class Simulation {
         .isGreaterThan(0.8 * capacity * BURST / Slices.MICROS);
   }
 
+  /** Each of these rules has one report for a violated trigger. The newest may be uncounted. */
+  private void checkViolated(String rule) {
+    long counted = world.ledger.view().overallCheckedThrough() - SECOND;
+    List<Report> reports =
+        world.ledger.reports.values().stream().filter(it -> it.rule().equals(rule)).toList();
+    assertThat(world.ledger.view().counts().getOrDefault(rule, RuleCounts.NONE).violated())
+        .as("violated triggers of %s", rule)
+        .isBetween(
+            reports.stream().filter(it -> Times.micros(it.settledAt()) < counted).count(),
+            // A violation whose report the ledger refuses has only a gap.
+            scenario == Scenario.REFUSED_WRITES ? world.oracle.violations : (long) reports.size());
+  }
+
   private void checkSettled(long mendedAt) {
     assertThat(world.oracle.violations).isPositive();
     assertThat(world.ledger.checkedThrough())
@@ -211,6 +226,7 @@ final class Simulation {
     assertThat(world.ledger.view().counts().values())
         .as("counts of %d releases", releases)
         .allMatch(it -> it.triggers() <= releases);
+    Workload.RULE_NAMES.forEach(this::checkViolated);
     if (scenario != Scenario.BACKLOG) {
       assertThat(allHoldTheirShare()).as("three current copies of each partition").isTrue();
     }
