@@ -18,6 +18,7 @@ import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
+import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Findings;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
@@ -328,6 +329,16 @@ public final class Engine {
     return ownerOf(partition)
         .keys
         .adopt(partition, checkpoints.stream().map(Pages::copyOf).toList(), situation());
+  }
+
+  /** As {@link KeyOwner#awaitSuspects}. */
+  public void awaitSuspects(int partition) {
+    ownerOf(partition).keys.awaitSuspects(partition, time);
+  }
+
+  /** As {@link KeyOwner#noteSuspects}. */
+  public void noteSuspects(int partition, SuspectedTriggers triggers) {
+    ownerOf(partition).keys.noteSuspects(partition, triggers);
   }
 
   /**

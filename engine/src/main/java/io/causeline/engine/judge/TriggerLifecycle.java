@@ -11,6 +11,7 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
+import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
 import io.causeline.rules.Relation;
@@ -257,8 +258,12 @@ final class TriggerLifecycle {
   }
 
   private void clearSuspect(Trial trial) {
-    if (key.scope.suspects.remove(suspectCode(trial), trial.record)) {
+    ShownSuspects suspects = key.scope.suspects;
+    if (suspects.remove(suspectCode(trial), trial.record)) {
       key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), Row.NO_CELL));
+    } else if (suspects.isUnread(key.moment.previousFrontier()) && !trial.check.clause.negated()) {
+      String id = evidence.reportId(trials.withValues(trial), Row.NO_CELL);
+      suspects.heldWhileUnread(trial.record, id);
     }
   }
 

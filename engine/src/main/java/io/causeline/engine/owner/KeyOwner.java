@@ -22,6 +22,7 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.state.Chunks;
+import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Findings;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
@@ -138,9 +139,16 @@ public final class KeyOwner {
     return restored != null || checkpoints.isEmpty();
   }
 
+  /** Says that {@link #noteSuspects} will follow, for a partition that was adopted just now. */
+  public void awaitSuspects(int number, long now) {
+    Objects.requireNonNull(partitions.get(number)).suspects.awaitStored(now);
+  }
+
   /** Names the triggers of suspects that an earlier owner of a partition may have shown. */
-  public void noteSuspects(int number, List<String> triggerIds) {
-    triggerIds.forEach(Objects.requireNonNull(partitions.get(number)).suspects::addTrigger);
+  public void noteSuspects(int number, SuspectedTriggers triggers) {
+    Partition partition = Objects.requireNonNull(partitions.get(number));
+    Pass pass = partition.pass;
+    pass.hasNews |= pass.scope.output.cleared.addAll(partition.suspects.takeStored(triggers));
   }
 
   public void release(int number) {

@@ -3,18 +3,27 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
  * A code of each of a partition's latest suspects, which its passes share. Late checking may clear
- * them.
+ * them. Those that an earlier owner showed after its last checkpoint come from the ledger.
  */
 public final class ShownSuspects {
   private static final int KEPT_MAX = 16_384;
 
   private final LongLinkedOpenHashSet codes = new LongLinkedOpenHashSet(0);
+  private SuspectedTriggers stored = SuspectedTriggers.NONE;
+
+  /** While the ledger is being read, the time through which an earlier owner may have judged. */
+  private volatile long unreadThrough = Long.MIN_VALUE;
+
+  private List<Held> heldWhileUnread = new ArrayList<>();
+
+  private record Held(long trigger, String suspect) {}
 
   public synchronized void add(long code) {
     codes.add(code);
@@ -23,23 +32,45 @@ public final class ShownSuspects {
     }
   }
 
-  /** Takes a suspect of which only its trigger's id in a report is known. */
-  public void addTrigger(String eventId) {
-    String[] parts = eventId.split("[-.]", -1);
-    add(Stamp.record(Integer.parseInt(parts[0]), Long.parseLong(parts[1])));
-  }
-
   /** Whether it may have been shown. A trigger's record stays, for its other clauses. */
   public synchronized boolean remove(long code, long trigger) {
-    return codes.remove(code) || codes.contains(trigger);
+    return codes.remove(code) || codes.contains(trigger) || stored.contains(trigger);
   }
 
+  /** Says that {@link #takeStored} will follow. */
+  public void awaitStored(long judgedThrough) {
+    unreadThrough = judgedThrough;
+  }
+
+  /** Whether a trigger that is judged from this time on may have a suspect that is yet unknown. */
+  public boolean isUnread(long time) {
+    return time <= unreadThrough;
+  }
+
+  /** Notes the id that a held trigger's suspect would have. */
+  public synchronized void heldWhileUnread(long trigger, String suspect) {
+    heldWhileUnread.add(new Held(trigger, suspect));
+  }
+
+  /** Returns the ids to clear for the triggers that have been found to hold meanwhile. */
+  public synchronized List<String> takeStored(SuspectedTriggers triggers) {
+    List<Held> held = heldWhileUnread;
+    heldWhileUnread = new ArrayList<>();
+    unreadThrough = Long.MIN_VALUE;
+    stored = triggers;
+    return held.stream().filter(it -> triggers.contains(it.trigger)).map(Held::suspect).toList();
+  }
+
+  /** The ledger's are those of all partitions, so they get half of the room that is left. */
   public synchronized void write(ByteWriter out) {
-    out.varint(codes.size()).words(codes.toLongArray(), 0, codes.size());
+    long[] all =
+        LongStream.concat(stored.newest((KEPT_MAX - codes.size()) / 2), codes.longStream())
+            .toArray();
+    out.varint(all.length).words(all, 0, all.length);
   }
 
   /** It keeps those that it has. */
   public void read(ByteReader in) {
-    LongStream.of(Messages.words(in)).forEach(this::add);
+    LongStream.of(Messages.words(in)).filter(code -> !stored.contains(code)).forEach(this::add);
   }
 }

@@ -87,7 +87,9 @@ final class Partitions {
         partition.restored = null;
       }
       StoredSuspects.Reading shown = partition.suspects;
-      if (shown != null && shown.triggers().isDone() && engine.holds(partition.number)) {
+      if (shown != null && shown.triggers().isCompletedExceptionally()) {
+        partition.suspects = suspects.read(situation.now());
+      } else if (shown != null && shown.triggers().isDone() && engine.holds(partition.number)) {
         engine.noteSuspects(partition.number, shown.triggers().join());
         partition.suspects = null;
       }
@@ -161,6 +163,7 @@ final class Partitions {
             Counters.Count.DISK_ERRORS,
             "cannot read the checkpoint of partition " + partition.number);
       }
+      engine.awaitSuspects(partition.number, situation.now());
       keeper.adopted(partition.number);
       partition.needsWhole = true;
       partition.wholeBytes = checkpoints.isEmpty() ? 0 : checkpoints.get(0).length();

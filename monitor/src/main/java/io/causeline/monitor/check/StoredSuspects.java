@@ -1,6 +1,7 @@
 package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Search;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the suspects that a partition's last owner may have shown after its last checkpoint. The
@@ -19,56 +21,65 @@ import java.util.concurrent.Executor;
 final class StoredSuspects {
   private static final long CHECKPOINT_AGE_MAX = 3 * Timing.PROMISE;
   private static final int PAGE = 50;
-  private static final int READ_MAX = 8_000;
+  private static final CompletableFuture<SuspectedTriggers> NONE =
+      CompletableFuture.completedFuture(SuspectedTriggers.NONE);
 
   private final Ledger ledger;
   private final Executor reader;
-  private Reading latest = new Reading(CompletableFuture.completedFuture(List.of()), 0);
+  private Reading latest = new Reading(NONE, 0);
 
-  /** The ids of the suspects' triggers. */
-  record Reading(CompletableFuture<List<String>> triggers, long begunAt) {
-    /** A replay could pass them before they are known, but they are not worth a late takeover. */
+  /** Whether the latest reading has yet to look at the ledger, and so will do for anyone. */
+  private volatile boolean isQueued;
+
+  /** Its triggers fail to come if the ledger is unavailable. */
+  record Reading(CompletableFuture<SuspectedTriggers> triggers, long begunAt) {
+    /** Until it is done, a replay must note each trigger that holds. */
     boolean isAwaited(long now) {
       return !triggers.isDone() && now - begunAt < Timing.RETRY / 2;
     }
   }
 
-  /** {@code reader} may wait for the ledger. */
+  /** {@code reader} may wait for the ledger. It has other work too, so each page is a task. */
   StoredSuspects(Ledger ledger, Executor reader) {
     this.ledger = ledger;
     this.reader = reader;
   }
 
-  /** Partitions that move together share one reading. */
+  /** Partitions that move together share one reading, and one is made at a time. */
   Reading read(long now) {
-    if (now - latest.begunAt > Timing.QUICK_RETRY) {
+    if (now - latest.begunAt > Timing.QUICK_RETRY && !isQueued) {
       View view = ledger.view();
       long from = Math.max(0, view.overallCheckedThrough() - CHECKPOINT_AGE_MAX);
       // Only records that were missing, and may yet come, can clear a suspect.
       boolean mayClear =
           view.roster().stream()
               .anyMatch(node -> node.since() > from || node.status() == NodeState.Status.SILENT);
-      latest =
-          new Reading(
-              mayClear
-                  ? CompletableFuture.supplyAsync(() -> triggersSince(from), reader)
-                      .exceptionally(unavailable -> List.of())
-                  : CompletableFuture.completedFuture(List.of()),
-              now);
+      latest = new Reading(mayClear ? afterLatest(from) : NONE, now);
     }
     return latest;
   }
 
-  private List<String> triggersSince(long from) {
-    Archive archive = ledger.archive().proven();
+  private CompletableFuture<SuspectedTriggers> afterLatest(long from) {
     var recent = new Search(null, null, null, null, Times.instant(from), null);
-    List<String> triggers = new ArrayList<>();
-    String next = null;
-    do {
-      Archive.Page page = archive.suspects(recent, next, PAGE);
-      page.reports().forEach(suspect -> triggers.add(suspect.trigger()));
-      next = page.next();
-    } while (next != null && triggers.size() < READ_MAX);
-    return triggers;
+    isQueued = true;
+    return latest
+        .triggers
+        .exceptionally(unavailable -> SuspectedTriggers.NONE)
+        .thenComposeAsync(
+            earlier -> {
+              isQueued = false;
+              return pagesFrom(null, ledger.archive().proven(), recent, new ArrayList<>());
+            },
+            reader);
+  }
+
+  private CompletableFuture<SuspectedTriggers> pagesFrom(
+      @Nullable String place, Archive archive, Search recent, List<String> triggers) {
+    Archive.Page page = archive.suspects(recent, place, PAGE);
+    page.reports().forEach(suspect -> triggers.add(suspect.trigger()));
+    return page.next() == null
+        ? CompletableFuture.completedFuture(new SuspectedTriggers(triggers))
+        : CompletableFuture.completedFuture(page.next())
+            .thenComposeAsync(next -> pagesFrom(next, archive, recent, triggers), reader);
   }
 }

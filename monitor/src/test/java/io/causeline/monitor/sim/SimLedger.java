@@ -8,6 +8,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Series;
 import io.causeline.ledger.SimStore;
+import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.report.Findings;
@@ -42,6 +43,9 @@ final class SimLedger implements AutoCloseable {
 
   /** While it is set, the engines' findings wait, and other writes pass them. */
   boolean holdsFindings;
+
+  /** Until this time no monitor can read reports or suspects. */
+  long unreadableUntil;
 
   int refusals;
 
@@ -215,6 +219,9 @@ final class SimLedger implements AutoCloseable {
 
     @Override
     public Archive archive() {
+      if (timeline.now() < unreadableUntil) {
+        throw new UnavailableException("this monitor is behind");
+      }
       return store.archive();
     }
 

@@ -234,8 +234,9 @@ class SingleFaultsTest {
         .collect(Collectors.toMap(Gap::id, Gap::from));
   }
 
-  @Test
-  void aSuspectThatWasShownJustBeforeItsOwnerDiedIsCleared() {
+  @ParameterizedTest(name = "the ledger cannot be read for {0} s")
+  @ValueSource(ints = {0, 15})
+  void aSuspectThatWasShownJustBeforeItsOwnerDiedIsCleared(int unreadableSeconds) {
     SimAgent node = world.agents.get(0);
     node.cutOff = true;
     while (suspects().isEmpty()) {
@@ -248,6 +249,7 @@ class SingleFaultsTest {
         .toList()
         .forEach(SimMonitor::kill);
     node.cutOff = false;
+    world.ledger.unreadableUntil = world.timeline.now() + unreadableSeconds * SECOND;
     pass(30 * SECOND);
 
     assertThat(suspects()).isEmpty();
