@@ -28,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredFormatTest {
   private static final Path KEPT = Path.of("src/test/resources/format-1.zip");
 
+  /** From format 4 on, a folder that has lost this counts as a backup. */
+  private static final String MARK_OUTSIDE = "applied-by-m0";
+
   @TempDir Path dir;
 
   @ParameterizedTest
@@ -36,6 +39,9 @@ class StoredFormatTest {
     try (TestCluster cluster = new TestCluster(dir, 1);
         var zip = FileSystems.newFileSystem(KEPT.resolveSibling(kept))) {
       TestCluster.copy(zip.getPath("m0"), cluster.dir(0));
+      if (Files.exists(zip.getPath(MARK_OUTSIDE))) {
+        Files.copy(zip.getPath(MARK_OUTSIDE), dir.resolve(MARK_OUTSIDE));
+      }
 
       Ledger ledger = cluster.startAll().get(0);
 
@@ -132,6 +138,7 @@ class StoredFormatTest {
         }
       }
       TestCluster.copy(cluster.dir(0), zip.getPath("m0"));
+      Files.copy(dir.resolve(MARK_OUTSIDE), zip.getPath(MARK_OUTSIDE));
     }
   }
 
