@@ -10,8 +10,23 @@ The new owner has all the records, finds that the trigger held, and does not kno
 **Designs that lost, on paper.** Clearing every trigger that a replay holds would write 150,000 ids for one takeover at the full rate. A checkpoint at each suspect only narrows the window,
 since the backups copy it later.
 
-**Cost.** Such a takeover waits up to 0.5 s for the reading, beside its wait for the checkpoint. A reading that takes longer is used when it comes, and misses what the replay has passed by then.
-It takes the newest 8,000 suspects. A suspect that is missed stays under its gap, and is never a report.
-That limit is open as core-6b, and known only from the code: one run with 15,000 suspects and two monitors killed left none. Past it we could only clear every trigger of the replay, in the midst of a flood.
+**Cost.** Such a takeover waits up to 0.5 s for the reading, beside its wait for the checkpoint.
 
 **Test.** `SingleFaultsTest.aSuspectThatWasShownJustBeforeItsOwnerDiedIsCleared`, seen failing.
+
+## core-6b: the reading had limits
+
+**Found by** reading that fix. One run with 15,000 suspects and two monitors killed had left none, so no script shows it.
+
+| A correct flow's suspect stayed if | Fix |
+|---|---|
+| It was not among the newest 8,000 | All are read, a page to a task, since that thread also compiles rules |
+| There were more than the 16,384 that a partition remembers, as each was given all partitions' | The partitions share one set, apart from their own suspects |
+| The reading took over 0.5 s, and the replay had passed the trigger | Until the reading is done, the replay notes the ids of the triggers that hold. Those with a suspect are then cleared |
+| The ledger could not be read just then | It is read again |
+
+**Cost.** While a slow reading lasts, the replay works out an id for each trigger that holds, and keeps it.
+
+A second takeover can still miss some: if it comes before the reading is done, or over 30 s later and only a checkpoint has them. That carries about 8,000. A suspect that is missed stays under its gap, and is never a report.
+
+**Tests.** `SuspectsAtTakeoverTest`, `StoredSuspectsTest` and the second case of the test above, each seen failing with its part of the fix taken out.
