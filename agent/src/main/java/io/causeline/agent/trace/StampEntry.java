@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The stamp as an entry in the metadata of an Artery frame, which a peer with no agent skips.
@@ -68,6 +69,10 @@ public final class StampEntry {
 
   /** Puts the frame's stamp, or else a blank one, on {@code out}. Returns the node that sent it. */
   public static int read(ByteBuffer frame, int clusterTag, Carrier out) {
+    if (frame.order() != ByteOrder.LITTLE_ENDIAN) {
+      // Akka 2.6.8 copies a handshake for each lane, and forgets its order.
+      return read(frame.duplicate().order(ByteOrder.LITTLE_ENDIAN), clusterTag, out);
+    }
     out.causelineCarry(Stamp.NONE, 0, null);
     int at = METADATA_AT + Integer.BYTES;
     int end = hasMetadata(frame) ? at + frame.getInt(METADATA_AT) : at;
