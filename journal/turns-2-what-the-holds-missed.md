@@ -41,4 +41,6 @@ No format's number changed: an older monitor takes `Done?` for no match.
 | Declare a loss for each hidden message | A loss touches every rule of the node |
 | Let only a top-level class hide | Typed protocols nest their messages |
 
-**Still open (wary-4b).** A result that is piped from another method's future does not count as sent, so its rule is under a gap. The tester of this fix found it. `lab/finds/run wary-4b` is expected to fail.
+**wary-4b.** A result that was piped from another method's future did not count as sent, so its rule was under a gap. The tester of this fix found it.
+`Pipes` now takes the declared result of the method whose future goes unchanged to `pipe`. That loads the method's class, and does not initialize it.
+`SendsTest`, and `lab/finds/run wary-4b`, which is now decided. A future that comes from a field or a parameter still leaves the name in doubt, as a message that is sent as an `Object` does.

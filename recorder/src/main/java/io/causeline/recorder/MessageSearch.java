@@ -66,7 +66,9 @@ final class MessageSearch {
 
   private Fit search(String name) {
     Set<String> types = withSupertypes(name);
-    return classes.anyBeside(name, file -> finder.usesAsMessage(file, types)) ? Fit.YES : Fit.NO;
+    return classes.anyBeside(name, file -> finder.usesAsMessage(file, types, loader.get()))
+        ? Fit.YES
+        : Fit.NO;
   }
 
   private Set<String> withSupertypes(String name) {

@@ -29,7 +29,7 @@ class NamesakesTest {
     Thread sender = Thread.currentThread();
     Semaphore mayAnswer = new Semaphore(0);
     SendFinder finder =
-        (file, names) -> {
+        (file, names, classLoader) -> {
           assertThat(Thread.currentThread()).isNotSameAs(sender);
           mayAnswer.acquireUninterruptibly();
           return true;

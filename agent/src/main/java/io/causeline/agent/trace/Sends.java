@@ -6,6 +6,7 @@ import io.causeline.recorder.SendFinder;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.Handle;
@@ -13,6 +14,7 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.AnalyzerAdapter;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Finds the types that a class file shows to be messages. */
 public final class Sends implements SendFinder {
@@ -26,13 +28,15 @@ public final class Sends implements SendFinder {
           "(\\$bang|\\$qmark|ask)(\\$extension\\d*)?|tell|forward|publish|start\\w*Timer\\w*|schedule\\w*");
 
   @Override
-  public boolean usesAsMessage(byte[] classFile, Set<String> binaryNames) {
+  public boolean usesAsMessage(
+      byte[] classFile, Set<String> binaryNames, @Nullable ClassLoader loader) {
     String text = new String(classFile, ISO_8859_1);
-    List<String> types =
-        binaryNames.stream().map(name -> name.replace('.', '/')).filter(text::contains).toList();
+    List<String> all = binaryNames.stream().map(name -> name.replace('.', '/')).toList();
+    List<String> types = all.stream().filter(text::contains).toList();
     try {
       return types.stream().anyMatch(type -> isCarried(text, type))
-          || (!types.isEmpty() && sends(classFile, types));
+          || (!types.isEmpty() && sends(classFile, types))
+          || (text.contains("$Pipeable") && pipes(classFile, all, loader));
     } catch (RuntimeException unreadable) {
       return false;
     }
@@ -40,6 +44,12 @@ public final class Sends implements SendFinder {
 
   private static boolean isCarried(String signatures, String type) {
     return CARRIERS.stream().anyMatch(carrier -> signatures.contains(carrier + "<L" + type + ";"));
+  }
+
+  private static boolean pipes(byte[] classFile, List<String> types, @Nullable ClassLoader loader) {
+    ClassNode type = new ClassNode();
+    new ClassReader(classFile).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    return type.methods.stream().anyMatch(method -> Pipes.pipesResult(method, types, loader));
   }
 
   private static boolean sends(byte[] classFile, List<String> types) {
@@ -73,10 +83,9 @@ public final class Sends implements SendFinder {
                   List<Object> arguments = stack.subList(stack.size() - words, stack.size());
                   found[0] |= types.stream().anyMatch(arguments::contains);
                 }
-                if (callee.equals("pipe") && isFrameworks(owner)) {
+                if (isPipe(owner, callee)) {
                   found[0] |= types.contains(result);
-                } else if (takes.matches(".*\\)L.*(Future|Stage);")
-                    && !owner.contains("/concurrent/")) {
+                } else if (returnsFuture(takes) && !owner.contains("/concurrent/")) {
                   result = "";
                 }
                 super.visitMethodInsn(opcode, owner, callee, takes, ofInterface);
@@ -86,6 +95,14 @@ public final class Sends implements SendFinder {
         },
         ClassReader.EXPAND_FRAMES | ClassReader.SKIP_DEBUG);
     return found[0];
+  }
+
+  static boolean isPipe(String owner, String method) {
+    return method.equals("pipe") && isFrameworks(owner);
+  }
+
+  static boolean returnsFuture(String descriptor) {
+    return descriptor.matches(".*\\)L.*(Future|Stage);");
   }
 
   private static boolean isSend(String owner, String method) {

@@ -1,0 +1,57 @@
+package io.causeline.agent.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
+import org.apache.pekko.actor.ActorRef;
+import org.apache.pekko.pattern.Patterns;
+import org.junit.jupiter.api.Test;
+import scala.concurrent.ExecutionContext;
+
+class SendsTest {
+  record Saved() {}
+
+  record Loaded() {}
+
+  record Phase() {}
+
+  interface Store {
+    CompletionStage<Saved> save();
+
+    CompletionStage<Loaded> load();
+
+    CompletionStage<Phase> phase();
+  }
+
+  record Piper(Store store, ActorRef to, ExecutionContext context) {
+    void pipeResults() {
+      Patterns.pipe(store.save(), context).to(to);
+      CompletionStage<Loaded> loading = store.load();
+      Patterns.pipe(loading, context).to(to);
+    }
+
+    void pipeOthers(CompletionStage<String> other) {
+      Patterns.pipe(store.phase().thenApply(Object::toString), context).to(to);
+      CompletionStage<Phase> phase = store.phase();
+      Patterns.pipe(other, context).to(to);
+      phase.toCompletableFuture().join();
+    }
+  }
+
+  @Test
+  void whatIsPipedFromAnotherClasssMethodIsAMessage() {
+    assertThat(isMessage(Saved.class)).isTrue();
+    assertThat(isMessage(Loaded.class)).isTrue();
+  }
+
+  @Test
+  void aResultThatIsChangedOrNotPipedIsNone() {
+    assertThat(isMessage(Phase.class)).isFalse();
+  }
+
+  private static boolean isMessage(Class<?> type) {
+    return new Sends()
+        .usesAsMessage(ClassFiles.of(Piper.class), Set.of(type.getName()), type.getClassLoader());
+  }
+}
