@@ -87,7 +87,8 @@ class EngineAgreesWithVerifierTest {
         5000057596L,
         5000071838L,
         10000002815L,
-        10000004932L
+        10000004932L,
+        32000013248L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();

@@ -88,7 +88,7 @@ final class Lives {
         if (!run.sameActor(life, earlier)) {
           continue;
         }
-        if (run.time(last) < coveredThrough) {
+        if (livesUntil(earlier) < coveredThrough) {
           // An incarnation that began still earlier may have outlived this one, in a split brain.
           if (++covered > COVERED_LOOKED_PAST) {
             break;
