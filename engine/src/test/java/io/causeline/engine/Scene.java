@@ -229,6 +229,14 @@ final class Scene {
     adoptAll();
   }
 
+  /** The same for one of them. */
+  void restartMonitor(int monitor) {
+    engine.restart(monitor);
+    for (int partition = monitor; partition < Keys.PARTITIONS; partition += MONITORS) {
+      assertThat(adopt(partition, checkpoints.getOrDefault(partition, List.of()))).isTrue();
+    }
+  }
+
   void renewKeyOwners() {
     IntStream.range(0, MONITORS).forEach(engine::renew);
     adoptAll();

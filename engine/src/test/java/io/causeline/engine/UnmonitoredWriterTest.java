@@ -13,6 +13,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,52 @@ class UnmonitoredWriterTest {
 
   @ParameterizedTest
   @CsvSource({
+    "by another, dated, one restarts, 20",
+    "by another, undated, one restarts, 20",
+    "by another, undated, each restarts in turn, 20",
+    "by another, undated, both put time aside, 20",
+    "by another, undated, one restarts just then, 20",
+    "by this one, dated, one restarts, 0",
+    "by this one, undated, one restarts, 0",
+    "by this one, undated, each restarts in turn, 0",
+    "by this one, undated, both put time aside, 0",
+    "by this one, undated, one restarts just then, 0"
+  })
+  void aMonitorMakesUpForTheWritesThatItMissed(
+      String writer, String event, String fault, int unchecked) throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "1s");
+    Instant written = scene.now();
+    scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 5);
+    if (fault.endsWith("aside")) {
+      scene.skip(ofSeconds(8));
+    }
+    // These take more than one answer.
+    write(scene, 200_000);
+    scene.pass(ofSeconds(2));
+    scene.checkpoint(true);
+    if (fault.contains("restarts")) {
+      scene.restartMonitor(0);
+    }
+    if (fault.endsWith("in turn")) {
+      scene.pass(ofSeconds(2));
+      scene.checkpoint(true);
+      scene.restartMonitor(1);
+    }
+    if (fault.endsWith("just then")) {
+      scene.delayMessages(ofMillis(100));
+    } else {
+      scene.pass(ofSeconds(5));
+    }
+    Duration age = event.equals("dated") ? Duration.between(written, scene.now()) : Duration.ZERO;
+    Entity dock = scene.east.start("Dock", 7).recoversEventOfAge(FOREIGN, age).wakes();
+    IntStream.range(0, 20).forEach(shipment -> dock.sends(new Release(shipment)));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+    assertThat(scene.reports()).hasSize(20 - unchecked);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "by another, dated, is forgotten, 1",
     "by another, undated, is forgotten, 1",
     "by another, dated, precedes a restart, 1",
@@ -238,8 +285,12 @@ class UnmonitoredWriterTest {
 
   /** Writes states that take up every short print. */
   private static void fillPrints(Scene scene) {
+    write(scene, 70_000);
+  }
+
+  private static void write(Scene scene, int states) {
     Entity busy = scene.east.start("Order", 2);
-    for (int first = 0; first < 70_000; first += 2_000) {
+    for (int first = 0; first < states; first += 2_000) {
       busy.wakes();
       LongStream.range(first, first + 2_000).forEach(state -> busy.writes(state << 40 | state, 5));
       scene.pass(ofMillis(200));

@@ -2,9 +2,13 @@ package io.causeline.engine.loss;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Span;
 import io.causeline.wire.Slices;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -21,6 +25,9 @@ public final class RecentStates {
   private static final int GENERATIONS = 4;
   private static final int BYTES_PER_STATE = 8;
 
+  /** A recovery may lie this many slices before the write that it read, by the clocks' error. */
+  private static final int SLICES_OF_SKEW = 20;
+
   private static final class Generation {
     final IntSet prints = new IntOpenHashSet();
     long through;
@@ -36,13 +43,16 @@ public final class RecentStates {
 
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();
-  private long nextSlice;
+  private final UnseenSlices unseen = new UnseenSlices();
+  private final PrintLog log;
 
-  /** States that were reached up to this time may be missing. It is 0 while none is. */
-  private long lacksThrough;
+  /** There was no room for some states that were reached up to this time. 0 while there is. */
+  private long droppedThrough;
 
   public RecentStates(EngineConfig config) {
     generationMax = Math.max(1, config.sliceBytes / 32 / GENERATIONS / BYTES_PER_STATE);
+    // What a monitor borrows must not push out what it has seen since.
+    log = new PrintLog(generationMax * GENERATIONS / 2);
   }
 
   /**
@@ -51,33 +61,71 @@ public final class RecentStates {
    * @param firstJoin no record is earlier
    */
   public Finding take(Outline outline, long firstJoin) {
-    long end = Slices.lastMicro(outline.extent().lastSlice());
-    if (outline.extent().slice() > Math.max(nextSlice, Slices.of(firstJoin))) {
-      lacksThrough = Math.max(lacksThrough, end);
-    }
-    nextSlice = Math.max(nextSlice, outline.extent().lastSlice() + 1);
+    long slice = outline.extent().slice();
+    boolean isNew = unseen.see(new Span(slice, outline.extent().lastSlice()), Slices.of(firstJoin));
     List<Recovered> recovered = List.of();
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.STATES_REACHED) {
-        add(remark);
+        add(slice, remark, isNew);
       } else if (remark.kind() == Remark.Kind.STATES_RECOVERED) {
         recovered = Recovered.in(remark);
       }
     }
-    return explain(recovered);
+    return explain(slice, recovered);
   }
 
-  private void add(Remark reached) {
-    boolean whole = reached.number() == reached.key().size();
-    for (int at = 0; at < reached.key().size(); at++) {
-      long state = reached.numberAt(at);
-      if (!has(state)) {
-        Generation newest = withRoom();
-        newest.prints.add(printOf(state));
-        newest.through = Math.max(newest.through, reached.to());
+  /** The slices whose states it could use and has not seen, the latest first. */
+  public List<Span> wanted() {
+    return unseen.after(Slices.of(droppedThrough));
+  }
+
+  /** The latest of what another monitor wants, or nothing if it has none of that. */
+  public List<Prints> lend(List<Span> wanted) {
+    long first = Math.max(log.firstSlice, Slices.of(droppedThrough) + 1);
+    for (Span span : wanted) {
+      Span seen = unseen.lastSeenOf(Math.max(first, span.first()), span.last());
+      if (seen != null) {
+        return log.latestOf(seen);
       }
     }
-    lacksThrough = whole ? lacksThrough : Math.max(lacksThrough, reached.to());
+    return List.of();
+  }
+
+  /** Returns whether it lacked any of them. */
+  public boolean borrow(List<Prints> lent) {
+    boolean any = false;
+    for (Prints part : lent) {
+      if (unseen.fill(part.slices())) {
+        any = true;
+        add(part.slices().first(), part.prints(), Slices.lastMicro(part.slices().last()));
+      }
+    }
+    return any;
+  }
+
+  private void add(long slice, Remark reached, boolean isNew) {
+    IntList prints = new IntArrayList();
+    for (int at = 0; at < reached.key().size(); at++) {
+      long state = reached.numberAt(at);
+      // An older generation may have the same print for another state, and is dropped sooner.
+      if (isNew || !has(state)) {
+        prints.add(printOf(state));
+      }
+    }
+    long through = Math.max(reached.to(), Slices.firstMicro(slice));
+    add(slice, prints, through);
+    if (reached.number() > reached.key().size()) {
+      droppedThrough = Math.max(droppedThrough, through);
+    }
+  }
+
+  private void add(long slice, IntList prints, long through) {
+    for (int at = 0; at < prints.size(); at++) {
+      Generation newest = withRoom();
+      newest.prints.add(prints.getInt(at));
+      newest.through = Math.max(newest.through, through);
+    }
+    log.add(slice, prints);
   }
 
   private Generation withRoom() {
@@ -85,7 +133,7 @@ public final class RecentStates {
       generations.addLast(new Generation());
     }
     if (generations.size() > GENERATIONS) {
-      lacksThrough = Math.max(lacksThrough, generations.removeFirst().through);
+      droppedThrough = Math.max(droppedThrough, generations.removeFirst().through);
     }
     return generations.getLast();
   }
@@ -104,7 +152,11 @@ public final class RecentStates {
     return (int) (state >>> Integer.SIZE);
   }
 
-  private Finding explain(List<Recovered> recovered) {
+  /** What these recoveries of a slice show, by all that it knows now. */
+  public Finding explain(long slice, List<Recovered> recovered) {
+    Span hole = unseen.lastBy(slice + SLICES_OF_SKEW);
+    long unseenThrough = hole == null ? 0 : Slices.lastMicro(hole.last() + 1);
+    long lacksThrough = Math.max(droppedThrough, unseenThrough);
     long until = 0;
     List<Recovered> forgotten = new ArrayList<>();
     for (Recovered recovery : recovered) {

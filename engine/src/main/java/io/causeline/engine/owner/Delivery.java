@@ -39,9 +39,10 @@ final class Delivery {
   /** Until when its recoveries show a writer with no agent, or 0. */
   long unmonitoredUntil;
 
-  /** These two are {@link JournalWriters}'s. */
+  /** These three are {@link JournalWriters}'s. */
   RecentStates.@Nullable Finding recoveries;
 
+  int loansHeeded;
   boolean writersAreAsked;
 
   /** Whether its outline has gone to the gaps and the counts. */

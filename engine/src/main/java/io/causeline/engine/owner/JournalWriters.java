@@ -16,11 +16,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether a slice's recoveries show a writer with no agent, before any pass takes it.
- * What this monitor does not remember it asks of the archives, while that costs little time. Only a
- * whole answer proves such a writer, so a monitored system gets no gap from this.
+ * What this monitor has missed it borrows from the others. What none remembers it asks of the
+ * archives, while that costs little time. Only a whole answer proves such a writer, so a monitored
+ * system gets no gap from this.
  */
 final class JournalWriters {
   private static final int STATES_ASKED_MAX = 64;
@@ -36,6 +38,7 @@ final class JournalWriters {
   private final Roster roster;
   private final Questions questions;
   private final RecentStates states;
+  private final StateLoans loans;
   private final Budget waiting = new Budget(WAIT_MICROS_PER_SECOND, SECONDS_SAVED);
 
   /** The time until which the archives have shown such a writer at work, or 0. */
@@ -45,23 +48,30 @@ final class JournalWriters {
   private long awaitedUntil;
 
   JournalWriters(
-      EngineConfig config, Plan plan, Roster roster, Questions questions, RecentStates states) {
+      EngineConfig config,
+      Plan plan,
+      Roster roster,
+      Questions questions,
+      RecentStates states,
+      StateLoans loans) {
     this.config = config;
     this.plan = plan;
     this.roster = roster;
     this.questions = questions;
     this.states = states;
+    this.loans = loans;
   }
 
   /** Returns false while the slice must wait. Otherwise it has its {@code unmonitoredUntil}. */
   boolean settle(Delivery slice, Situation situation) {
-    if (slice.recoveries == null) {
-      slice.recoveries = states.take(slice.outline, roster.firstJoin());
-    }
-    RecentStates.Finding found = slice.recoveries;
-    slice.unmonitoredUntil = Math.max(found.unmonitoredUntil(), shownUntil);
+    RecentStates.Finding found = explain(slice, situation);
+    slice.unmonitoredUntil =
+        Math.max(slice.unmonitoredUntil, Math.max(found.unmonitoredUntil(), shownUntil));
     if (found.forgotten().isEmpty()) {
       return true;
+    }
+    if (loans.isAwaited(situation.now()) && thatCount(slice, found).findAny().isPresent()) {
+      return false;
     }
     if (!slice.writersAreAsked && situation.now() >= awaitedUntil) {
       slice.writersAreAsked = true;
@@ -70,15 +80,31 @@ final class JournalWriters {
     return situation.now() >= awaitedUntil;
   }
 
+  private RecentStates.Finding explain(Delivery slice, Situation situation) {
+    RecentStates.Finding found = slice.recoveries;
+    if (found == null) {
+      found = states.take(slice.outline, roster.firstJoin());
+      loans.review(situation);
+    } else if (slice.loansHeeded != loans.loans) {
+      found = states.explain(slice.slice(), found.forgotten());
+    }
+    slice.recoveries = found;
+    slice.loansHeeded = loans.loans;
+    return found;
+  }
+
   /** Only the latest write counts, and only if some window can reach back to it. */
+  private Stream<Recovered> thatCount(Delivery slice, RecentStates.Finding found) {
+    long start = Slices.firstMicro(slice.slice());
+    long after = Math.max(slice.unmonitoredUntil, start - Math.min(start, plan.reachMicros()));
+    return found.forgotten().stream().filter(state -> state.writtenBy() > after);
+  }
+
   private List<Recovered> worthAsking(Delivery slice, RecentStates.Finding found) {
     if (!plan.needsArchives(Math.min(config.searchMicros, slice.outline.retentionMicros()))) {
       return List.of();
     }
-    long start = Slices.firstMicro(slice.slice());
-    long after = Math.max(slice.unmonitoredUntil, start - Math.min(start, plan.reachMicros()));
-    return found.forgotten().stream()
-        .filter(state -> state.writtenBy() > after)
+    return thatCount(slice, found)
         .sorted(Comparator.comparingLong(state -> -state.writtenBy()))
         .limit(STATES_ASKED_MAX)
         .toList();

@@ -58,6 +58,7 @@ public final class KeyOwner {
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
   private final Questions questions;
+  private final StateLoans loans;
   private final JournalWriters writers;
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
@@ -79,7 +80,8 @@ public final class KeyOwner {
     this.config = config;
     this.post = post;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
-    writers = new JournalWriters(config, plan, roster, questions, states);
+    loans = new StateLoans(states, toKeys);
+    writers = new JournalWriters(config, plan, roster, questions, states, loans);
     var memory = new Chunks(config.stateMemory);
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
@@ -192,6 +194,7 @@ public final class KeyOwner {
       read(letter, situation.now());
     }
     questions.review(situation);
+    loans.review(situation);
     List<Partition> all = List.copyOf(partitions.values());
     lateChecking.keepWithinRoom(all);
     if (config.skipsWhenLate) {
@@ -289,6 +292,8 @@ public final class KeyOwner {
         case EXTENT -> directory.add(Extent.read(in), letter.from);
         case REPLY -> questions.answered(in, vertices, now);
         case QUESTION -> overlaps.asked(letter.from, in, now);
+        case STATES_WANTED -> loans.asked(letter.from, in);
+        case STATES -> loans.answered(letter.from, in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
       }
     }

@@ -41,7 +41,11 @@ public final class Messages {
      * as its key, the send, its record and its actor; each key with a {@link Cell}, and each start
      * or stop of an entity as its actor, record and tick.
      */
-    CELLS
+    CELLS,
+    /** From one key's owner to another: a list of the {@link Span}s whose states it lacks. */
+    STATES_WANTED,
+    /** The reply to that: a list of {@link Prints}, which is empty if it has none of them. */
+    STATES
   }
 
   private static final Part[] PARTS = Part.values();

@@ -1,0 +1,93 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.Owners;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.RecentStates;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.Prints;
+import io.causeline.engine.protocol.Span;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Gets the {@link RecentStates} of slices that this monitor has missed from those that saw them.
+ */
+final class StateLoans {
+  private static final long PATIENCE_MAX = 6 * Timing.PROMISE;
+
+  private final RecentStates states;
+  private final Letters toKeys;
+
+  /** Those that have not yet said that they have none of what is wanted. */
+  private final Set<String> awaited = new HashSet<>();
+
+  private long wantedThrough;
+  private long awaitedUntil;
+  private long askedAt;
+  private long patience;
+
+  /** How many answers have brought something. */
+  int loans;
+
+  StateLoans(RecentStates states, Letters toKeys) {
+    this.states = states;
+    this.toKeys = toKeys;
+  }
+
+  /** Asks at once for slices that were just missed, and ever more seldom for what nobody had. */
+  void review(Situation situation) {
+    List<Span> wanted = states.wanted();
+    if (wanted.isEmpty()) {
+      awaited.clear();
+      return;
+    }
+    long now = situation.now();
+    boolean isNew = wanted.get(0).last() > wantedThrough;
+    if (isNew) {
+      wantedThrough = wanted.get(0).last();
+      awaitedUntil = now + Timing.RETRY;
+    } else if (now - askedAt < patience) {
+      return;
+    }
+    patience = now < awaitedUntil ? Timing.QUICK_RETRY : Math.min(2 * patience, PATIENCE_MAX);
+    askedAt = now;
+    awaited.clear();
+    Owners owners = situation.owners();
+    owners.live().stream().filter(owners::isLive).forEach(awaited::add);
+    awaited.forEach(monitor -> ask(monitor, wanted));
+  }
+
+  /** Whether more may be about to come. */
+  boolean isAwaited(long now) {
+    return now < awaitedUntil && !awaited.isEmpty();
+  }
+
+  void asked(String by, ByteReader in) {
+    List<Prints> lent = states.lend(in.list(Span::read));
+    ByteWriter out = toKeys.begin(by, Messages.Part.STATES).varint(lent.size());
+    lent.forEach(part -> part.write(out));
+  }
+
+  void answered(String by, ByteReader in, long now) {
+    List<Prints> lent = in.list(Prints::read);
+    if (lent.isEmpty()) {
+      awaited.remove(by);
+    } else if (states.borrow(lent)) {
+      loans++;
+      askedAt = now;
+      patience = Timing.QUICK_RETRY;
+      // The others have sent the same, so only the quickest is asked for the rest.
+      ask(by, states.wanted());
+    }
+  }
+
+  private void ask(String monitor, List<Span> wanted) {
+    ByteWriter out = toKeys.begin(monitor, Messages.Part.STATES_WANTED).varint(wanted.size());
+    wanted.forEach(span -> span.write(out));
+  }
+}
