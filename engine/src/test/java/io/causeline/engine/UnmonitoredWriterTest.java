@@ -205,6 +205,29 @@ class UnmonitoredWriterTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"by another, 1", "by this one, 0", "by this one before the restart, 0"})
+  void aTimestampSoonAfterARestartOfAllMonitorsTellsWhoWrote(String writer, int unchecked)
+      throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "1s");
+    fillPrints(scene);
+    Instant written = scene.now();
+    scene.east.start("Order", 1).wakes().writes(writer.endsWith("restart") ? FOREIGN : 1, 5);
+    scene.pass(ofSeconds(2));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(12));
+    if (!writer.endsWith("restart")) {
+      written = scene.now();
+      scene.east.start("Order", 3).wakes().writes(writer.endsWith("one") ? FOREIGN : 3, 5);
+    }
+    scene.pass(ofSeconds(1));
+    Duration age = Duration.between(written, scene.now());
+    scene.east.start("Dock", 7).recoversEventOfAge(FOREIGN, age).wakes().sends(new Release(7));
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "by another, dated, is forgotten, 1",
     "by another, undated, is forgotten, 1",

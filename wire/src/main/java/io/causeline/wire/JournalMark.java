@@ -22,6 +22,9 @@ public enum JournalMark {
 
   private static final long WALL_CLOCKS_DIFFER_MILLIS = 60_000;
 
+  /** A journal may set the timestamp as it writes, for which the framework allows this long. */
+  private static final long LIKELY_ERROR_MILLIS = 10_000;
+
   private final String shapeName = "(" + name().toLowerCase(Locale.ROOT) + ")";
 
   /** The latest time at which an event of this age can have been written. */
@@ -29,9 +32,18 @@ public enum JournalMark {
     return Math.max(0, clock - 1_000 * Math.max(0, ageMillis - WALL_CLOCKS_DIFFER_MILLIS));
   }
 
-  /** The earliest time at which it can have been, given the latest. */
-  public static long writtenSince(long writtenBy) {
-    return writtenBy - 2_000 * WALL_CLOCKS_DIFFER_MILLIS;
+  /** The earliest time at which it can have been, or 0 if it has no age. */
+  public static long writtenSince(long clock, long ageMillis) {
+    return ageMillis == 0
+        ? 0
+        : Math.max(0, clock - 1_000 * (ageMillis + WALL_CLOCKS_DIFFER_MILLIS));
+  }
+
+  /** The earliest that is likely, given that one, or 0. */
+  public static long likelyWrittenSince(long writtenSince) {
+    return writtenSince == 0
+        ? 0
+        : writtenSince + 1_000 * (WALL_CLOCKS_DIFFER_MILLIS - LIKELY_ERROR_MILLIS);
   }
 
   public Shape newShape() {

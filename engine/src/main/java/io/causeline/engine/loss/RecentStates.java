@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Span;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -37,9 +38,11 @@ public final class RecentStates {
    * What a slice's recoveries show.
    *
    * @param unmonitoredUntil the time until which an unmonitored writer was at work, or 0
+   * @param likelyUntil the same unless a timestamp is far off, which the forgotten may yet show
    * @param forgotten those that a monitored actor may have written by {@code forgottenThrough}
    */
-  public record Finding(long unmonitoredUntil, List<Recovered> forgotten, long forgottenThrough) {}
+  public record Finding(
+      long unmonitoredUntil, long likelyUntil, List<Recovered> forgotten, long forgottenThrough) {}
 
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();
@@ -158,6 +161,7 @@ public final class RecentStates {
     long unseenThrough = hole == null ? 0 : Slices.lastMicro(hole.last() + 1);
     long lacksThrough = Math.max(droppedThrough, unseenThrough);
     long until = 0;
+    long likelyUntil = 0;
     List<Recovered> forgotten = new ArrayList<>();
     for (Recovered recovery : recovered) {
       if (has(recovery.state())) {
@@ -167,8 +171,13 @@ public final class RecentStates {
         until = Math.max(until, recovery.writtenBy());
       } else {
         forgotten.add(recovery);
+        // Only a fault leaves slices unseen, so wrong wall clocks give a healthy run no gap.
+        if (droppedThrough < recovery.writtenSince()
+            && unseenThrough < JournalMark.likelyWrittenSince(recovery.writtenSince())) {
+          likelyUntil = Math.max(likelyUntil, recovery.writtenBy());
+        }
       }
     }
-    return new Finding(until, forgotten, lacksThrough);
+    return new Finding(until, likelyUntil, forgotten, lacksThrough);
   }
 }

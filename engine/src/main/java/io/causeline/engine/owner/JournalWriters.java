@@ -73,6 +73,7 @@ final class JournalWriters {
     if (loans.isAwaited(situation.now()) && thatCount(slice, found).findAny().isPresent()) {
       return false;
     }
+    slice.unmonitoredUntil = Math.max(slice.unmonitoredUntil, found.likelyUntil());
     if (!slice.writersAreAsked && situation.now() >= awaitedUntil) {
       slice.writersAreAsked = true;
       ask(worthAsking(slice, found), found.forgottenThrough(), situation);

@@ -44,7 +44,7 @@ final class JournalRemarks {
   void recovered(long state, long clock, long ageMillis) {
     if (recovered.add(clock, RECOVERED_MAX)) {
       long by = JournalMark.writtenBy(clock, ageMillis);
-      long since = ageMillis == 0 ? 0 : Math.max(0, JournalMark.writtenSince(by));
+      long since = JournalMark.writtenSince(clock, ageMillis);
       new Recovered(state, since, by).addTo(recovered.values);
     }
   }
