@@ -47,13 +47,29 @@ K5f shows the first: 20 false reports and 20 silent misses of 20 with 0f09c91f, 
 **Cost.** A slice can wait 0.5 s, and a monitor waits for about a twentieth of its time at most. A remark now carries the whole state, as part of protocol 4. A recovery of a write whose record was lost
 leaves the same doubt as another JVM's write, also on a busy journal.
 
+## The fourth attempt
+
+A monitor now [gets the writes that it missed](shift-1-absence-forgets-writes.md) from the others.
+
+After a restart of all, none has them, and a fresh write with a timestamp was missed for 2 minutes. One of those minutes was a slip: the earliest time of a write was reckoned from the latest, which is cut off at the recovery.
+The other allows for wall clocks. Now a timestamp over 10 s after the unseen time is believed, once the others have answered. `UnmonitoredWriterTest` has the case, seen failing.
+
+**Cost.** If wall clocks differ by over 10 s, a monitored write just before such a restart can leave a doubt when it is recovered. A run with no fault cannot.
+
 ## What is still open (K5e)
 
-If no monitored actor recovers what the other JVM wrote, the monitors get the same records as when it does not exist. No monitor can tell these apart, and to doubt both would leave every persistent system unchecked.
+**A JVM whose writes no monitored actor recovers cannot be noticed.** Take a rule that a booking is followed by its payment, and an actor that persists a booking and stops. In one run nothing else happens.
+In another, a JVM with no agent recovers the booking and receives the payment. The monitored JVM does the same in both, so the monitors get the same records and give the same verdict. Only the first run breaks the rule.
+
+| Way out | Why not |
+|---|---|
+| Leave both unchecked | No missing later event is ever reported for a flow that persists, and a run with no fault has gaps |
+| Let the agent read the journal's latest number at the window's end | The other JVM need not write: if it only recovers and receives, the journal is the same in both runs too |
+
 `lab/finds/run K5e` shows it, and is expected to fail.
 
-A forgotten write is also missed if no rule reaches over a minute, so that there is no archive, if the archives lack its time, or past the questions' allowance. To doubt those would give a monitored system gaps
-after every restart of a monitor. To ask the recent slices would link them all again just after a takeover.
+A write that no monitor remembers is also missed if no rule reaches over a minute, so that there is no archive, if the archives lack its time, or past the questions' allowance. To doubt those would give a busy monitored system
+lasting gaps if its journal has no timestamps. To ask the recent slices would link them all again just after a takeover.
 
 ## What it leaves unchecked at a first attach
 
