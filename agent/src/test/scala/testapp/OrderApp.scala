@@ -21,6 +21,7 @@ object OrderApp {
     new CompositionScenes(shared).playAll()
     new ThreadScenes(shared).playAll()
     new StashScenes(shared).playAll()
+    new AbsenceScenes(shared).playAll()
     new PoolScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()

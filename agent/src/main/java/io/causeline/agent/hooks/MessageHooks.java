@@ -166,8 +166,9 @@ public final class MessageHooks {
       probed = Probed.CLASSIC)
   public static final class DeadLetter extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
-      return message == null ? null : DeadLetters.arrive(message);
+    public static @Nullable Frame enter(
+        @This Object reference, @Argument(0) @Nullable Object message) {
+      return message == null ? null : DeadLetters.arrive(message, reference);
     }
   }
 

@@ -103,6 +103,7 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     Object candidate = parent == null ? null : parent.entityOfChild(self);
     // A pool makes its routees on the thread of whoever spawns the pool.
     entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
+    Absences.spawn(spawning, self);
     spawning.send(BuiltIn.SPAWN, this);
   }
 
@@ -112,7 +113,11 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   }
 
   boolean isParentOf(Object child) {
-    return Reflect.call(child, "path", "parent").equals(Reflect.call(self, "path"));
+    return Reflect.call(child, "path", "parent").equals(path());
+  }
+
+  Object path() {
+    return Reflect.call(self, "path");
   }
 
   @Override

@@ -12,7 +12,7 @@ public final class DeadLetters {
    * Notes a message's arrival at dead letters or a missing actor, and starts on its transport to
    * whoever listens for those.
    */
-  public static @Nullable Frame arrive(Object message) {
+  public static @Nullable Frame arrive(Object message, @Nullable Object reference) {
     boolean notice = Messages.kindOf(message) == Kind.UNDELIVERED;
     Object lost = notice ? Messages.contentOf(message) : message;
     if (lost == null) {
@@ -21,13 +21,22 @@ public final class DeadLetters {
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
     LateWrites.arrive(lost);
+    Object recipient =
+        Framework.nameOf(message.getClass()).equals("actor.DeadLetter")
+            ? Reflect.call(message, "recipient")
+            : reference;
     if (payload != null && isApplications(payload, frame)) {
       if (Stamps.hasNoPast(frame.record, frame.tick)) {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
       }
-
+      if (recipient != null) {
+        Absences.undelivered(frame, recipient);
+      }
       Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
+    } else if (recipient != null
+        && Framework.nameOf(Messages.unwrap(lost).getClass()).equals("actor.Identify")) {
+      Absences.undelivered(frame, recipient);
     }
     return frame;
   }
@@ -39,7 +48,7 @@ public final class DeadLetters {
         && frame.cell != null
         && Framework.nameOf(frame.cell.frameworkClass)
             .startsWith("actor.typed.internal.routing.")) {
-      Frame.leave(arrive(notice));
+      Frame.leave(arrive(notice, null));
     }
   }
 

@@ -17,7 +17,20 @@ public final class Deaths {
     if (frame.cell == cell) {
       stop(frame);
       frame.send(BuiltIn.DEATH_NOTICE, cell);
+      // Nobody looks for a stream by its path, and the monitors put an entity's lives in order.
+      if (Stamp.isRecord(cell.record) && cell.role != Cell.Role.OPAQUE && !cell.isEntity()) {
+        Graves.add(cell.path(), cell.record, cell.tick);
+      }
     }
+  }
+
+  /** Null unless this is a reference to a local actor whose end was recorded. */
+  static Graves.@Nullable Grave endOf(Object reference) {
+    return cellOf(reference) instanceof Cell cell
+            && cell.causelinePayload() == BuiltIn.DEATH_NOTICE
+            && Stamp.isRecord(cell.record)
+        ? new Graves.Grave(cell.record, cell.tick, 0)
+        : null;
   }
 
   /**

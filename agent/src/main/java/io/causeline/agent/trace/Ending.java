@@ -47,11 +47,7 @@ public final class Ending {
     if (cell == null || ending == null) {
       return;
     }
-    cell.ending = null;
-    Completion all = null;
-    for (Completion list : ending.ends) {
-      all = Completion.both(all, list);
-    }
+    Completion all = takeChildren(cell);
     if (frame.mode == Mode.ACTOR) {
       for (; all != null; all = all.also) {
         frame.activation.follow(all.record, all.tick);
@@ -60,6 +56,18 @@ public final class Ending {
       frame.causelineCarry(ending.requestRecord, ending.requestTick, BuiltIn.REQUEST);
       Answers.answerAfter(frame, cell, all);
     }
+  }
+
+  /** The ends of the children, for an actor that comes after them from now on. */
+  static @Nullable Completion takeChildren(Cell cell) {
+    Completion all = null;
+    if (cell.ending != null) {
+      for (Completion list : cell.ending.ends) {
+        all = Completion.both(all, list);
+      }
+    }
+    cell.ending = null;
+    return all;
   }
 
   private static boolean needsPast(Cell cell) {

@@ -81,6 +81,7 @@ public final class Frame extends Slot {
   private @Nullable ActorState standIn;
 
   private @Nullable StashReads stashReads;
+  private @Nullable Absences absences;
 
   /** See {@link #turn}. It is 0 until somebody asks. */
   private long turn;
@@ -164,8 +165,8 @@ public final class Frame extends Slot {
       if (mode == Mode.ACTOR) {
         boolean handled = !activation.isPutAside();
         activation.end();
-        if (stashReads != null && handled) {
-          stashReads.record();
+        if (handled) {
+          recordLooks();
         }
       } else if (stack.pool != null) {
         stack.pool.add(this);
@@ -313,6 +314,22 @@ public final class Frame extends Slot {
     return stashReads;
   }
 
+  Absences absences() {
+    if (absences == null) {
+      absences = new Absences();
+    }
+    return absences;
+  }
+
+  private void recordLooks() {
+    if (stashReads != null) {
+      stashReads.record();
+    }
+    if (absences != null && cell != null) {
+      absences.record(this, cell);
+    }
+  }
+
   /** Takes a stashed message up again, in place of the one that was being handled. */
   public void resume(Parcel stashed) {
     turn = 0;
@@ -428,9 +445,7 @@ public final class Frame extends Slot {
   void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
-      if (stashReads != null) {
-        stashReads.record();
-      }
+      recordLooks();
     } else if (mode == Mode.STRAND) {
       continuation.open();
       if (continuation.hasRunLong()) {
@@ -460,6 +475,7 @@ public final class Frame extends Slot {
       activation.clear();
       cell = null;
       stashReads = null;
+      absences = null;
     }
     rootName = null;
     standIn = null;

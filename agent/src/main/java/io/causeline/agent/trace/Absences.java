@@ -1,0 +1,118 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Graves.Grave;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The framework's word that an actor is gone, other than a death notice: a child that is not found,
+ * a name that is free again, a dead letter. What follows comes after that actor's end.
+ *
+ * <p>An instance holds what one handler has learned. Nothing is recorded until its step is, since
+ * it may look and then stash its message.
+ */
+public final class Absences {
+  private final List<Grave> unrecorded = new ArrayList<>();
+  private boolean listedChildren;
+
+  Absences() {}
+
+  /** Notes that the running code has asked an actor's context for a child that it lacks. */
+  public static void noChild(Object actorCell, String name) {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded()) {
+      learn(frame, Graves.at(Reflect.call(actorCell, "self", "path"), "/" + name));
+    }
+  }
+
+  /** Notes that an actor lists its children, and so sees which have ended. */
+  public static void listChildren(Holder actorCell) {
+    Frame frame = Frames.current().top();
+    Cell cell = frame.cell;
+    if (frame.mode == Frame.Mode.ACTOR
+        && cell != null
+        && cell == actorCell.causelineHeld()
+        && cell.ending != null) {
+      frame.absences().listedChildren = true;
+    }
+  }
+
+  /** Notes that a spawn has found its name free. The framework never gives one of its own twice. */
+  static void spawn(Frame frame, Object reference) {
+    if (frame.isRecorded()) {
+      Object path = Reflect.call(reference, "path");
+      if (!((String) Reflect.call(path, "name")).startsWith("$")) {
+        learn(frame, Graves.at(path, ""));
+      }
+    }
+  }
+
+  /** Notes that the running code has found an actor stopped, as an ask does before it fails. */
+  public static void stopped(Object reference) {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded()) {
+      learn(frame, Deaths.endOf(reference));
+    }
+  }
+
+  /** Puts the message that is in transport after the end of the actor that it did not reach. */
+  static void undelivered(Frame letter, Object recipient) {
+    Grave end = Deaths.endOf(recipient);
+    if (end == null && Framework.nameOf(recipient.getClass()).equals("actor.EmptyLocalActorRef")) {
+      Object path = Reflect.call(recipient, "path");
+      Grave last = Graves.at(path, "");
+      int uid = Graves.uidOf(path);
+      end = last != null && (uid == 0 || uid == last.uid()) ? last : null;
+    }
+    if (end == null) {
+      return;
+    } else if (Stamps.hasNoPast(letter.record, letter.tick)) {
+      letter.causelineCarry(end.record(), end.tick(), letter.payload);
+    } else if (Stamp.isRecord(letter.record)) {
+      Recorder recorder = Node.recorder();
+      Context context = letter.context;
+      context.push();
+      try {
+        // These records are marked as a fold's are, so that a `through` passes them.
+        recorder.strand(context, null, BuiltIn.COMPLETIONS, letter.record, letter.tick);
+        recorder.waited(context, BuiltIn.COMPLETIONS, end.record(), end.tick());
+        recorder.send(context, BuiltIn.COMPLETIONS);
+        letter.causelineCarry(context.stampId(), context.stampBits(), letter.payload);
+      } finally {
+        context.pop();
+      }
+    }
+  }
+
+  private static void learn(Frame frame, @Nullable Grave end) {
+    if (end == null || !Waits.isNews(frame, end.record(), end.tick(), false)) {
+      return;
+    } else if (frame.mode == Frame.Mode.ACTOR) {
+      frame.absences().unrecorded.add(end);
+    } else {
+      Waits.receive(frame, BuiltIn.DEATH_NOTICE, end.record(), end.tick(), "", false);
+    }
+  }
+
+  /** Records all so far, because the actor is about to send or its step has ended. */
+  void record(Frame frame, Cell cell) {
+    if (!cell.stopped) {
+      Completion children = listedChildren ? Ending.takeChildren(cell) : null;
+      for (; children != null; children = children.also) {
+        follow(frame, children.record, children.tick);
+      }
+      unrecorded.forEach(end -> follow(frame, end.record(), end.tick()));
+    }
+    unrecorded.clear();
+    listedChildren = false;
+  }
+
+  private static void follow(Frame frame, long record, long tick) {
+    Waits.receiveOpenly(frame, BuiltIn.DEATH_NOTICE, record, tick, "", false);
+  }
+}

@@ -1,0 +1,61 @@
+package io.causeline.agent.trace;
+
+import io.causeline.wire.Keys;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The ends of the latest actors to stop, by their paths, for whoever finds such a path free. */
+final class Graves {
+  /** At least so many are kept, and at most twice as many, which take about 3 MB. */
+  static final int KEPT = 1 << 14;
+
+  /** The send of an actor's death notice, and the number that tells it from its namesakes. */
+  record Grave(long record, long tick, int uid) {}
+
+  private record Generations(Map<Long, Grave> newer, Map<Long, Grave> older) {}
+
+  private static volatile Generations kept = new Generations(new ConcurrentHashMap<>(), Map.of());
+
+  private Graves() {}
+
+  static void add(Object path, long record, long tick) {
+    Generations now = kept;
+    now.newer.put(keyOf(path, ""), new Grave(record, tick, uidOf(path)));
+    if (now.newer.size() >= KEPT) {
+      age(now);
+    }
+  }
+
+  private static synchronized void age(Generations full) {
+    if (kept == full) {
+      kept = new Generations(new ConcurrentHashMap<>(), full.newer);
+    }
+  }
+
+  /** The last actor at this path, or at its child's, where {@code rest} is a slash and a name. */
+  static @Nullable Grave at(Object path, String rest) {
+    Generations now = kept;
+    if (now.newer.isEmpty() && now.older.isEmpty()) {
+      return null;
+    }
+    long key = keyOf(path, rest);
+    Grave grave = now.newer.get(key);
+    return grave == null ? now.older.get(key) : grave;
+  }
+
+  /** It is 0 for a path that means any actor of that name. */
+  static int uidOf(Object path) {
+    return (Integer) Reflect.call(path, "uid");
+  }
+
+  /** Each actor system has its own root, though several may have one name. */
+  private static long keyOf(Object path, String rest) {
+    long key = System.identityHashCode(Reflect.call(path, "root"));
+    String text = Reflect.call(path, "toStringWithoutAddress") + rest;
+    for (int at = 0; at < text.length(); at++) {
+      key = Keys.combine(key, text.charAt(at));
+    }
+    return key;
+  }
+}

@@ -1,0 +1,86 @@
+package testapp
+
+import java.util.concurrent.LinkedBlockingQueue
+import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, DeadLetter, InvalidActorNameException, Props}
+import org.apache.pekko.pattern.Patterns
+import scala.concurrent.Await
+
+/** The framework says that an actor is gone, though nobody watches it. */
+final class AbsenceScenes(shared: Shared) {
+  import shared._
+
+  def playAll(): Unit = {
+    play("childGone")(childGone(_.child("child").isEmpty))
+    play("childrenGone")(childGone(_.children.isEmpty))
+    play("childsNameFree")(childGone(context => spawns(context.actorOf(Props.empty, "child"))))
+    play("topNameFree")(gone("free")(_ => spawns(system.actorOf(Props.empty, "free"))))
+    play("notResolved")(gone("unresolved")(it => fails(system.actorSelection(it.path).resolveOne(patience))))
+    play("deadLetterHeard")(deadLetterHeard())
+    play("askRefused")(askRefused())
+  }
+
+  private val lastWords = new LinkedBlockingQueue[Note]
+
+  private def brief = Props(new Actor {
+    context.stop(self)
+    def receive: Receive = Actor.ignoringBehavior
+    override def postStop(): Unit = lastWords.add(mark())
+  })
+
+  private def spawns(spawn: => ActorRef) = try { spawn; true } catch { case _: InvalidActorNameException => false }
+
+  private def fails(future: scala.concurrent.Future[_]) = Await.ready(future, patience).value.get.isFailure
+
+  private def once(look: => Option[Note]): Note = Iterator.continually { Thread.sleep(5); look }.flatten.next()
+
+  private def childGone(isGone: ActorContext => Boolean): Unit = {
+    val answers = new LinkedBlockingQueue[Option[Note]]
+    val parent = system.actorOf(Props(new Actor {
+      context.actorOf(brief, "child")
+      def receive: Receive = { case look: Note =>
+        val found = if (look.is("other")) context.child("other").isEmpty else isGone(context)
+        answers.add(Option.when(found)(mark()))
+      }
+    }))
+    def look(at: String) = { parent ! Note.root(at); take(answers) }
+    val last = take(lastWords)
+    Thread.sleep(50)
+    Claims.notBefore(last, look("other").get)
+    Claims.before(last, once(look("child")))
+  }
+
+  private def gone(name: String)(isGone: ActorRef => Boolean): Unit = {
+    val actor = step(system.actorOf(brief, name))
+    val last = take(lastWords)
+    Claims.before(last, once(step(Option.when(isGone(actor))(mark()))))
+    Claims.notBefore(last, step { system.actorOf(Props.empty, name + "-other"); mark() })
+  }
+
+  /** An actor that has ended, and its last words. This thread is not after them. */
+  private def ended(): (ActorRef, Note) = {
+    val actor = step(system.actorOf(brief))
+    val last = take(lastWords)
+    once(step(Option.when(fails(system.actorSelection(actor.path).resolveOne(patience)))(mark())))
+    (actor, last)
+  }
+
+  private def deadLetterHeard(): Unit = {
+    val (actor, last) = ended()
+    val heard = new LinkedBlockingQueue[Note]
+    val listener = system.actorOf(Props(new Actor {
+      def receive: Receive = { case DeadLetter(_: Note, _, `actor`) => heard.add(mark()) }
+    }))
+    system.eventStream.subscribe(listener, classOf[DeadLetter])
+    val (before, after) = step { val sent = mark(); actor ! Note.root("lost"); (sent, mark()) }
+    val answer = take(heard)
+    system.eventStream.unsubscribe(listener)
+    Claims.before(last, answer)
+    Claims.before(before, answer)
+    Claims.notBefore(last, after)
+  }
+
+  private def askRefused(): Unit = {
+    val (actor, last) = ended()
+    Claims.before(last, step { fails(Patterns.ask(actor, Note.root("question"), patience.toMillis)); mark() })
+  }
+}
