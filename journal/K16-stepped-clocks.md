@@ -24,7 +24,7 @@ If the agent that is furthest ahead disagrees with the median, the leader takes 
 If the clocks disagree, or lie before the ledger's time, it waits up to 3 s for an agent.
 
 **Still open (K16d).** The leader does not follow an agent that is behind every monitor. All five clocks stepped ahead look just like application machines that were frozen, as by a suspend.
-Following a frozen agent would shorten the outage, and so take away the gap for a JVM that ran in it unheard. So if all five are stepped ahead, or no agent of 0.4.1 ran on, the time still jumps, under a gap.
+Following a frozen agent would shorten the outage, and so take away the gap for a JVM that ran in it unheard. So if all five are stepped ahead, or no agent of 0.5.0 ran on, the time still jumps, under a gap.
 
 **Tests.** `StartingTimeTest`. `lab/finds/run K16c` fails on 0.4.0 and passes now, also with `STEP=-1h`: the time moved by 0.1 s at most.
 

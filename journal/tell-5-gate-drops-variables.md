@@ -8,10 +8,12 @@ Exported variables named `home`, `root` or `tuning` were overwritten.
 **Cause.** Debian's `/bin/sh` is dash, which drops each variable whose name is no shell word. The environment passed through it twice: in the release's launcher, and
 in the shell that marks the command for the fix of seen-6.
 
-**Fix.** Both use bash, which passes such variables on. The launchers' own variables have the project's name as a prefix.
+**Fix.** The first launcher saves its environment as the kernel has it, and the gate gives exactly that to its command. `prlimit` sets the mark, with no shell.
+This replaces the four variables that the launcher used to set aside by name.
 
-**What was considered.** The launcher could save its first environment in one variable. That fails above 128 kB, and Java cannot pass on bytes that are not text.
+**The first try failed** (tell-10, from the same tester). It used bash in both places, since bash passes such names on. But bash rewrites an exported `SHELLOPTS`, so a test
+script lost `errexit` and the gate passed. With `nounset` in it no command ran at all, and `BASH_ENV` overwrote variables. No shell leaves an environment alone.
 
-**Cost.** A release needs bash. The launcher in a checkout already did.
+**Cost.** `gate` needs `prlimit`. The saved environment must fit in one variable of 128 kB when packed, or the launcher fails with "Argument list too long".
 
-**Tests.** `lab/finds/run tell-5`, which CI repeats and the tester saw fail, and `OffspringTest.aVariableWhoseNameIsNoShellWordReachesTheCommand`.
+**Tests.** `lab/finds/run tell-5 tell-10`, which the tester saw fail, and `GateIT.theCommandHasTheCallersEnvironment`.

@@ -7,7 +7,7 @@ spec:
     spec:
       initContainers:
         - name: causeline-agent
-          image: causeline:0.4.1
+          image: causeline:0.5.0
           command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
           securityContext:
             runAsNonRoot: true

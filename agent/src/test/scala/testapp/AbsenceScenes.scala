@@ -2,7 +2,7 @@ package testapp
 
 import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, DeadLetter, InvalidActorNameException, Props}
-import org.apache.pekko.pattern.Patterns
+import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
 import scala.concurrent.Await
 
 /** The framework says that an actor is gone, though nobody watches it. */
@@ -17,6 +17,7 @@ final class AbsenceScenes(shared: Shared) {
     play("notResolved")(gone("unresolved")(it => fails(system.actorSelection(it.path).resolveOne(patience))))
     play("deadLetterHeard")(deadLetterHeard())
     play("askRefused")(askRefused())
+    play("backingOff")(backingOff())
   }
 
   private val lastWords = new LinkedBlockingQueue[Note]
@@ -77,6 +78,12 @@ final class AbsenceScenes(shared: Shared) {
     Claims.before(last, answer)
     Claims.before(before, answer)
     Claims.notBefore(last, after)
+  }
+
+  private def backingOff(): Unit = {
+    val supervisor = step(system.actorOf(BackoffSupervisor.props(BackoffOpts.onStop(brief, "child", patience * 9, patience * 9, 0))))
+    def child = Await.result(Patterns.ask(supervisor, BackoffSupervisor.GetCurrentChild, patience.toMillis), patience)
+    Claims.before(take(lastWords), once(step(Option.when(child == BackoffSupervisor.CurrentChild(None))(mark()))))
   }
 
   private def askRefused(): Unit = {

@@ -217,6 +217,7 @@ final class Webhook implements Runnable {
     refusals = 0;
     noticeDue = 0;
     noticeTaken = false;
+    justNoticed = 0;
   }
 
   private void fail(String cause, Duration retryAfter) {

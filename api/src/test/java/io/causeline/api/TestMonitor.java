@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real ledger of one voter, with the least around it that the API needs. */
 final class TestMonitor implements Backend, AutoCloseable {
@@ -30,7 +31,7 @@ final class TestMonitor implements Backend, AutoCloseable {
   volatile String state = "checking";
   volatile int records = 9;
   volatile boolean hasTimeWindow;
-  volatile String problem;
+  volatile @Nullable String problem;
 
   private final Member self;
   private final Ledger ledger;

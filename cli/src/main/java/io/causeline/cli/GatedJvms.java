@@ -6,14 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 
 /** Runs the gate's command, and tells what the processes that it leaves may still do. */
 final class GatedJvms {
-  private static final String CALLERS = "CAUSELINE_CALLERS_";
-
   /** The agent's jar has it in another package than its source. */
   private static final String SENDER = ".recorder.Shipper";
 
@@ -30,17 +27,6 @@ final class GatedJvms {
   /** Every JVM reads this variable, so the agent also reaches those that a build tool forks. */
   int run(List<String> command, AgentFlag agent) throws IOException, InterruptedException {
     ProcessBuilder builder = offspring.marked(command).inheritIO();
-    // The launcher has set aside the caller's locale and JVM options. An empty one was not set.
-    for (Map.Entry<String, String> aside : System.getenv().entrySet()) {
-      if (aside.getKey().startsWith(CALLERS)) {
-        builder.environment().remove(aside.getKey());
-        builder
-            .environment()
-            .compute(
-                aside.getKey().substring(CALLERS.length()),
-                (name, own) -> aside.getValue().isEmpty() ? null : aside.getValue());
-      }
-    }
     String options = "\"%s\" \"-D%s=%s\"".formatted(agent, GateRoll.PROPERTY, roll);
     builder.environment().merge("JAVA_TOOL_OPTIONS", options, (own, added) -> own + " " + added);
     return builder.start().waitFor();

@@ -15,13 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 
 /** Knows all that a command has started, whoever is its parent now, by marks that it inherits. */
 final class Offspring {
   private static final String MARK = "CAUSELINE_GATE";
-
-  private static final String WITH_LIMIT =
-      "[ \"$(ulimit -f)\" != unlimited ] || ulimit -S -f %d; exec -- \"$@\"";
+  private static final Pattern NO_LIMIT = Pattern.compile("Max file size +unlimited");
 
   private final String token = UUID.randomUUID().toString();
 
@@ -29,18 +28,21 @@ final class Offspring {
    * The second mark is a limit on a file's size, of over 2^59 bytes. A process that sets its title
    * overwrites its environment, and none can be read during an exec.
    */
-  private final long blocks = ThreadLocalRandom.current().nextLong(1L << 50, 1L << 51);
+  private final long limit = ThreadLocalRandom.current().nextLong(1L << 59, 1L << 60);
 
   ProcessBuilder marked(List<String> command) throws IOException, InterruptedException {
-    var lookUp = new ProcessBuilder("bash", "-pc", "command -v -- \"$0\"", command.get(0));
+    var lookUp = new ProcessBuilder("/bin/sh", "-c", "command -v -- \"$0\"", command.get(0));
     if (lookUp.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
       throw Refusal.badInput("cannot run " + command.get(0) + ": no such program");
     }
-    // Dash would drop variables with names such as `a.b`. With -p, bash reads no start-up file.
-    List<String> words =
-        new ArrayList<>(List.of("bash", "-pc", WITH_LIMIT.formatted(blocks), "causeline"));
+    // A shell would set the limit too, but drops or rewrites some variables.
+    List<String> words = new ArrayList<>();
+    if (NO_LIMIT.matcher(read(ProcessHandle.current().pid(), "limits")).find()) {
+      words.addAll(List.of("prlimit", "--fsize=" + limit + ":", "--"));
+    }
     words.addAll(command);
     ProcessBuilder builder = new ProcessBuilder(words);
+    CallersEnvironment.restore(builder.environment());
     builder.environment().put(MARK, token);
     return builder;
   }
@@ -70,12 +72,8 @@ final class Offspring {
     return found;
   }
 
-  /** Shells differ in the size of a block. */
   private boolean isMarked(long pid) {
-    String limits = read(pid, "limits");
-    return limits.contains(" " + blocks * 512 + " ")
-        || limits.contains(" " + blocks * 1024 + " ")
-        || read(pid, "environ").contains(token);
+    return read(pid, "limits").contains(" " + limit + " ") || read(pid, "environ").contains(token);
   }
 
   /** One that no parent has collected is still listed. */

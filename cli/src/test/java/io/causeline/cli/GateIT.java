@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,6 +144,25 @@ class GateIT {
 
     assertThat(Packaged.run(command).out())
         .contains("<-XX:+UseSerialGC \"-javaagent:", "|-javaagent:of-the-tests.jar>");
+  }
+
+  @Test
+  void theCommandHasTheCallersEnvironment() throws Exception {
+    Path rules = Files.writeString(dir.resolve("shop.rules"), HOLDS);
+    ProcessBuilder command = Packaged.command("gate", "--wait=1", "--rules", rules, "--", "env");
+    Path startUp = Files.writeString(dir.resolve("start-up"), "export home=overwritten");
+    Map<String, String> own =
+        Map.of(
+            "shop.order", "7",
+            "home", "a = b",
+            "LC_ALL", "",
+            "SHELLOPTS", "errexit:nounset",
+            "BASH_ENV", startUp.toString());
+    command.environment().putAll(own);
+
+    assertThat(Packaged.run(command).out().lines())
+        .containsAll(own.entrySet().stream().map(Object::toString).toList())
+        .noneMatch(line -> line.startsWith("CAUSELINE_CALLER"));
   }
 
   @Test

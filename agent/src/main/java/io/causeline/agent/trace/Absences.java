@@ -34,7 +34,9 @@ public final class Absences {
   public static void listChildren(Holder actorCell) {
     Frame frame = Frames.current().top();
     Cell cell = frame.cell;
+    // The framework lists them itself at each death notice.
     if (frame.mode == Frame.Mode.ACTOR
+        && frame.payload != BuiltIn.DEATH_NOTICE
         && cell != null
         && cell == actorCell.causelineHeld()
         && cell.ending != null) {

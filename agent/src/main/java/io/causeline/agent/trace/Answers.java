@@ -52,6 +52,10 @@ final class Answers {
       frame.causelineCarry(context.stampId(), context.stampBits(), frame.payload);
     }
     open(frame, relay);
+    waitFor(sends, context);
+  }
+
+  private static void waitFor(@Nullable Completion sends, Context context) {
     for (Completion send = sends; send != null; send = send.also) {
       Node.recorder().waited(context, BuiltIn.COMPLETIONS, send.record, send.tick);
     }
@@ -109,6 +113,8 @@ final class Answers {
     Context context = frame.context;
     if (!cell.conduct.keepsState()) {
       recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+      // All that a backoff supervisor says depends on whether its child has ended.
+      waitFor(cell.role == Role.BACKOFF ? Ending.children(cell) : null, context);
       return;
     }
     cell.started = true;

@@ -60,13 +60,18 @@ public final class Ending {
 
   /** The ends of the children, for an actor that comes after them from now on. */
   static @Nullable Completion takeChildren(Cell cell) {
+    Completion all = children(cell);
+    cell.ending = null;
+    return all;
+  }
+
+  static @Nullable Completion children(Cell cell) {
     Completion all = null;
     if (cell.ending != null) {
       for (Completion list : cell.ending.ends) {
         all = Completion.both(all, list);
       }
     }
-    cell.ending = null;
     return all;
   }
 

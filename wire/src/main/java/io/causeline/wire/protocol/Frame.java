@@ -44,7 +44,7 @@ public sealed interface Frame {
 
     /**
      * The time by the agent's own count. It lies decades back if the agent has none, or is of a
-     * release before 0.4.1.
+     * release before 0.5.0.
      */
     public long time() {
       return node == 0 ? 0 : micros;
