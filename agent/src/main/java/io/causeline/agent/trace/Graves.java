@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The ends of the latest actors to stop, by their paths, for whoever finds such a path free. */
 final class Graves {
   /** At least so many are kept, and at most twice as many, which take about 3 MB. */
-  static final int KEPT = 1 << 14;
+  private static final int KEPT = 1 << 14;
 
   /** The send of an actor's death notice, and the number that tells it from its namesakes. */
   record Grave(long record, long tick, int uid) {}
@@ -23,13 +23,13 @@ final class Graves {
     Generations now = kept;
     now.newer.put(keyOf(path, ""), new Grave(record, tick, uidOf(path)));
     if (now.newer.size() >= KEPT) {
-      age(now);
+      age();
     }
   }
 
-  private static synchronized void age(Generations full) {
-    if (kept == full) {
-      kept = new Generations(new ConcurrentHashMap<>(), full.newer);
+  private static synchronized void age() {
+    if (kept.newer.size() >= KEPT) {
+      kept = new Generations(new ConcurrentHashMap<>(), kept.newer);
     }
   }
 

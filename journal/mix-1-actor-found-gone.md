@@ -1,0 +1,22 @@
+# mix-1 and mix-2: finding an actor gone was not after its end
+
+**Found by** the tester of the core.
+
+**How it showed.** A parent with `child(name).getOrElse(spawn)` and no watch made a second child once the first had ended. The two were reported as concurrent, 20 of 20.
+So was, 60 of 60, what followed a failed `resolveOne`, an `ActorIdentity(None)`, an ask to a stopped actor, a dead letter, or the reuse of a top-level name.
+
+**Cause.** Only a death notice carried the order. Each of these reads the framework's own state, and no message passes.
+
+**Fix.** `Absences` puts what follows after the end. A reference has its actor's last stamp. A path has none, so `Graves` keeps the latest ends by path. A list of children comes
+after all that have ended, and so do a backoff supervisor's answers. A handler's looks are recorded with its step, so one that looks and then stashes is still received once.
+
+**A wrong guess.** The hook on `children` first put every parent after every child, because the framework lists them itself at each death notice. That would have hidden
+true races. The finder's scripts passed; a claim that looking for another name orders nothing caught it.
+
+**What is left** (mix-1b). A path is forgotten after 16,000 to 32,000 more ends in its JVM. To keep all would leak in any application with an actor for each request.
+To give an unknown past once one is forgotten would put every later spawn of such an application under a gap, since a new name cannot be told from a forgotten one.
+To put a parent after all its ended children at each spawn needs no memory, but hides races between its children.
+
+**Cost.** Up to 3 MB of heap. Each end, each spawn with a name and each missing child hashes a path. A dead letter to a stopped actor has three more records. None was timed.
+
+**Tests.** `OrderIT`'s `AbsenceScenes`, and `lab/finds/run mix-1 mix-2`, which the tester saw fail. `mix-1b` is expected to fail.
