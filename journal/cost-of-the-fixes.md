@@ -24,6 +24,6 @@ A callback costs about 80 ns more and an ask about 600. OpenTelemetry's agent al
 The ranges for messages and for the monitors' total overlap. We did not look for what the monitors' other threads now do.
 
 One of the later commit's 45 JVMs did not ship every record, against none of the earlier one's. The output does not say whether it declared that loss.
-In 45 more JVMs of 0.4.1, on crowded cores, three were counted so. Each had declared a loss, and none had fewer records than the benchmark expects. Its count has a fifth to spare, so it would not show a small loss.
+In 45 more JVMs of 0.5.0, on crowded cores, three were counted so. Each had declared a loss, and none had fewer records than the benchmark expects. Its count has a fifth to spare, so it would not show a small loss.
 
 The share of triggers under gaps when a node dies was not compared here. [The withdrawn assumption](K6a-single-incarnation.md) has what that change costs.
