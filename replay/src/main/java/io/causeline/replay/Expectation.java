@@ -10,6 +10,7 @@ import io.causeline.rules.Spelling;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,9 @@ record Expectation(
     return verdict == Verdict.VIOLATED
         && report.rule().equals(rule)
         && (clause == 0 || report.clause() == clause)
-        && report.bindings().entrySet().containsAll(bindings.entrySet());
+        // A report leaves out a variable whose value is null.
+        && bindings.keySet().stream()
+            .allMatch(name -> Objects.equals(bindings.get(name), report.bindings().get(name)));
   }
 
   String describe() {

@@ -70,6 +70,7 @@ class RuleTestsTest {
           """
           A sends Ask(id: 1) to B  B sends Do(id: "1")        expect asked held expect prompt held
           B sends Do(id: 1)  B sends Do(id: 2)                expect asked violated 2 times
+          B sends Do(id: null)                                expect asked violated with (i: null)
           A sends Ask(id: 1) to B                             expect asked untriggered expect prompt open
           A sends Ask(id: 1) to B  B takes 2 steps            expect prompt violated
           B sends Do(ref: 1)                                  expect asked unchecked

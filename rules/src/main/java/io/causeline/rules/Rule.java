@@ -49,8 +49,9 @@ public record Rule(
 
   /** Whether an error from {@link Selector#error} is still this rule's. Old ones name no place. */
   public boolean hasPlaceOf(String error) {
+    String unspaced = error.replace(" ", "");
     return !error.endsWith("`)")
-        || selectors().stream().anyMatch(selector -> error.endsWith(selector.error("")));
+        || selectors().stream().anyMatch(it -> unspaced.endsWith(it.error("").replace(" ", "")));
   }
 
   List<Selector> selectors() {

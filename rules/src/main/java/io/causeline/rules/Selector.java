@@ -14,7 +14,7 @@ public record Selector(List<Pattern> alternatives, String text) {
    * A problem that the running system has shown here. It ends when an edit takes this text away.
    */
   public String error(String problem) {
-    return problem + " (in `" + text.replaceAll("\\s+", " ") + "`)";
+    return problem + " (in `" + text + "`)";
   }
 
   /** The variables that have a value whichever alternative matches, in ascending order. */

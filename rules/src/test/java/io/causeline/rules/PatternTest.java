@@ -15,4 +15,16 @@ class PatternTest {
     assertThat(pattern.isAmong(List.of("Till sends Pay(note: \"a,b\")"))).isFalse();
     assertThat(pattern.isAmong(List.of())).isFalse();
   }
+
+  @Test
+  void anErrorOutlastsAnEditOfTheLayoutAlone() throws RuleException {
+    String error = ruleOf("Pay( ordre:o )").trigger().error("no such field");
+
+    assertThat(ruleOf("Pay(ordre: o)").hasPlaceOf(error)).isTrue();
+    assertThat(ruleOf("Pay(order: o)").hasPlaceOf(error)).isFalse();
+  }
+
+  private static Rule ruleOf(String message) throws RuleException {
+    return RuleCompiler.compile("", "rule r { never Till sends " + message + " }").rules().get(0);
+  }
 }
