@@ -25,14 +25,25 @@ final class Supply {
     String askedOf = "";
     int attempts;
 
+    /** All the drops up to its own last one, so that only a mere repeat equals its last request. */
+    long drops;
+
+    /** Whether there was no room for the answer to that request. */
+    boolean wasDropped;
+
     /** Whether some pass needs it next. */
     boolean awaited;
+
+    Order(long drops) {
+      this.drops = drops;
+    }
   }
 
   private final Request.Purpose purpose;
   private final EngineConfig config;
   private final NavigableMap<Long, Order> orders = new TreeMap<>();
   private long withdrawnBefore;
+  private long drops;
   private int sliceBytes;
   private boolean quiet;
 
@@ -48,6 +59,8 @@ final class Supply {
       // Slices can be far larger than those by which they were ordered. This one is asked for
       // again.
       if (!order.awaited && heldBytes() > config.sliceBytes / 4) {
+        order.drops = ++drops;
+        order.wasDropped = true;
         return;
       }
       order.deliveries.add(delivery);
@@ -126,7 +139,7 @@ final class Supply {
 
   private void ask(
       long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
-    Order order = orders.computeIfAbsent(slice, unused -> new Order());
+    Order order = orders.computeIfAbsent(slice, unused -> new Order(drops));
     order.awaited = awaited;
     long missing = partitions & ~delivered(order);
     if (missing == 0) {
@@ -137,14 +150,17 @@ final class Supply {
     // No slice is sealed before the ledger has passed its end, which when idle takes a second.
     boolean due = awaited && Slices.lastMicro(slice) <= situation.rosterTime();
     long patience = due ? Timing.QUICK_RETRY : Math.min(order.attempts, 2) * Timing.RETRY;
-    boolean again = !owner.equals(order.askedOf) || waited >= patience;
+    boolean again =
+        !owner.equals(order.askedOf) || waited >= patience || (awaited && order.wasDropped);
     long asking = again ? missing : missing & ~order.asked;
     if (asking != 0) {
-      new Request(purpose, slice, asking).write(letters.begin(owner, Messages.Part.REQUEST));
+      new Request(purpose, slice, asking, order.drops)
+          .write(letters.begin(owner, Messages.Part.REQUEST));
       order.asked |= asking;
       order.askedOf = owner;
       order.askedAt = again ? situation.now() : order.askedAt;
       order.attempts += again ? 1 : 0;
+      order.wasDropped &= !again;
     }
   }
 

@@ -186,7 +186,8 @@ public final class SliceOwner {
     Wanted earlier = askers.get(asker);
     long partitions = request.partitions() | (earlier == null ? 0 : earlier.request.partitions());
     long at = Math.max(now, Slices.lastMicro(request.slice()));
-    askers.put(asker, new Wanted(new Request(request.purpose(), request.slice(), partitions), at));
+    var merged = new Request(request.purpose(), request.slice(), partitions, request.drops());
+    askers.put(asker, new Wanted(merged, at));
   }
 
   private void serve(Situation situation, Predicate<Request.Purpose> purposes) {
