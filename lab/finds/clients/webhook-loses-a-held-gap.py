@@ -57,5 +57,7 @@ with Run() as run:
     print(*(line for line in metrics if line.startswith("causeline_webhook")), sep="\n")
 lost = [gap for gap in stored if gap["id"] in refused and gap["id"] not in taken]
 for gap in lost:
-    print(f"never posted: {gap['id']}, with {len(gap.get('suspects', []))} suspect: {gap['reason']}")
+    print(
+        f"never posted: {gap['id']}, with {len(gap.get('suspects', []))} suspect: {gap['reason']}"
+    )
 sys.exit(1 if lost else 0)
