@@ -1,12 +1,15 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Node;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +49,30 @@ class LateDespiteSilenceTest {
     job.becomes(Status.LIVE);
     scene.pass(ofSeconds(20));
     assertThat(scene.reports()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSkipIsCheckedLateOnlyIfASilentNodesOwnGapHasItsTime(boolean statedLate) {
+    scene.pass(ofSeconds(2));
+    scene.west.delayed = true;
+    Instant lost = scene.now().plusSeconds(1);
+    scene.skip(ofSeconds(20));
+    scene.pass(ofMillis(100));
+    for (int partition = 0; statedLate && partition < Keys.PARTITIONS; partition++) {
+      scene.engine.stored(partition, Times.micros(scene.now()));
+    }
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.reason().equals("west fell silent"))
+        .singleElement()
+        .matches(gap -> gap.from().isAfter(lost) == statedLate);
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.reason().contains("put aside") && gap.from().isBefore(lost))
+        .isNotEmpty()
+        .allMatch(gap -> gap.checkedLate().isEmpty() == statedLate);
   }
 
   @Test

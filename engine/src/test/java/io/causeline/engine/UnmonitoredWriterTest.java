@@ -288,6 +288,25 @@ class UnmonitoredWriterTest {
     assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, was put aside or lost", "false, a JVM that is not monitored"})
+  void aWriteThatWasPutAsideIsNotBlamedOnAnotherJvm(boolean putAside, String reason)
+      throws RuleException {
+    Scene scene = scene("must be preceded by" + ACK + "100ms");
+    scene.east.start("Order", 1).wakes().writes(putAside ? FOREIGN : 1, 0);
+    if (putAside) {
+      scene.skip(ofSeconds(2));
+    }
+    scene.pass(ofMillis(400));
+    scene.east.start("Dock", 7).recovers(FOREIGN, 0).wakes().sends(new Release(7));
+    scene.pass(ofMillis(300));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.keys() != null)
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.reason()).contains(reason));
+  }
+
   @Test
   void slowArchivesDoNotLeaveCheckingBehind() throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "10m");

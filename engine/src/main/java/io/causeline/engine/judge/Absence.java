@@ -67,7 +67,7 @@ final class Absence {
                             ? Recoveries.areAllExplained(
                                 key.graph(), trial.record, from, trial.clock)
                             : Recoveries.leadsToNoWrite(key.graph(), trial.record, from, to));
-    return may ? Doubt.UNMONITORED_WRITER : null;
+    return may ? key.coverage.doubtOfJournal(from) : null;
   }
 
   /** The same for an open window that forbids an event, if its gap cannot wait until it closes. */
@@ -79,7 +79,7 @@ final class Absence {
             : check.relation == Relation.FOLLOWED_BY
                 && closesAt - clock > Timing.NODE_SILENT
                 && key.coverage.mayShareJournalFrom(key.node(trigger), clock);
-    return may ? Doubt.UNMONITORED_WRITER : null;
+    return may ? key.coverage.doubtOfJournal(from) : null;
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */

@@ -225,6 +225,14 @@ public final class Coverage {
     return known.journals.unmonitoredUntil != 0 && known.journals.unmonitoredUntil >= from;
   }
 
+  /** Why a journal is in doubt since a time. A write that is missing looks like another JVM's. */
+  public Doubt doubtOfJournal(long from) {
+    boolean mayBeOwn = lacksRecords(0, Long.MAX_VALUE) || lacksState(0, Long.MAX_VALUE);
+    return mayBeOwn && hasUnmonitoredWriteSince(from)
+        ? Doubt.UNSEEN_WRITE
+        : Doubt.UNMONITORED_WRITER;
+  }
+
   /**
    * Whether something with no agent may have used the viewer's journals since a time. So may a node
    * that is cut off, since a removal does not keep it from the journal.

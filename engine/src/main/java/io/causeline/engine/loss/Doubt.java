@@ -22,7 +22,8 @@ public enum Doubt {
   REMOVED("the rule was changed, removed or switched off while the match was open"),
   SLOW("a search for this key took too long, so its report may come late"),
   UNMONITORED_WRITER("a JVM that is not monitored may share a journal with those that are"),
-  COSTLY("the rule takes more than its share of the work, and checking is late");
+  COSTLY("the rule takes more than its share of the work, and checking is late"),
+  UNSEEN_WRITE("a recovered event's write was put aside or lost, or made by a JVM with no agent");
 
   public final String text;
 

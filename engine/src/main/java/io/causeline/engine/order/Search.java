@@ -296,7 +296,7 @@ public final class Search {
     }
     if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
       if (mayPassUnmonitoredJvm(exhausted)) {
-        return Order.unknown(Doubt.UNMONITORED_WRITER);
+        return Order.unknown(graph.coverage.doubtOfJournal(from.clock));
       }
       return handOffInDoubt || mayHaveMissedTwin(exhausted)
           ? Order.unknown(Doubt.HAND_OFF)

@@ -56,7 +56,7 @@ final class LackGaps {
   List<Gap> checked(
       int partition, RuleEdition rules, Coverage late, IntSet awaited, long stillUnchecked) {
     return byId.values().stream()
-        .filter(gap -> isWhole(gap, late, awaited))
+        .filter(gap -> isWhole(gap, late, awaited) && !standsInForSilence(gap, late))
         .filter(gap -> gap.rules().stream().allMatch(rule -> isUnchanged(rule, gap, rules, late)))
         .map(gap -> gap.checkedLateIn(partition, stillUnchecked))
         .toList();
@@ -80,6 +80,21 @@ final class LackGaps {
     return end != null
         && !late.lacksRecordsOfOthers(awaited::contains, from, Times.micros(end))
         && !late.lacksState(from, Times.micros(end));
+  }
+
+  /** A silence that is stated late begins late, and leaves its earlier part to a skip's gap. */
+  private boolean standsInForSilence(Gap gap, Coverage late) {
+    Instant end = gap.to();
+    long latestStart =
+        byId.values().stream()
+            .filter(open -> open.to() == null)
+            .mapToLong(open -> Times.micros(open.from()))
+            .max()
+            .orElse(0);
+    return gap.keyRanges() != null
+        && end != null
+        && late.lacksRecordsOfOthers(
+            node -> false, Times.micros(gap.from()), Math.min(latestStart - 1, Times.micros(end)));
   }
 
   void write(ByteWriter out) {
