@@ -41,8 +41,8 @@ public final class Keeper {
   /** One that is still a worker has not failed, and is worth more patience. */
   private static final long WORKERS_HANDOVER_MICROS = Timing.AGENT_RESENDS;
 
-  /** How long it waits for a missing member, if no live one has a recent chain. */
-  private static final long MEMBERS_AWAITED_MICROS = Timing.AGENT_RESENDS;
+  /** How long it waits for its view of the ledger to reach the end of a chain. */
+  private static final long VIEW_AWAITED_MICROS = Timing.AGENT_RESENDS;
 
   /** An owner writes checkpoints more often than this, even with no node running. */
   public static final long RECENT_MICROS = 90_000_000;
@@ -60,6 +60,7 @@ public final class Keeper {
   private final Supplier<Assignment> assignment;
   private final Runnable wake;
   private final long pullBytesMax;
+  private final Absentees absentees;
   private final Queue<Consumer<Chains>> tasks = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Pull> pulls = new TreeMap<>();
   private final Map<Integer, Restore> restores = new TreeMap<>();
@@ -81,7 +82,8 @@ public final class Keeper {
 
   private long nextCopyAt;
 
-  private record Restore(CompletableFuture<List<Pages>> result, long begunAt) {}
+  /** It was asked for on the monotonic clock, and begun at an {@link Absentees#time}. */
+  private record Restore(CompletableFuture<List<Pages>> result, long askedAt, long begunAt) {}
 
   /** A restored chain that is on the heap until the engine has adopted it. */
   private record Handed(long bytes, long at) {}
@@ -102,6 +104,7 @@ public final class Keeper {
     this.pullBytesMax = pullBytesMax;
     currentAt = around.monotonic().getAsLong();
     nextCopyAt = currentAt;
+    absentees = new Absentees(currentAt);
   }
 
   /** Whether it has read its disk, so that {@link #tips} tells all. */
@@ -128,9 +131,10 @@ public final class Keeper {
 
   /** Gives the latest usable chain that a live monitor has, or none. It may be cancelled. */
   public CompletableFuture<List<Pages>> restore(int partition) {
-    var restore = new Restore(new CompletableFuture<>(), around.monotonic().getAsLong());
-    post(chains -> restores.put(partition, restore));
-    return restore.result;
+    var result = new CompletableFuture<List<Pages>>();
+    long askedAt = around.monotonic().getAsLong();
+    post(chains -> restores.put(partition, new Restore(result, askedAt, absentees.time())));
+    return result;
   }
 
   /** The restored chain has left the heap, so that there is room for the next. */
@@ -169,6 +173,7 @@ public final class Keeper {
       chains = new Chains(files, around, lineage);
       loaded = chains;
     }
+    absentees.passTime(around.isCurrent(view), around.monotonic().getAsLong());
     for (Consumer<Chains> task = tasks.poll(); task != null; task = tasks.poll()) {
       task.accept(chains);
     }
@@ -179,6 +184,7 @@ public final class Keeper {
     // An engine that has failed meanwhile never says that it has adopted one.
     handed.values().removeIf(chain -> now - chain.at > Timing.PROMISE);
     List<Peers.Peer> live = around.peers().live();
+    absentees.follow(live, around.peers().members().size());
     for (var restore : restores.entrySet()) {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
     }
@@ -247,7 +253,7 @@ public final class Keeper {
 
   private void restore(
       Chains chains, int partition, Restore restore, List<Peers.Peer> live, View view) {
-    long waited = around.monotonic().getAsLong() - restore.begunAt;
+    long waited = around.monotonic().getAsLong() - restore.askedAt;
     // A last checkpoint follows its findings, which a monitor that is not able cannot store.
     boolean handingOver =
         live.stream()
@@ -269,12 +275,8 @@ public final class Keeper {
     }
     long checkedThrough = view.checkedThrough().get(partition);
     ChainTip tip = pull == null ? chains.tip(partition) : pull.target;
-    long heard = live.stream().filter(peer -> peer.standing().storing()).count() + 1;
     boolean recent = checkedThrough - Slices.firstMicro(tip.nextSlice()) < RECENT_MICROS;
-    if (!recent
-        && !view.roster().isEmpty()
-        && heard < around.peers().members().size()
-        && waited < MEMBERS_AWAITED_MICROS) {
+    if (!recent && !view.roster().isEmpty() && absentees.areAwaited(restore.begunAt)) {
       return;
     }
     if (handed.values().stream().mapToLong(Handed::bytes).sum() >= pullBytesMax) {
@@ -283,7 +285,7 @@ public final class Keeper {
     List<Link> links = gather(chains, partition, pull);
     // A chain that stays ahead of the ledger vouches for findings that a recovery has lost.
     if (links == null
-        || (waited < MEMBERS_AWAITED_MICROS
+        || (absentees.time() - restore.begunAt < VIEW_AWAITED_MICROS
             && links.stream().anyMatch(link -> link.checkedThrough() > checkedThrough))) {
       return;
     }
