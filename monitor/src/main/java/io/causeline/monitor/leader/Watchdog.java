@@ -14,6 +14,7 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -124,8 +125,7 @@ public final class Watchdog {
             .toList();
     Map<Stretch, Set<String>> rulesByStretch = new LinkedHashMap<>();
     for (EndedRule rule : RulesInForce.after(from, view, rules)) {
-      long openSince =
-          late.stream().mapToLong(part -> view.openSince().get(rule.name(), part)).min().orElse(0);
+      long openSince = late.stream().mapToLong(part -> openSince(view, rule, part)).min().orElse(0);
       // What is known of open matches is of the rule's latest version.
       long open = rule.endedAt() == Long.MAX_VALUE ? openSince : 0;
       long start = Math.max(rule.installedAt(), Math.max(open, from - rule.reachMicros()));
@@ -143,6 +143,16 @@ public final class Watchdog {
     rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
     gaps.addAll(unreadJoins(view, to));
     writes.add(ledger.flag(gaps, to));
+  }
+
+  /** The oldest match that may be open in a partition, and that no gap of a leader covers yet. */
+  private static long openSince(View view, EndedRule rule, int partition) {
+    long stored = view.openSince().get(rule.name(), partition);
+    // One that has not come as far as the last gap was named in it, with all its open matches.
+    boolean flagged = view.checkedThrough().get(partition) < view.flaggedThrough();
+    return flagged && rule.reachMicros() == Clause.FOREVER
+        ? Math.max(stored, view.flaggedThrough())
+        : stored;
   }
 
   /** A partition that is late would say this only after the time had long been passed. */

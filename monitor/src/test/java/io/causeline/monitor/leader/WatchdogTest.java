@@ -11,17 +11,23 @@ import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
+import io.causeline.wire.Keys;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchdogTest {
   private static final long SECOND = 1_000_000;
@@ -65,11 +71,48 @@ class WatchdogTest {
             "kept 97.5 112.0", "removed 97.5 101.0", "brief 100.5 103.0", "added 102.5 112.0");
   }
 
+  @ParameterizedTest(name = "the others have passed the earlier gap: {0}")
+  @CsvSource({"false, 59.5", "true, 29.5"})
+  void aGapReachesBackOnlyToOpenMatchesThatNoEarlierOneCovers(boolean passed, double from) {
+    store.found(false, BORN);
+    apply(BORN, "1000 steps", List.of("endless"));
+    store.registerNode("run", "shop", 0, BORN, BORN);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+    rulebook.follow(store.view());
+    checked(0, 10, 10);
+    IntStream.range(1, Keys.PARTITIONS).forEach(it -> checked(it, passed ? 61 : 59, 30));
+    watchAt(BORN + 68 * SECOND, rulebook.current().rules());
+    assertThat(startsOfLateness()).containsExactly(9.5);
+    store.flag(gaps, BORN + 60 * SECOND, BORN + 68 * SECOND);
+    gaps.clear();
+
+    watchAt(BORN + 80 * SECOND, rulebook.current().rules());
+
+    assertThat(startsOfLateness()).containsExactly(from);
+  }
+
+  private void checked(int partition, long throughSecond, long openSinceSecond) {
+    long through = BORN + throughSecond * SECOND;
+    var open = OpenSince.of("endless", partition, BORN + openSinceSecond * SECOND);
+    store.submit(
+        new Findings(List.of(), List.of(), List.of(), Map.of(partition, through), Map.of(), open),
+        through);
+  }
+
+  private Stream<Double> startsOfLateness() {
+    return gaps.stream().filter(it -> it.reason().contains("behind")).map(it -> second(it.from()));
+  }
+
   private void apply(long time, String... names) {
-    String text = "rule %s { when any sends A must be followed by any sends B within 2s }\n";
+    apply(time, "2s", List.of(names));
+  }
+
+  private void apply(long time, String window, List<String> names) {
+    String text =
+        "rule %s { when Dock(d) sends A must be followed by Dock(d) sends B within %s }\n";
     store.applyRules(
-        String.join("", Stream.of(names).map(text::formatted).toList()),
-        Stream.of(names).map(name -> new RuleSet.Definition(name, name)).toList(),
+        String.join("", names.stream().map(name -> text.formatted(name, window)).toList()),
+        names.stream().map(name -> new RuleSet.Definition(name, name)).toList(),
         time);
   }
 
