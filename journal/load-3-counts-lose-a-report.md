@@ -36,3 +36,4 @@ The ledger cannot tell whether the totals have a missing trigger as unchecked or
 
 **Tests.** Four cases of `TakeoverTest` and three of `ViolatedMarksTest` were seen failing. The simulation now holds `violated` against the reports, and all three seeds of its backlog failed that without the fix.
 `lab/finds/run load-3b` shows it on real processes: 0.4.0 had 92 violated for 102 reports, and now has 102. The script's first form showed nothing, since a running agent sends again what a lost log held.
+A one-off check held `violated` against the reports' distinct triggers in 2,000 property cases with crashes: 40 were below without the fix, and none with it.
