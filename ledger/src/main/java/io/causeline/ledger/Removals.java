@@ -2,12 +2,17 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Peers.Call;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the removal of a monitor for what only running monitors can tell. */
 final class Removals {
+  /** {@code steady} can come 3 s before the turn, and a client that goes by it must succeed. */
+  private static final int ASKS = 9;
+
+  private static final long PAUSE_MILLIS = 500;
+
   private final Peers peers;
   private final Supplier<@Nullable Voter> leader;
 
@@ -32,7 +37,8 @@ final class Removals {
               members.dismiss(name);
             })
         .thenCompose(allowed -> runs(leaver, known.view()))
-        .thenCompose(runs -> runs ? takeTurn(name) : CompletableFuture.completedFuture(null));
+        .thenCompose(
+            runs -> runs ? awaitTurn(name, ASKS) : CompletableFuture.completedFuture(null));
   }
 
   /** A worker counts though it is slow to answer, since a dead one is soon no worker. */
@@ -44,7 +50,22 @@ final class Removals {
             .handle((reply, failure) -> failure == null);
   }
 
-  private CompletableFuture<Void> takeTurn(String name) {
+  private CompletableFuture<Void> awaitTurn(String name, int asksLeft) {
+    return askForTurn(name)
+        .thenCompose(
+            granted -> {
+              if (granted) {
+                return CompletableFuture.completedFuture(null);
+              } else if (asksLeft == 1) {
+                throw new UnavailableException(name + Changes.MUST_STAY);
+              }
+              return new CompletableFuture<Integer>()
+                  .completeOnTimeout(asksLeft - 1, PAUSE_MILLIS, TimeUnit.MILLISECONDS)
+                  .thenCompose(left -> awaitTurn(name, left));
+            });
+  }
+
+  private CompletableFuture<Boolean> askForTurn(String name) {
     Voter asked = leader.get();
     if (asked == null) {
       throw new UnavailableException("this monitor has no leader to ask");
@@ -53,15 +74,10 @@ final class Removals {
         .call(asked.address(), Call.LEAVE, Codec.write(name))
         .handle(
             (reply, failure) -> {
-              // A leader of release 0.4.0, as during an upgrade, gives no turns.
-              if (failure != null
-                  && Status.fromThrowable(failure).getCode() != Status.Code.UNIMPLEMENTED) {
+              if (failure != null) {
                 throw new UnavailableException("the leader did not answer in time");
               }
-              if (failure == null && !Codec.read(reply, Boolean.class)) {
-                throw new UnavailableException(name + Changes.MUST_STAY);
-              }
-              return null;
+              return Codec.read(reply, Boolean.class);
             });
   }
 }

@@ -136,17 +136,15 @@ final class Seats {
     return granted;
   }
 
-  /**
-   * The successor of a monitor that is dead never waits. Nor does that of one whose disk is nearly
-   * full, since reports are at stake.
-   */
+  /** The successor of a monitor that is dead never waits. */
   private boolean mustWait(String name, Life current) {
     Membership members = membership.get();
     String replaced = members.replacing().get(name);
-    return current.voters().stream()
-            .filter(voter -> voter.name().equals(replaced) && !isLowOnDisk.test(voter.name()))
+    return replaced != null
+        && current.voters().stream()
+            .filter(voter -> voter.name().equals(replaced))
             .anyMatch(voter -> voter.equals(current.self()) || current.senders().hears(voter))
-        && !succession.allows(name, members, System.nanoTime());
+        && !succession.allows(name, isLowOnDisk.test(replaced), members, System.nanoTime());
   }
 
   private synchronized boolean mayLeave(String name) throws IOException {

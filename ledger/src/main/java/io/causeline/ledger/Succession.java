@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,16 @@ final class Succession {
   /** By then the monitor around this ledger has seen a removal, and taken back its word. */
   private static final long NOTICED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** While disks are nearly full reports are at stake, and some copies may never be made. */
+  private static final long LOW_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** Null for a ledger with no monitor around it. */
   private volatile @Nullable Set<String> wholeOn;
 
   private String turnOf = "";
   private long turnSinceNanos;
   private long turnNanos = TURN_NANOS;
+  private @Nullable Long lowDiskWaitsSinceNanos;
   private @Nullable String leaver;
   private long leaverSinceNanos;
 
@@ -29,25 +34,32 @@ final class Succession {
     wholeOn = monitors;
   }
 
-  /** Whether a successor may take the vote of a monitor that runs. */
-  boolean allows(String successor, Membership members, long nowNanos) {
+  /**
+   * Whether a successor may take the vote of a monitor that runs.
+   *
+   * @param lowOnDisk whether that one is. The others then probably are too, and hold no new copies
+   */
+  boolean allows(String successor, boolean lowOnDisk, Membership members, long nowNanos) {
     Set<String> whole = wholeOn;
     if (whole == null) {
       return true;
     }
-    boolean unfinished = members.replacing().containsKey(turnOf);
+    if (isReplacing(members, nowNanos)) {
+      return turnOf.equals(successor);
+    }
     boolean spare =
         whole.stream().allMatch(members::admits)
-            && (whole.size() > 2 || whole.contains(successor))
-            && !isRemoving(members, nowNanos);
-    if (isReplacing(members, nowNanos) ? !turnOf.equals(successor) : !spare) {
+            && (whole.contains(successor) || (whole.size() > 2 && !lowOnDisk));
+    if (isRemoving(members, nowNanos) || !(spare || (lowOnDisk && hasWaitedEnough(nowNanos)))) {
       return false;
     }
+    boolean unfinished = members.replacing().containsKey(turnOf);
     if (!turnOf.equals(successor)) {
       // Turns grow, so that two that are slow do not cut each other short for ever.
       turnNanos = unfinished ? 2 * turnNanos : TURN_NANOS;
       turnSinceNanos = nowNanos;
       turnOf = successor;
+      lowDiskWaitsSinceNanos = null;
     }
     return true;
   }
@@ -69,6 +81,11 @@ final class Succession {
     leaver = name;
     leaverSinceNanos = nowNanos;
     return true;
+  }
+
+  private boolean hasWaitedEnough(long nowNanos) {
+    lowDiskWaitsSinceNanos = Objects.requireNonNullElse(lowDiskWaitsSinceNanos, nowNanos);
+    return nowNanos - lowDiskWaitsSinceNanos >= LOW_DISK_WAIT_NANOS;
   }
 
   private boolean isReplacing(Membership members, long nowNanos) {

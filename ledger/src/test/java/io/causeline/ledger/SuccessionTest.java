@@ -85,12 +85,12 @@ class SuccessionTest {
     replacing.copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3"));
     removing.copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3"));
 
-    assertThat(replacing.allows("m4", members, 0)).isTrue();
+    assertThat(replacing.allows("m4", false, members, 0)).isTrue();
     assertThat(replacing.allowsRemoval("m1", members, 0)).isFalse();
     assertThat(removing.allowsRemoval("m1", members, 0)).isTrue();
-    assertThat(removing.allows("m4", members, 0)).isFalse();
+    assertThat(removing.allows("m4", false, members, 0)).isFalse();
     Membership fewer = members.without(Set.of("m1"));
-    assertThat(removing.allows("m4", fewer, 60_000_000_000L)).isFalse();
+    assertThat(removing.allows("m4", false, fewer, 60_000_000_000L)).isFalse();
     assertThat(removing.allowsRemoval("m2", fewer, 60_000_000_000L)).isFalse();
   }
 
@@ -104,9 +104,9 @@ class SuccessionTest {
     var succession = new Succession();
 
     succession.copiesAreWholeOn(Set.of("m0"));
-    assertThat(succession.allows("m1", members, 0)).isFalse();
+    assertThat(succession.allows("m1", false, members, 0)).isFalse();
     succession.copiesAreWholeOn(Set.of("m0", "m1"));
-    assertThat(succession.allows("m1", members, 0)).isTrue();
+    assertThat(succession.allows("m1", false, members, 0)).isTrue();
   }
 
   @Test
@@ -120,16 +120,37 @@ class SuccessionTest {
     succession.copiesAreWholeOn(Set.of("m0", "m1", "m2"));
 
     for (long second = 0; second < 15; second++) {
-      assertThat(succession.allows("m3", members, second * 1_000_000_000)).isTrue();
-      assertThat(succession.allows("m4", members, second * 1_000_000_000)).isFalse();
+      assertThat(succession.allows("m3", false, members, second * 1_000_000_000)).isTrue();
+      assertThat(succession.allows("m4", false, members, second * 1_000_000_000)).isFalse();
     }
-    succession.allows("m3", members, 16_000_000_000L);
-    assertThat(succession.allows("m4", members, 16_000_000_000L)).isTrue();
-    assertThat(succession.allows("m3", members, 40_000_000_000L)).isFalse();
+    succession.allows("m3", false, members, 16_000_000_000L);
+    assertThat(succession.allows("m4", false, members, 16_000_000_000L)).isTrue();
+    assertThat(succession.allows("m3", false, members, 40_000_000_000L)).isFalse();
   }
 
   @Test
-  void aMonitorWhoseDiskIsNearlyFullIsReplacedAtOnce() throws Exception {
+  void monitorsThatAreLowOnDiskLeaveOneAtATimeToo() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
+      Ledger ledger = cluster.get(0);
+      for (int i = 0; i < 3; i++) {
+        cluster.get(i).copiesAreWholeOn(Set.of("m0", "m1", "m2"));
+        cluster.freeBytes.put(i, 70L << 20);
+      }
+      cluster.await("all are low", () -> ledger.view().storage().lowMonitors().size() == 3);
+      ledger.replaceMonitor("m1", cluster.member(3)).get();
+      ledger.replaceMonitor("m2", cluster.member(4)).get();
+      cluster.start(3, 4);
+      IntStream.range(0, 5).forEach(i -> cluster.get(i).copiesAreWholeOn(members(ledger)));
+
+      cluster.await("one has left", () -> ledger.successors().size() < 2);
+      // Time enough for the other to do what it must not.
+      Thread.sleep(5_000);
+      assertThat(ledger.successors()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aMonitorWhoseDiskIsNearlyFullIsReplacedThoughNoCopyCanBeMade() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
       Ledger old = cluster.get(0);
       old.copiesAreWholeOn(Set.of());

@@ -11,6 +11,7 @@ import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.leader.WholeCopies;
+import io.causeline.monitor.peer.Absences;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
@@ -45,6 +46,7 @@ public final class Exchange {
   private final Peers peers;
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
+  private final Absences absences = new Absences();
   private final Silence silence;
   private final OldGaps oldGaps;
   private final UnheardRaces unheardRaces;
@@ -117,9 +119,10 @@ public final class Exchange {
     peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
-      stages.reassign(view, live);
+      absences.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
+      stages.reassign(view, live, absences.givenUp());
+      wholeCopies.follow(view, live, absences, machine.monotonic());
     }
-    wholeCopies.follow(view, live, machine.monotonic());
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.
     stages.intake.tick(view, storing && majorityStores(live));
@@ -158,6 +161,13 @@ public final class Exchange {
       clock.measure(times.time(), times.error(), times.echo());
     }
     heartbeat.marks().forEach(stages.marks::merge);
+  }
+
+  /** Of three that are a bare majority none can be removed, but one can be replaced. */
+  private boolean oneMayLeave(Map<String, Standing> live) {
+    return peers.majority() < Standing.COPIES
+        || live.values().stream().filter(Standing::storing).count() > Standing.COPIES
+        || !around.ledger().successors().isEmpty();
   }
 
   private boolean majorityStores(Map<String, Standing> live) {

@@ -33,6 +33,7 @@ import io.causeline.monitor.store.Refill;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
@@ -203,9 +204,9 @@ public final class Stages {
     return exchange.details();
   }
 
-  void reassign(View view, Map<String, Standing> live) {
+  void reassign(View view, Map<String, Standing> live, Set<String> givenUp) {
     Assignment before = assignment;
-    assignment = before.next(around.peers().members(), view.workers(), live);
+    assignment = before.next(around.peers().members(), view.workers(), live).givingUp(givenUp);
     if (!assignment.equals(before)) {
       keyLoop.wake();
     }

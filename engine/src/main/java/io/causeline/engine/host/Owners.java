@@ -15,8 +15,8 @@ public interface Owners {
 
   boolean isLive(String monitor);
 
-  /** Whether it belongs to the cluster, live or not. */
-  default boolean isMember(String monitor) {
+  /** Whether its copies count, live or not: it belongs to the cluster, and is not given up. */
+  default boolean keepsCopies(String monitor) {
     return true;
   }
 

@@ -96,7 +96,7 @@ final class ArchiveRepair {
       return;
     }
     everLive.addAll(live);
-    if (everLive.removeIf(monitor -> !situation.owners().isMember(monitor))) {
+    if (everLive.removeIf(monitor -> !situation.owners().keepsCopies(monitor))) {
       // Its copies were counted, and will not come back.
       consulted.clear();
     }

@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Absences;
 import io.causeline.monitor.peer.Copies;
 import io.causeline.monitor.peer.Standing;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ public final class WholeCopies {
 
   private final Ledger ledger;
   private List<Member> members = List.of();
+  private Set<String> givenUp = Set.of();
   private long changedAt;
 
   public WholeCopies(Ledger ledger) {
@@ -26,21 +28,23 @@ public final class WholeCopies {
   }
 
   /** {@code live} has this monitor too, and {@code now} is on the monotonic clock. */
-  public void follow(View view, Map<String, Standing> live, long now) {
-    if (!members.equals(view.members())) {
-      if (!view.members().containsAll(members)) {
-        // It may have had copies though it was dead, or had only just joined.
-        ledger.copiesAreWholeOn(Set.of());
-      }
+  public void follow(View view, Map<String, Standing> live, Absences absences, long now) {
+    // One that has left may have had copies though it was dead, or had only just joined.
+    boolean oneLeft = !view.members().containsAll(members);
+    if (!members.equals(view.members()) || !givenUp.equals(absences.givenUp())) {
       members = view.members();
+      givenUp = absences.givenUp();
       changedAt = now;
-    } else if (now - changedAt >= SETTLED_MICROS
-        && Copies.shortage(view, List.copyOf(live.values()), members.size(), Standing::able)
-            == null) {
-      // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
-      Map<String, Standing> able = new HashMap<>(live);
-      able.values().removeIf(standing -> !standing.able());
+    }
+    // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
+    Map<String, Standing> able = new HashMap<>(live);
+    able.values().removeIf(standing -> !standing.able());
+    if (now - changedAt >= SETTLED_MICROS
+        && !absences.twoAreAwaited()
+        && Copies.areWhole(view, able.values())) {
       ledger.copiesAreWholeOn(Set.copyOf(able.keySet()));
+    } else if (oneLeft || absences.twoLackTheirCopies()) {
+      ledger.copiesAreWholeOn(Set.of());
     }
   }
 }

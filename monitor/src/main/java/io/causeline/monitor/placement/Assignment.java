@@ -24,6 +24,7 @@ public final class Assignment implements Owners {
   /** Those that are saturated though they have no share of the checking. */
   private final Set<String> swamped;
 
+  private final Set<String> givenUp;
   private final Set<String> live;
   private final List<String> owners = new ArrayList<>();
   private final List<List<String>> keepers = new ArrayList<>();
@@ -34,13 +35,15 @@ public final class Assignment implements Owners {
       List<String> workers,
       Set<String> storing,
       Set<String> diskFails,
-      Set<String> swamped) {
+      Set<String> swamped,
+      Set<String> givenUp) {
     this.self = self;
     this.partitions = partitions;
     this.workers = workers;
     this.storing = storing;
     this.diskFails = diskFails;
     this.swamped = swamped;
+    this.givenUp = givenUp;
     live = new HashSet<>(workers);
     live.retainAll(storing);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
@@ -59,7 +62,7 @@ public final class Assignment implements Owners {
   /** Before anything is known of the others. */
   public static Assignment initial(String self, List<String> members) {
     return new Assignment(
-        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of());
+        self, new PartitionOrder(members), List.of(), Set.of(), Set.of(), Set.of(), Set.of());
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
@@ -77,7 +80,14 @@ public final class Assignment implements Owners {
       return this;
     }
     PartitionOrder order = sameMembers ? partitions : new PartitionOrder(members);
-    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped);
+    return new Assignment(self, order, assigned, nowStoring, nowFailing, nowSwamped, givenUp);
+  }
+
+  /** The same, with the members that are down and whose copies are to be made again. */
+  public Assignment givingUp(Set<String> absent) {
+    return absent.equals(givenUp)
+        ? this
+        : new Assignment(self, partitions, workers, storing, diskFails, swamped, absent);
   }
 
   @Override
@@ -96,8 +106,8 @@ public final class Assignment implements Owners {
   }
 
   @Override
-  public boolean isMember(String monitor) {
-    return partitions.members().contains(monitor);
+  public boolean keepsCopies(String monitor) {
+    return partitions.members().contains(monitor) && !givenUp.contains(monitor);
   }
 
   /** One that was taken out for being slow must not be asked about the slices that it linked. */

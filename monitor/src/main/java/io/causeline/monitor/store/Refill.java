@@ -74,7 +74,7 @@ public final class Refill {
     }
     notePresence(Slices.of(view.rosterTime()));
     everStoring.addAll(storing);
-    if (everStoring.removeIf(monitor -> !assignment.get().isMember(monitor))) {
+    if (everStoring.removeIf(monitor -> !assignment.get().keepsCopies(monitor))) {
       // Its share of every slice is now the others'.
       first = 0;
       last = presentIn;
