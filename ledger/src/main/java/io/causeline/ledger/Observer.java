@@ -2,7 +2,6 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Peers.Call;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -69,9 +68,9 @@ final class Observer {
     return known == null ? Membership.NONE : known.membership();
   }
 
-  /** The reports and gaps, no older than the state that was last passed on. */
-  Archive archive() {
-    return new RemoteArchive(this::query, Objects.requireNonNull(latest).applied());
+  /** The reports and gaps, no older than this. */
+  Archive archive(Position needed) {
+    return new RemoteArchive(this::query, needed);
   }
 
   private byte[] query(byte[] question) {

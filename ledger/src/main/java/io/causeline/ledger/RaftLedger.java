@@ -390,12 +390,15 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
         Objects.requireNonNullElse(view().health().problem(), "the leader did not answer in time"));
   }
 
-  /** A monitor that has just been given a vote has a replica that may be behind its observer. */
+  /**
+   * Reads nothing older than the view. While a monitor is given a vote, either its replica or its
+   * observer may be the one that is ahead.
+   */
   private <T> T query(Function<Archive, T> query) {
-    if (observer.leader() != null) {
-      return query.apply(observer.archive());
-    }
     Position needed = Objects.requireNonNull(latest.get()).applied();
+    if (observer.leader() != null) {
+      return query.apply(observer.archive(needed));
+    }
     try {
       if (replica.await(applied -> applied.compareTo(needed) >= 0, READ_MILLIS) != null) {
         return replica.query(query);
