@@ -82,8 +82,8 @@ final class Metrics {
     gauge("monitors", "Members of the cluster", status.monitors().size());
     gauge(
         "monitors_up",
-        "Members that this monitor hears",
-        status.monitors().stream().filter(Status.Monitor::up).count());
+        "Members that this monitor hears, and that take part",
+        status.monitors().stream().filter(Status.Monitor::works).count());
     if (status.checkedThrough() != null) {
       double seconds = secondsBetween(status.checkedThrough(), status.now());
       gauge("checked_lag_seconds", "How far checkedThrough is behind", seconds, Labels.EMPTY);

@@ -81,7 +81,14 @@ public record Status(
       boolean leader,
       boolean voter,
       String state,
-      Map<String, Number> figures) {}
+      Map<String, Number> figures) {
+    /** The figure that is 0 while it runs and can do no work, as when it has left the ledger. */
+    public static final String TAKES_PART = "takesPart";
+
+    boolean works() {
+      return up && figures.getOrDefault(TAKES_PART, 1).intValue() != 0;
+    }
+  }
 
   /**
    * One run of an application JVM.

@@ -56,6 +56,13 @@ class MetricsTest {
   }
 
   @Test
+  void aMonitorThatRunsAndTakesNoPartIsNotUp() throws IOException {
+    assertThat(scrape()).contains("causeline_monitors_up 1.0");
+    monitor.takesPart = 0;
+    assertThat(scrape()).contains("causeline_monitors_up 0.0");
+  }
+
+  @Test
   void showsAssumptionsOpenMatchesAndTheClock() throws IOException {
     submit(OpenSince.of("paid", 0, Times.micros(Samples.START.plusMillis(500))), Map.of());
 

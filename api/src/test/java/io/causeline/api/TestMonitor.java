@@ -30,6 +30,7 @@ final class TestMonitor implements Backend, AutoCloseable {
 
   volatile String state = "checking";
   volatile int records = 9;
+  volatile int takesPart = 1;
   volatile boolean hasTimeWindow;
   volatile @Nullable String problem;
 
@@ -83,7 +84,7 @@ final class TestMonitor implements Backend, AutoCloseable {
             true,
             true,
             state,
-            Map.of("lagMs", 250, "recordsTotal", records));
+            Map.of("lagMs", 250, "recordsTotal", records, Status.Monitor.TAKES_PART, takesPart));
     return new Status(
         self.name(),
         "1.0",

@@ -97,10 +97,21 @@ final class StatusPage {
     List<Standing> live = new ArrayList<>(List.of(stages.standing()));
     peers.live().forEach(peer -> live.add(peer.standing()));
     String shortage = Copies.shortage(view, live, peers.members().size());
-    return Stream.of(view.health().warning(), shortage != null ? shortage : replacements())
+    return Stream.of(
+            view.health().warning(), idlers(view), shortage != null ? shortage : replacements())
         .filter(Objects::nonNull)
         .reduce((one, other) -> one + "; " + other)
         .orElse(null);
+  }
+
+  /** With no majority every monitor is one, and the problem says why. */
+  private @Nullable String idlers(View view) {
+    List<String> names =
+        peers.live().stream().filter(it -> !it.standing().able()).map(Peers.Peer::name).toList();
+    return names.isEmpty() || !view.health().ready()
+        ? null
+        : "some monitors run but take no part, and their own status says why: "
+            + String.join(", ", names);
   }
 
   private @Nullable String replacements() {
@@ -198,6 +209,7 @@ final class StatusPage {
     if (standing.judging().frontier() > 0) {
       all.put("lagMs", Math.max(0, now - standing.judging().frontier()) / 1_000);
     }
+    all.put(Status.Monitor.TAKES_PART, standing.able() ? 1 : 0);
     all.put("loadPercent", standing.loadPercent());
     all.put("nodesConnected", details.agents().size());
     all.put("partitionsOwned", Long.bitCount(standing.judging().held()));
