@@ -26,6 +26,6 @@ So a single replacement does not wait. In a cluster of one or two, the successor
 
 **Tests.** Two more cases of `SuccessionTest`, and `lab/finds/run anew-2 anew-3`.
 
-**Cost.** Replacing a lone monitor whose disk is full can lose its records and checkpoints, under a gap.
+**Cost.** The fix of anew-2 lost records again, and [was narrowed](shift-2-leaving-with-the-only-copies.md).
 
 `monitors remove` had the same fault: [ops-6b](ops-6b-removed-together.md).
