@@ -13,10 +13,17 @@ after all that have ended, and so do a backoff supervisor's answers. A handler's
 **A wrong guess.** The hook on `children` first put every parent after every child, because the framework lists them itself at each death notice. That would have hidden
 true races. The finder's scripts passed; a claim that looking for another name orders nothing caught it.
 
-**What is left** (mix-1b). A path is forgotten after 16,000 to 32,000 more ends in its JVM. To keep all would leak in any application with an actor for each request.
+**A regression** (gone-1 and gone-2, from the tester of this fix). The first version also took the framework's own looks for the application's: an ask whose future nobody reads, a typed
+`stop` of a child that has ended, and a restart. Each hid 20 true races of 20. The ask's order now lies on its failed future, and a look counts only if the stack shows that the application made it. A list of the framework's own looks was begun, and had missed the restart.
+
+That tester also found dead letters with no order (gone-3): those to a pool, a message adapter or a backoff supervisor, which name no recipient. They have it now,
+and so have the answers to `GetRoutees` and `GetShardRegionState` (gone-5).
+
+**What is left** (gone-3b, gone-5b, mix-1b). A wildcard that matches nobody is not ordered, since ends are kept by a hash of the path. Putting it after all ended children of that parent would hide races,
+and keeping their names was not tried. Entities' paths are not kept, since passivation would push all others out; a second table for them was not tried. A path is forgotten after 16,000 to 32,000 more ends in its JVM. To keep all would leak in any application with an actor for each request.
 To give an unknown past once one is forgotten would put every later spawn of such an application under a gap, since a new name cannot be told from a forgotten one.
 To put a parent after all its ended children at each spawn needs no memory, but hides races between its children.
 
 **Cost.** Up to 3 MB of heap. Each end, each spawn with a name and each missing child hashes a path. A dead letter to a stopped actor has three more records. None was timed.
 
-**Tests.** `OrderIT`'s `AbsenceScenes`, and `lab/finds/run mix-1 mix-2`, which the tester saw fail. `mix-1b` is expected to fail.
+**Tests.** `OrderIT`'s `AbsenceScenes`, seen failing, and `lab/finds/run mix-1 mix-2 gone-1 gone-2 gone-3a gone-5a`, which the testers saw fail. Those that are left are expected to fail.

@@ -14,6 +14,8 @@ This replaces the four variables that the launcher used to set aside by name.
 **The first try failed** (tell-10, from the same tester). It used bash in both places, since bash passes such names on. But bash rewrites an exported `SHELLOPTS`, so a test
 script lost `errexit` and the gate passed. With `nounset` in it no command ran at all, and `BASH_ENV` overwrote variables. No shell leaves an environment alone.
 
+The second try made gzip warn at every run, since that file's size is given as 0 (gone-7).
+
 **Cost.** `gate` needs `prlimit`. The saved environment must fit in one variable of 128 kB when packed, or the launcher fails with "Argument list too long".
 
 **Tests.** `lab/finds/run tell-5 tell-10`, which the tester saw fail, and `GateIT.theCommandHasTheCallersEnvironment`.

@@ -2,6 +2,9 @@ package testapp
 
 import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, DeadLetter, InvalidActorNameException, Props}
+import org.apache.pekko.actor.typed.scaladsl.AskPattern._
+import org.apache.pekko.actor.typed.scaladsl.Behaviors
+import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
 import scala.concurrent.Await
 
@@ -17,6 +20,7 @@ final class AbsenceScenes(shared: Shared) {
     play("notResolved")(gone("unresolved")(it => fails(system.actorSelection(it.path).resolveOne(patience))))
     play("deadLetterHeard")(deadLetterHeard())
     play("askRefused")(askRefused())
+    play("stopsWhatHasEnded")(stopsWhatHasEnded())
     play("backingOff")(backingOff())
   }
 
@@ -88,6 +92,27 @@ final class AbsenceScenes(shared: Shared) {
 
   private def askRefused(): Unit = {
     val (actor, last) = ended()
-    Claims.before(last, step { fails(Patterns.ask(actor, Note.root("question"), patience.toMillis)); mark() })
+    def refused() = Patterns.ask(actor, Note.root("question"), patience.toMillis)
+    Claims.before(last, step { fails(refused()); mark() })
+    Claims.notBefore(last, step { refused(); mark() })
+    val typedAsk = actor.toTyped[Any]
+    Claims.before(last, step { fails(typedAsk.ask[Any](_ => Note.root("typed"))(patience, system.toTyped.scheduler)); mark() })
+  }
+
+  private def stopsWhatHasEnded(): Unit = {
+    val marks = new LinkedBlockingQueue[Note]
+    val parent = system.spawnAnonymous(Behaviors.setup[Note] { context =>
+      val child = context.actorOf(brief, "child").toTyped[Any]
+      context.actorOf(Props(new Actor {
+        def receive: Receive = Actor.ignoringBehavior
+        override def postStop(): Unit = marks.add(mark())
+      }))
+      Behaviors.receiveMessage { _ => context.stop(child); marks.add(mark()); Behaviors.stopped }
+    })
+    val last = take(lastWords)
+    Thread.sleep(200)
+    parent ! Note.root("stop")
+    Claims.notBefore(last, take(marks))
+    Claims.notBefore(last, take(marks))
   }
 }

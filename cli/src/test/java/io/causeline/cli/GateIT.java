@@ -160,7 +160,9 @@ class GateIT {
             "BASH_ENV", startUp.toString());
     command.environment().putAll(own);
 
-    assertThat(Packaged.run(command).out().lines())
+    Packaged.Result result = Packaged.run(command);
+    assertThat(result.err()).doesNotContain("gzip");
+    assertThat(result.out().lines())
         .containsAll(own.entrySet().stream().map(Object::toString).toList())
         .noneMatch(line -> line.startsWith("CAUSELINE_CALLER"));
   }

@@ -2,6 +2,7 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Absences;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Noted;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -41,6 +42,16 @@ public final class AbsenceHooks {
     public static void exit(@This Object reference, @Return boolean stopped) {
       if (stopped) {
         Absences.stopped(reference);
+      }
+    }
+  }
+
+  @Hook(in = "scala.concurrent.Future$", method = "failed")
+  public static final class FailAtOnce {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object failure, @Return Object future) {
+      if (future instanceof Noted noted) {
+        Absences.failedAtOnce(noted, failure);
       }
     }
   }

@@ -7,6 +7,8 @@ import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * it may look and then stash its message.
  */
 public final class Absences {
+  private static final StackWalker CALLERS =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private static final Pattern LOOK = Pattern.compile("(c|getC|findC)hild(ren)?\\$?");
+
   private final List<Grave> unrecorded = new ArrayList<>();
   private boolean listedChildren;
 
@@ -26,7 +33,10 @@ public final class Absences {
   public static void noChild(Object actorCell, String name) {
     Frame frame = Frames.current().top();
     if (frame.isRecorded()) {
-      learn(frame, Graves.at(Reflect.call(actorCell, "self", "path"), "/" + name));
+      Grave end = Graves.at(Reflect.call(actorCell, "self", "path"), "/" + name);
+      if (end != null && isApplicationsLook()) {
+        learn(frame, end);
+      }
     }
   }
 
@@ -34,12 +44,13 @@ public final class Absences {
   public static void listChildren(Holder actorCell) {
     Frame frame = Frames.current().top();
     Cell cell = frame.cell;
-    // The framework lists them itself at each death notice.
+    // The framework lists them at each death notice, which needs no look at the stack.
     if (frame.mode == Frame.Mode.ACTOR
         && frame.payload != BuiltIn.DEATH_NOTICE
         && cell != null
         && cell == actorCell.causelineHeld()
-        && cell.ending != null) {
+        && cell.ending != null
+        && isApplicationsLook()) {
       frame.absences().listedChildren = true;
     }
   }
@@ -54,11 +65,33 @@ public final class Absences {
     }
   }
 
-  /** Notes that the running code has found an actor stopped, as an ask does before it fails. */
+  /** The framework also looks, to stop or restart, and that tells the application nothing. */
+  private static boolean isApplicationsLook() {
+    return CALLERS.walk(
+        calls ->
+            calls
+                .dropWhile(call -> call.getClassName().startsWith("io.causeline.agent."))
+                .dropWhile(Absences::isWayToLook)
+                .limit(1)
+                .noneMatch(call -> Framework.owns(call.getDeclaringClass())));
+  }
+
+  private static boolean isWayToLook(StackWalker.StackFrame call) {
+    return Framework.owns(call.getDeclaringClass()) && LOOK.matcher(call.getMethodName()).matches();
+  }
+
+  /** Notes that an ask may have found its target stopped. Only its future tells the application. */
   public static void stopped(Object reference) {
-    Frame frame = Frames.current().top();
-    if (frame.isRecorded()) {
-      learn(frame, Deaths.endOf(reference));
+    Frames.current().foundStopped = Deaths.endOf(reference);
+  }
+
+  /** Notes that a future was made that has failed already, as that of such an ask is. */
+  public static void failedAtOnce(Noted future, Object failure) {
+    Frames stack = Frames.current();
+    Grave end = stack.foundStopped;
+    stack.foundStopped = null;
+    if (end != null && failure instanceof TimeoutException) {
+      future.causelineNote(new Completion(end.record(), end.tick(), 0, null, "", null));
     }
   }
 
@@ -71,9 +104,30 @@ public final class Absences {
       int uid = Graves.uidOf(path);
       end = last != null && (uid == 0 || uid == last.uid()) ? last : null;
     }
-    if (end == null) {
-      return;
-    } else if (Stamps.hasNoPast(letter.record, letter.tick)) {
+    if (end != null) {
+      delay(letter, end);
+    }
+  }
+
+  /** The same for a message that a backoff supervisor gives up, since its child has ended. */
+  static void undeliveredBy(Frame letter, @Nullable Cell relay) {
+    Completion ends =
+        relay != null && relay.role == Cell.Role.BACKOFF ? Ending.children(relay) : null;
+    for (; ends != null; ends = ends.also) {
+      delay(letter, new Grave(ends.record, ends.tick, 0));
+    }
+  }
+
+  /** The same for a pool or a message adapter that has ended, and passes it to dead letters. */
+  public static void passedOnBy(Frame letter, Object relay) {
+    Grave end = Deaths.endOf(relay);
+    if (end != null) {
+      delay(letter, end);
+    }
+  }
+
+  private static void delay(Frame letter, Grave end) {
+    if (Stamps.hasNoPast(letter.record, letter.tick)) {
       letter.causelineCarry(end.record(), end.tick(), letter.payload);
     } else if (Stamp.isRecord(letter.record)) {
       Recorder recorder = Node.recorder();

@@ -114,7 +114,9 @@ final class Answers {
     if (!cell.conduct.keepsState()) {
       recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
       // All that a backoff supervisor says depends on whether its child has ended.
-      waitFor(cell.role == Role.BACKOFF ? Ending.children(cell) : null, context);
+      if (cell.role == Role.BACKOFF || Conduct.asksForChildren(frame.payload)) {
+        waitFor(Ending.children(cell), context);
+      }
       return;
     }
     cell.started = true;

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one of the framework's own actors does with the past of the messages that it handles. */
 enum Conduct {
@@ -67,6 +68,13 @@ enum Conduct {
           "cluster.InternalClusterAction$SendCurrentClusterState",
           "io.Tcp$Write");
 
+  /** Questions to a pool or a shard, whose answer shows which of its children have ended. */
+  private static final List<String> CHILDREN_QUESTIONS =
+      List.of(
+          "routing.GetRoutees",
+          "cluster.sharding.Shard$GetCurrentShardState",
+          "cluster.sharding.Shard$GetShardStats");
+
   /** The conduct of an actor of this class, which is the framework's or a persistence plugin. */
   static Conduct of(Class<?> type) {
     String name = Framework.nameOf(type);
@@ -88,6 +96,11 @@ enum Conduct {
 
   static boolean isRequest(Class<?> type) {
     return Framework.startsWithAny(Framework.nameOf(type), REQUESTS);
+  }
+
+  static boolean asksForChildren(@Nullable Object message) {
+    return message != null
+        && Framework.startsWithAny(Framework.nameOf(message.getClass()), CHILDREN_QUESTIONS);
   }
 
   boolean keepsState() {

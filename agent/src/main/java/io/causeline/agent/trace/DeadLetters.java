@@ -18,6 +18,7 @@ public final class DeadLetters {
     if (lost == null) {
       return null;
     }
+    Cell running = Frames.current().top().cell;
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
     LateWrites.arrive(lost);
@@ -32,6 +33,7 @@ public final class DeadLetters {
       }
       if (recipient != null) {
         Absences.undelivered(frame, recipient);
+        Absences.undeliveredBy(frame, running);
       }
       Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
     } else if (recipient != null
