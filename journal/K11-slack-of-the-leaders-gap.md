@@ -38,3 +38,15 @@ The other told 12 violations late, by up to 11.7 s. Its monitors had pauses of t
 
 Before the gap first opens the slack is 4 s on a starved leader, 2.5 s under other overload and 1.5 s with no sign of it. A longer election just then makes answers late,
 as `lab/finds/run K11-before-the-gap` shows. Opening it sooner would put gaps in runs that only warm up or take over, which get over 5 s behind on two cores.
+
+## Why the rest stays
+
+No gap can be stored while there is no leader. So the gap must be ahead by the whole election before the leader dies, and whatever its lead, a longer election exists.
+
+| Change | Why it was not made |
+|---|---|
+| Open the gap by 5.5 s under any overload, as `K11-before-the-gap` needs | `BURST` already failed at 7 s, as above |
+| Let a new leader flag before its view is fresh | It saves one write, and nothing of the election. A leader that resumes from a pause would flag what has been checked |
+| Elect sooner | The timeout is 1 to 1.4 s, and a starved monitor's collector pauses for up to 1.7 s. There would be more elections |
+
+The last two were judged from the code, and not run. [Disks that all stall](load-2-leader-waits-for-a-read.md) meet the same limit.

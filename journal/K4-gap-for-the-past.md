@@ -39,5 +39,16 @@ and rightly flags the present. It now demands no gap before the release, and non
 
 **Cost.** They begin a second early, so that no clock error makes a partition move their start.
 
-**What is left.** That run had three other gaps that reached too far. The leader's gap for a rule with no time limit begins at its oldest open match, and a minute after the restore the ledger still had that from the backup.
-Probably some partition had not yet stored a newer one. An earlier gap of the leader covers that time, but the ledger does not keep which rules and partitions it named. The scenario asks for eight cores, and was not run on those.
+## The leader's gap went back to the backup (K4-restored)
+
+**How it showed.** That run had three other gaps that reached too far. The leader's gap for a rule with no time limit begins at its oldest open match, and a minute after the restore the ledger still had that from the backup.
+
+**Cause,** from the code. A partition that stores no progress keeps its old open match, and each new gap of the leader reached back to it.
+
+**Fix.** A partition that has not come as far as the leader's last gap was named in that gap, with all its open matches. So for that partition the next gap begins where the last one ended.
+
+**Test.** `WatchdogTest.aGapReachesBackOnlyToOpenMatchesThatNoEarlierOneCovers`, seen failing. The scenario does not show it reliably: a run of 0.4.0 had no such gap.
+
+**Cost.** None.
+
+**What is left.** That run of 0.4.0 failed `new-keys-are-checked`: its overloaded monitors put new triggers under gaps more than 10 s after the restore. The scenario asks for eight quiet cores, and was not run on those.

@@ -11,6 +11,17 @@ Its failure then skipped the leader's gap and the heartbeats.
 
 **Tests.** `SilenceTest.theGapsAreReadOnceAndOnAnotherThread`, and `lab/finds/run load-2`: no internal error, and `checkedThrough` at most 8.6 s old when it was read.
 
-**What is left.** With all five disks frozen for 2.5 s in every 3.5 s, 24 of 62 reports were still read late, by up to 20.5 s, with no gap. The script's control is late too. The cause was not looked for.
-
 **Cost.** None.
+
+## Disks that all stall (load-2s, open)
+
+**How it shows.** All five disks are frozen for 2.5 s in every 3.5 s. In `lab/finds/run load-2s`, 14 of 62 violations were told late, up to 16.2 s after they were settled, and none was missed.
+`checkedThrough` got 12.9 s old. With no stalls, on the same crowded cores, the longest wait was 1.2 s. An earlier run had 24 late, at up to 20.5 s.
+
+**It breaks the 10 seconds**, since the monitors are up and in touch. `checkedThrough` keeps its promise: it stops, and shows the delay.
+
+**Cause,** from the code and `status`. A gap is a write like any other. It is due with 1.5 s left, and one stall is longer. A stall also outlasts the election timeout, so the ledger loses its leader, and the votes wait for the disks too.
+If the ledger stands still for 5 s, `Outages` takes that for an outage, and gives checking 8.5 s anew.
+
+**Not fixed.** Without those 8.5 s the gap would still be stored only after the stall that made the answers late. To be in time it would have to be ahead by two stalls and an election before the first one begins,
+and a healthy run would then have gaps. A longer election timeout would make [the leader's death](K11-slack-of-the-leaders-gap.md) cost more. Neither was run.

@@ -13,16 +13,13 @@ import time
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "history"))
 from rig import CONTROL, Cluster, own_namespaces, say, seconds, sh
+from stalls import mount_disks, stall_disks
 
 OFF = "claim-paid"
 own_namespaces()
 sh("ip link set lo up")
 with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
-    for i in c.members:
-        c.data(i).mkdir()
-        disk = c.folder / f"disk-{i}"
-        sh(f"truncate -s 1g {disk}; mkfs.ext4 -q {disk}; mount -o loop {disk} {c.data(i)}")
-        c.mounts.append(c.data(i))
+    mount_disks(c)
     c.start(*c.members)
     c.await_ready()
     sim = c.sim("--rate", 1000, "--nodes", 4, "--seconds", 40, "--bug-rate", 0.05)
@@ -33,12 +30,7 @@ with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
     c.await_ready(path="steady")
     oldest = 0
     for _ in range(7):
-        try:
-            sh(";".join(f"fsfreeze -f {c.data(i)}" for i in c.members))
-            time.sleep(2.5)
-        finally:
-            sh(";".join(f"fsfreeze -u {c.data(i)}" for i in c.members))
-        time.sleep(1)
+        stall_disks(c)
         oldest = max(oldest, time.time() - seconds(c.call(0, "status")[1]["checkedThrough"]))
     sim.wait()
     verdict = c.verify()
