@@ -8,6 +8,7 @@
 
 **Fix.** Both now say that no monitored JVM may have run for 15 s. Resetting the time under running agents would bring K16 back.
 
-**Test.** `lab/finds/run ops-5`, whose control follows the new advice.
+**Test.** `lab/finds/run ops-5` does what the warning says, and demands that it ends. Its first form looked for the old wording, and so could not fail after the fix.
+It fails on the commit before 3ddb969c. It passes on 0.3.0, which kept no time through a restart, so that its advice was right.
 
 **Cost.** None.

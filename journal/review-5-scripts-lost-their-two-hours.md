@@ -6,3 +6,4 @@
 upkeep-4 then passed without testing anything.
 
 **Fix.** The scripts delete the monitors' `time` files at that restart. What they check is unchanged. review-5 then passes, and fails on f7636bf9.
+upkeep-4 and upkeep-9 also give no result unless `checkedThrough` has moved by their hours, and upkeep-9 unless retention has forgotten its node.
