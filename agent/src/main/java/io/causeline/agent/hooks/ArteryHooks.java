@@ -19,7 +19,6 @@ import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.Stamp;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +83,8 @@ public final class ArteryHooks {
         @Argument(6) @Nullable FrameBuffer buffer,
         @Argument(7) @Nullable Object association) {
       envelope.causelineCarry(Stamp.NONE, 0, null);
-      // Until this node is registered its tag is 0, and every peer counts as unmonitored.
       if (buffer != null) {
-        ByteBuffer frame = buffer.byteBuffer();
-        int node = StampEntry.read(frame, Node.recorder().clusterTag(), envelope);
-        Peer.heard(association, peerUid, node, frame.limit());
+        Peer.heard(association, peerUid, buffer.byteBuffer(), envelope);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,9 @@ public final class Peer {
   private final long uid;
   private volatile int node = UNHEARD;
 
+  /** That of the cluster of monitors in which it is this node. */
+  private volatile int tag;
+
   /** Null before the handshake. */
   private @Nullable String name;
 
@@ -35,9 +39,13 @@ public final class Peer {
     this.uid = uid;
   }
 
-  /** Notes a frame from a peer, and the node that its stamp entry named, if it had one. */
-  public static void heard(@Nullable Object association, long uid, int node, int frameBytes) {
-    if (node == StampEntry.NO_NODE && frameBytes > SURELY_ROOM_BYTES) {
+  /** Notes a frame from a peer, and puts its stamp on {@code envelope}. */
+  public static void heard(
+      @Nullable Object association, long uid, ByteBuffer frame, Carrier envelope) {
+    // Until this node is registered its tag is 0, and a new peer counts as unmonitored.
+    int tag = Node.recorder().clusterTag();
+    int node = StampEntry.read(frame, tag, envelope);
+    if (node == StampEntry.NO_NODE && frame.limit() > SURELY_ROOM_BYTES) {
       return;
     }
     Peer peer =
@@ -46,13 +54,19 @@ public final class Peer {
                 && held.uid == uid
             ? held
             : BY_UID.computeIfAbsent(uid, Peer::new);
-    if (peer.node != node) {
+    if (peer.node != node && !(tag == 0 && peer.isStillMonitored(frame))) {
       if (node != StampEntry.NO_NODE) {
         Links.named(uid, node);
       }
+      peer.tag = tag;
       peer.node = node;
       peer.report();
     }
+  }
+
+  /** While this node registers anew, its peers have not changed. */
+  private boolean isStillMonitored(ByteBuffer frame) {
+    return StampEntry.read(frame, tag, new Slot()) == node;
   }
 
   /** Notes a handshake, which is all that a peer that only receives may ever send. */
