@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,26 @@ class OrderIT {
           .map(Records::idOf)
           .noneMatch(id -> id.contains("mark"));
     }
+  }
+
+  @Test
+  void theRunsOfATaskThatARootAndAStepHaveQueuedAreNeitherOnes() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "shared")), "SharedTaskApp");
+      Records records = monitor.records();
+      Map<Long, Entry> all = new HashMap<>();
+      records.all().forEach(entry -> all.put(entry.id(), entry));
+      assertThat(records.all())
+          .filteredOn(entry -> entry.kind() != RecordKind.STEP && hasUnknownCause(entry, all))
+          .map(Records::idOf)
+          .contains(result.value("first"), result.value("second"))
+          .doesNotContain(result.value("third"));
+    }
+  }
+
+  private static boolean hasUnknownCause(Entry entry, Map<Long, Entry> all) {
+    Entry cause = all.get(entry.cause());
+    return entry.cause() == Stamp.UNKNOWN || (cause != null && hasUnknownCause(cause, all));
   }
 
   private void check(String[] claim) {

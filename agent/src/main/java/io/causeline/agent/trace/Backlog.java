@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who gave one task to one thread pool, for each run that is still to come. The runs are alike, so
- * any may take any giver. A null set-up stands for a giver with no past: see {@link RootTasks}.
+ * Who gave one task to one thread pool, for each run that is still to come. The runs take their
+ * givers in order. A null set-up stands for a giver with no past: see {@link RootTasks}.
  */
 final class Backlog {
   /** A task that is given this often and never run is being discarded behind the pool's back. */
@@ -27,6 +27,9 @@ final class Backlog {
 
   private final ArrayDeque<SetUp> setUps = new ArrayDeque<>(1);
 
+  /** Runs that wait with one that a root gave earlier, which may since have been discarded. */
+  private long unsure;
+
   // A task that the pool has refused may still be put in its queue, or may never run.
   private long refusals;
   private @Nullable SetUp refused;
@@ -41,12 +44,24 @@ final class Backlog {
     if (setUp == null) {
       RootTasks.add(pool, task);
     } else {
-      change(pool, task, backlog -> backlog.add(setUp));
+      change(
+          pool,
+          task,
+          backlog -> {
+            while (RootTasks.take(pool, task)) {
+              backlog.unsure++;
+            }
+            backlog.add(setUp);
+          });
     }
   }
 
   private void add(SetUp setUp) {
-    if (setUps.size() == WAITING_MAX) {
+    if (unsure > 0) {
+      unsure += setUps.size() + 1L;
+      setUps.clear();
+      return;
+    } else if (setUps.size() == WAITING_MAX) {
       setUps.remove();
       Node.recorder().loss("a task waited in an executor too many times over");
     }
@@ -61,7 +76,9 @@ final class Backlog {
         task,
         backlog -> {
           SetUp latest = hasPast ? backlog.setUps.pollLast() : null;
-          if (latest != null || RootTasks.take(pool, task)) {
+          if (hasPast && backlog.unsure > 0) {
+            backlog.unsure--;
+          } else if (latest != null || RootTasks.take(pool, task)) {
             backlog.refuse(latest);
           }
         });
@@ -82,7 +99,10 @@ final class Backlog {
         pool,
         task,
         backlog -> {
-          if (!backlog.setUps.isEmpty()) {
+          if (backlog.unsure > 0) {
+            backlog.unsure--;
+            known[0] = false;
+          } else if (!backlog.setUps.isEmpty()) {
             // One that repeats goes back in the queue by itself.
             found[0] =
                 task instanceof ScheduledFuture ? backlog.setUps.peek() : backlog.setUps.remove();
@@ -122,6 +142,6 @@ final class Backlog {
     }
     Backlog own = first == null ? new Backlog(pool) : first;
     change.accept(own);
-    return own.setUps.isEmpty() && own.refusals == 0 ? own.other : own;
+    return own.setUps.isEmpty() && own.refusals == 0 && own.unsure == 0 ? own.other : own;
   }
 }

@@ -2,60 +2,51 @@ package io.causeline.agent.trace;
 
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.commons.AnalyzerAdapter;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /** Finds the futures that a method pipes just as it has got them from another. */
-final class Pipes {
-  private Pipes() {}
+final class Pipes extends AnalyzerAdapter {
+  /** It stands for a call's future on the stack and in locals, until paths join. */
+  private record Source(String owner, String name, String desc) {}
+
+  private final List<Source> piped = new ArrayList<>();
+
+  private Pipes(String owner, MethodNode method) {
+    super(Opcodes.ASM9, owner, method.access, method.name, method.desc, null);
+  }
 
   /** Whether one of them is declared to give a class with one of these internal names. */
-  static boolean pipesResult(MethodNode method, List<String> types, @Nullable ClassLoader loader) {
-    Predicate<MethodInsnNode> gives = call -> resultsOf(call, loader).anyMatch(types::contains);
-    Map<Integer, @Nullable MethodInsnNode> locals = new HashMap<>();
-    // The call that has made the future in hand.
-    MethodInsnNode source = null;
-    for (AbstractInsnNode step : method.instructions) {
-      if (step instanceof MethodInsnNode call && Sends.isPipe(call.owner, call.name)) {
-        if (source != null && gives.test(source)) {
-          return true;
-        }
-        source = null;
-      } else if (step instanceof MethodInsnNode call && Sends.returnsFuture(call.desc)) {
-        source = call;
-      } else if (step instanceof VarInsnNode local && local.getOpcode() == Opcodes.ASTORE) {
-        locals.put(local.var, source);
-        source = null;
-      } else if (step instanceof VarInsnNode local && source == null) {
-        source = locals.get(local.var);
-      } else if (mayLeaveTheHand(step)) {
-        source = null;
-      }
+  static boolean pipesResult(
+      String owner, MethodNode method, List<String> types, @Nullable ClassLoader loader) {
+    Pipes pipes = new Pipes(owner, method);
+    method.accept(pipes);
+    return pipes.piped.stream().flatMap(call -> resultsOf(call, loader)).anyMatch(types::contains);
+  }
+
+  @Override
+  public void visitMethodInsn(
+      int opcode, String owner, String callee, String takes, boolean ofInterface) {
+    int words = (Type.getArgumentsAndReturnSizes(takes) >> 2) - 1;
+    if (stack != null
+        && words > 0
+        && Sends.isPipe(owner, callee)
+        && stack.get(stack.size() - words) instanceof Source source) {
+      piped.add(source);
     }
-    return false;
+    super.visitMethodInsn(opcode, owner, callee, takes, ofInterface);
+    if (stack != null && Sends.returnsFuture(takes)) {
+      stack.set(stack.size() - 1, new Source(owner, callee, takes));
+    }
   }
 
-  private static boolean mayLeaveTheHand(AbstractInsnNode step) {
-    return switch (step.getOpcode()) {
-      case Opcodes.POP, Opcodes.PUTFIELD, Opcodes.PUTSTATIC, Opcodes.ARETURN, Opcodes.GOTO -> true;
-      default ->
-          (step instanceof FieldInsnNode field && Sends.returnsFuture(")" + field.desc))
-              || (step instanceof MethodInsnNode call && call.desc.matches(".*(Future|Stage);.*"));
-    };
-  }
-
-  private static Stream<String> resultsOf(MethodInsnNode call, @Nullable ClassLoader loader) {
+  private static Stream<String> resultsOf(Source call, @Nullable ClassLoader loader) {
     try {
       Class<?> owner = Class.forName(call.owner.replace('/', '.'), false, loader);
       return HandlersCode.ancestors(owner)

@@ -48,8 +48,9 @@ public final class Sends implements SendFinder {
 
   private static boolean pipes(byte[] classFile, List<String> types, @Nullable ClassLoader loader) {
     ClassNode type = new ClassNode();
-    new ClassReader(classFile).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-    return type.methods.stream().anyMatch(method -> Pipes.pipesResult(method, types, loader));
+    new ClassReader(classFile).accept(type, ClassReader.SKIP_DEBUG | ClassReader.EXPAND_FRAMES);
+    return type.methods.stream()
+        .anyMatch(method -> Pipes.pipesResult(type.name, method, types, loader));
   }
 
   private static boolean sends(byte[] classFile, List<String> types) {

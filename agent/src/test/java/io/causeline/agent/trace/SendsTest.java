@@ -36,6 +36,8 @@ class SendsTest {
       CompletionStage<Phase> phase = store.phase();
       Patterns.pipe(other, context).to(to);
       phase.toCompletableFuture().join();
+      int unused = store.phase().hashCode();
+      Patterns.pipe(other, context).to(to);
     }
   }
 

@@ -1,0 +1,27 @@
+package testapp
+
+import java.util.concurrent.{CountDownLatch, Executors, LinkedBlockingQueue}
+import org.apache.pekko.actor.ActorSystem
+
+/** A thread with no past gives a busy pool a task, and a step then gives it the same object. After both runs, a step gives it again. */
+object SharedTaskApp {
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val (pool, gate) = (Executors.newFixedThreadPool(1), new CountDownLatch(1))
+    val (work, marks) = (new LinkedBlockingQueue[() => Note], new LinkedBlockingQueue[Note])
+    val task: Runnable = () => marks.add(work.take()())
+    pool.execute(() => gate.await())
+    pool.execute(task)
+
+    val shared = new Shared(ActorSystem("shared", Scene.config("")))
+    import shared._
+    play("shared") {
+      (1 to 3).foreach(_ => work.add(() => mark()))
+      step(pool.execute(task))
+      gate.countDown()
+      println(s"first ${take(marks).id}")
+      println(s"second ${take(marks).id}")
+      step(pool.execute(task))
+      println(s"third ${take(marks).id}")
+    }
+  }
+}
