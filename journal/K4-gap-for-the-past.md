@@ -52,3 +52,4 @@ and rightly flags the present. It now demands no gap before the release, and non
 **Cost.** None.
 
 **What is left.** That run of 0.4.0 failed `new-keys-are-checked`: its overloaded monitors put new triggers under gaps more than 10 s after the restore. The scenario asks for eight quiet cores, and was not run on those.
+One run with the fix, on four very crowded cores, showed little: the restore ended only as the load did, so the nodes' gaps stayed open. Nothing was missed or false, and no gap reached too far.
