@@ -65,7 +65,12 @@ public final class RecentStates {
    */
   public Finding take(Outline outline, long firstJoin) {
     long slice = outline.extent().slice();
-    boolean isNew = unseen.see(new Span(slice, outline.extent().lastSlice()), Slices.of(firstJoin));
+    boolean isNew =
+        unseen.see(
+            new Span(slice, outline.extent().lastSlice()),
+            outline.extent().whole(),
+            Slices.of(firstJoin),
+            Slices.of(outline.retentionMicros()));
     List<Recovered> recovered = List.of();
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.STATES_REACHED) {
@@ -75,6 +80,11 @@ public final class RecentStates {
       }
     }
     return explain(slice, recovered);
+  }
+
+  /** Call it when the monitor takes a partition and has no other. */
+  public void resume() {
+    unseen.resume();
   }
 
   /** The slices whose states it could use and has not seen, the latest first. */

@@ -14,22 +14,53 @@ final class UnseenSlices {
   private final NavigableMap<Long, Long> lastByFirst = new TreeMap<>();
   private long next;
 
+  /** The latest run of slices, with no long break, that may since have gained late records. */
+  private @Nullable Span partial;
+
+  private boolean wasAway;
+
+  /** Call it when the monitor takes a partition and has no other. */
+  void resume() {
+    wasAway = true;
+  }
+
   /**
    * Returns whether any of these slices was unseen.
    *
+   * @param whole whether they lack no node
    * @param earliest no slice before this has records
+   * @param kept how many slices back a late pass can begin
    */
-  boolean see(Span seen, long earliest) {
+  boolean see(Span seen, boolean whole, long earliest, long kept) {
     long first = Math.max(next, earliest);
     if (seen.first() > first) {
+      if (wasAway && partial != null && partial.last() >= next - kept) {
+        // Others may have made the late passes, and only they have what those read.
+        var again = new Span(Math.max(partial.first(), next - kept), partial.last());
+        fill(again);
+        lastByFirst.put(again.first(), again.last());
+      }
       lastByFirst.put(first, seen.first() - 1);
+      notePartial(new Span(first, seen.first() - 1), kept);
+    }
+    wasAway = false;
+    if (!whole) {
+      notePartial(seen, kept);
     }
     boolean isNew = seen.last() >= next;
     next = Math.max(next, seen.last() + 1);
     return fill(seen) || isNew;
   }
 
-  /** The same for slices that it has gone past. */
+  private void notePartial(Span span, long kept) {
+    partial =
+        partial == null || span.first() - partial.last() > kept
+            ? span
+            : new Span(
+                Math.min(partial.first(), span.first()), Math.max(partial.last(), span.last()));
+  }
+
+  /** Takes slices that it has gone past. Returns whether any was unseen. */
   boolean fill(Span seen) {
     boolean any = false;
     for (Span span = lastBy(seen.last());

@@ -58,6 +58,7 @@ public final class KeyOwner {
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
   private final Questions questions;
+  private final RecentStates states;
   private final StateLoans loans;
   private final JournalWriters writers;
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
@@ -79,6 +80,7 @@ public final class KeyOwner {
   public KeyOwner(EngineConfig config, Post post, RecentStates states) {
     this.config = config;
     this.post = post;
+    this.states = states;
     questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
     loans = new StateLoans(states, toKeys);
     writers = new JournalWriters(config, plan, roster, questions, states, loans);
@@ -109,6 +111,9 @@ public final class KeyOwner {
    */
   public boolean adopt(int number, List<Pages> checkpoints, Situation situation) {
     release(number);
+    if (partitions.isEmpty()) {
+      states.resume();
+    }
     follow(situation);
     long checkedThrough = situation.checkedThrough().get(number);
     Map<String, LongSummaryStatistics> removed = new TreeMap<>();

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class RecentStatesTest {
   private static final long FIRST = 1_000;
   private static final long LAST = 2_000;
+  private static final long KEPT_MICROS = 60_000_000;
   private static final int WRITES = 3;
   private static final Recovered FOREIGN = new Recovered(-1, 0, Slices.firstMicro(LAST));
 
@@ -60,6 +61,41 @@ class RecentStatesTest {
     assertThat(monitor.explain(LAST, List.of(recovered)).unmonitoredUntil()).isZero();
   }
 
+  @Test
+  void aMonitorThatWasAwayGetsWhatOthersReadLate() {
+    RecentStates away = new RecentStates(new EngineConfig(1 << 24));
+    RecentStates other = new RecentStates(new EngineConfig(1 << 24));
+    for (long slice = FIRST; slice <= LAST; slice++) {
+      // The returning node's writes are in no slice that the first pass took.
+      Outline taken = slice / 100 == 11 ? lackingANode(slice) : outline(slice, slice);
+      other.take(taken, Slices.firstMicro(FIRST));
+      if (slice == LAST) {
+        away.resume();
+      }
+      if (slice < 1_300 || slice == LAST) {
+        away.take(taken, Slices.firstMicro(FIRST));
+      }
+    }
+    LongStream.range(1_100, 1_200).forEach(at -> other.take(outline(at, at), 0));
+
+    assertThat(away.lend(away.wanted())).isEmpty();
+    while (away.borrow(other.lend(away.wanted()))) {
+      assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+    }
+    assertThat(away.explain(LAST, List.of(FOREIGN)).unmonitoredUntil()).isPositive();
+  }
+
+  @Test
+  void oneThatOnlyPutsTimeAsideKeepsWhatLackedADeadNode() {
+    RecentStates monitor = new RecentStates(new EngineConfig(1 << 24));
+    monitor.resume();
+    for (long slice : new long[] {FIRST, FIRST + 2, FIRST + 1}) {
+      monitor.take(lackingANode(slice), Slices.firstMicro(FIRST));
+    }
+
+    assertThat(monitor.wanted()).isEmpty();
+  }
+
   /** Three monitors, of which one at a time is away, borrow from each other now and then. */
   private static List<RecentStates> run(Random random, boolean withLittleRoom) {
     List<RecentStates> monitors =
@@ -71,6 +107,9 @@ class RecentStatesTest {
     for (long slice = FIRST; slice <= LAST; slice++) {
       away = random.nextInt(40) == 0 ? random.nextInt(3) : away;
       for (int at = 0; at < 3; at++) {
+        if (at == away && withLittleRoom) {
+          monitors.get(at).resume();
+        }
         if (at != away || slice == LAST) {
           monitors.get(at).take(outline(slice, slice), Slices.firstMicro(FIRST));
         }
@@ -102,6 +141,11 @@ class RecentStatesTest {
     long time = Slices.firstMicro(slice);
     var reached = new Remark(Remark.Kind.STATES_REACHED, 0, time, time, "", "", WRITES, states);
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
-    return new Outline(extent, 0, 0, 0, List.of(reached), new long[0]);
+    return new Outline(extent, 0, 0, KEPT_MICROS, List.of(reached), new long[0]);
+  }
+
+  private static Outline lackingANode(long slice) {
+    var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
+    return new Outline(extent, 0, 0, KEPT_MICROS, List.of(), new long[0]);
   }
 }
