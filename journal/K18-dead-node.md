@@ -11,4 +11,21 @@
 
 In earlier runs the missing reports after the removal were of rules that look back a minute with no `history`, which [no sound monitor can decide](losses-by-node.md#the-eight-that-are-left). We did not check that for these 11.
 
+On eight cores of a busy machine, `node-killed` had the same eight after the removal. It also left 8% of the other triggers unchecked and 1 of 4 in flight unreported, for which no cause was sought.
+
+## `long-pause`: late checking makes a rule give way (audit-1)
+
+**Found by** the tester who ran the audit. For about 20 s after the node's return, `paid-release` has gaps for new keys, as a rule that takes more than its share. Nothing was false, missed or late.
+
+**Cause.** A late pass goes on until the present is 2 s behind. A heavy clause that has just given way does so again at 1.5 s, and the late pass's own account goes by the same lag.
+
+| Try | Runs, on eight cores of a busy machine |
+|---|---|
+| None | 5 such gaps |
+| While a late pass takes slices, the present's clauses give way only at 3.5 s | Both had such gaps. In the one that we read, most came from the late pass itself |
+| The same in the late pass, unless the clause has just given way in the present | One had 5. The other had none, and failed from its cold start |
+
+Both tries were undone: they showed no clear gain, and let the other rules come nearer to the leader's gap. `checkedThrough` was over 4 s old at times in the three runs that we read, so the monitors were short of time in any case.
+Pausing late passes at a smaller lag was not tried. The usual lag under this load is 1 to 2 s, so they might never end, and reports would be lost.
+
 **Tests.** `lab/finds/run K18-node-killed K18-long-pause`, expected to fail.
