@@ -30,7 +30,7 @@ final class MonitorsCommand {
     return Exit.OK;
   }
 
-  @Command(description = "Take a monitor out. One that runs waits until no copy is lacking.")
+  @Command(description = "Take a monitor out. Several that run leave one at a time.")
   int remove(
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "HOST:PORT", description = "Its --address.") MonitorAddress monitor)

@@ -90,7 +90,8 @@ record Membership(List<Member> members, Map<String, String> replacing, List<Vote
     }
     if (voting.contains(name) && voting.size() == VOTERS_FOR_THREE_DISKS) {
       throw new RefusedException(
-          "with three monitors a report would be on only two disks; add one first, or replace "
+          "with three voters a report would be on only two disks; wait until a fifth has its vote,"
+              + " add one, or replace "
               + name);
     }
     return without(Set.of(name));

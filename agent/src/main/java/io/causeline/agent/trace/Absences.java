@@ -33,7 +33,7 @@ public final class Absences {
   public static void noChild(Object actorCell, String name) {
     Frame frame = Frames.current().top();
     if (frame.isRecorded()) {
-      Grave end = Graves.at(Reflect.call(actorCell, "self", "path"), "/" + name);
+      Grave end = Graves.OF_ACTORS.at(Reflect.call(actorCell, "self", "path"), "/" + name);
       if (end != null && isApplicationsLook()) {
         learn(frame, end);
       }
@@ -60,7 +60,7 @@ public final class Absences {
     if (frame.isRecorded()) {
       Object path = Reflect.call(reference, "path");
       if (!((String) Reflect.call(path, "name")).startsWith("$")) {
-        learn(frame, Graves.at(path, ""));
+        learn(frame, Graves.OF_ACTORS.at(path, ""));
       }
     }
   }
@@ -100,7 +100,8 @@ public final class Absences {
     Grave end = Deaths.endOf(recipient);
     if (end == null && Framework.nameOf(recipient.getClass()).equals("actor.EmptyLocalActorRef")) {
       Object path = Reflect.call(recipient, "path");
-      Grave last = Graves.at(path, "");
+      Grave last = Graves.OF_ACTORS.at(path, "");
+      last = last == null ? Graves.OF_ENTITIES.at(path, "") : last;
       int uid = Graves.uidOf(path);
       end = last != null && (uid == 0 || uid == last.uid()) ? last : null;
     }

@@ -17,9 +17,10 @@ public final class Deaths {
     if (frame.cell == cell) {
       stop(frame);
       frame.send(BuiltIn.DEATH_NOTICE, cell);
-      // Nobody looks for a stream by its path, and the monitors put an entity's lives in order.
-      if (Stamp.isRecord(cell.record) && cell.role != Cell.Role.OPAQUE && !cell.isEntity()) {
-        Graves.add(cell.path(), cell.record, cell.tick);
+      // Nobody looks for a stream by its path.
+      if (Stamp.isRecord(cell.record) && cell.role != Cell.Role.OPAQUE) {
+        Graves graves = cell.isEntity() ? Graves.OF_ENTITIES : Graves.OF_ACTORS;
+        graves.add(cell.path(), cell.record, cell.tick);
       }
     }
   }

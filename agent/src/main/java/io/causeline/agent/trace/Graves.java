@@ -15,11 +15,16 @@ final class Graves {
 
   private record Generations(Map<Long, Grave> newer, Map<Long, Grave> older) {}
 
-  private static volatile Generations kept = new Generations(new ConcurrentHashMap<>(), Map.of());
+  static final Graves OF_ACTORS = new Graves();
+
+  /** Apart, or passivation would soon push all others out. */
+  static final Graves OF_ENTITIES = new Graves();
+
+  private volatile Generations kept = new Generations(new ConcurrentHashMap<>(), Map.of());
 
   private Graves() {}
 
-  static void add(Object path, long record, long tick) {
+  void add(Object path, long record, long tick) {
     Generations now = kept;
     now.newer.put(keyOf(path, ""), new Grave(record, tick, uidOf(path)));
     if (now.newer.size() >= KEPT) {
@@ -27,14 +32,14 @@ final class Graves {
     }
   }
 
-  private static synchronized void age() {
+  private synchronized void age() {
     if (kept.newer.size() >= KEPT) {
       kept = new Generations(new ConcurrentHashMap<>(), kept.newer);
     }
   }
 
   /** The last actor at this path, or at its child's, where {@code rest} is a slash and a name. */
-  static @Nullable Grave at(Object path, String rest) {
+  @Nullable Grave at(Object path, String rest) {
     Generations now = kept;
     if (now.newer.isEmpty() && now.older.isEmpty()) {
       return null;
