@@ -16,14 +16,19 @@ true races. The finder's scripts passed; a claim that looking for another name o
 **A regression** (gone-1 and gone-2, from the tester of this fix). The first version also took the framework's own looks for the application's: an ask whose future nobody reads, a typed
 `stop` of a child that has ended, and a restart. Each hid 20 true races of 20. The ask's order now lies on its failed future, and a look counts only if the stack shows that the application made it. A list of the framework's own looks was begun, and had missed the restart.
 
-That tester also found dead letters with no order (gone-3): those to a pool, a message adapter or a backoff supervisor, which name no recipient. They have it now,
-and so have the answers to `GetRoutees` and `GetShardRegionState` (gone-5). Entities' paths have a table of their own, or passivation would push all others out.
+That tester also found answers with no order, to `GetRoutees` and `GetShardRegionState` and for an entity's path (gone-5). They have it now. Entities' paths have a table of their own, or passivation
+would push all others out.
+
+**The fix for dead letters was undone** (mix-2b, gone-3a). It passed the letter through a strand that waited for the end, which gave the right verdicts, also for pools, message adapters and backoff supervisors.
+But `lab/check pekko-reference` then had 16 false links (audit-2, from the tester who checks records against the promises). A send is named after its receiver, so the chain showed a thread, and not the actor,
+as the letter's sender. That touched every report on a dead letter to a stopped actor, which is worse than the bug. A sound fix needs a dead letter with two predecessors, in the records, the engine and the
+verifier, where it has only its send.
 
 **What is left** (gone-3b, mix-1b). A wildcard that matches nobody is not ordered, since ends are kept by a hash of the path. Putting it after all ended children of that parent would hide races,
 and keeping the names would make each such question search up to 32,000 of them on the application's thread. Neither was built. A path is forgotten after 16,000 to 32,000 more ends in its JVM. To keep all would leak in any application with an actor for each request.
 To give an unknown past once one is forgotten would put every later spawn of such an application under a gap, since a new name cannot be told from a forgotten one.
 To put a parent after all its ended children at each spawn needs no memory, but hides races between its children.
 
-**Cost.** Up to 3 MB of heap by its layout, and as much again with entities. Each end, each spawn with a name and each missing child hashes a path. A dead letter to a stopped actor has three more records. None was timed.
+**Cost.** Up to 3 MB of heap by its layout, and as much again with entities. Each end, each spawn with a name and each missing child hashes a path. An `Identify` of a stopped actor has three more records. None was timed.
 
-**Tests.** `OrderIT`'s `AbsenceScenes`, seen failing, and `lab/finds/run mix-1 mix-2 gone-1 gone-2 gone-3a gone-5`, which the testers saw fail. Those that are left are expected to fail.
+**Tests.** `OrderIT`'s `AbsenceScenes`, seen failing, and `lab/finds/run mix-1 mix-2a gone-1 gone-2 gone-5`, which the testers saw fail. Those that are left are expected to fail.

@@ -16,7 +16,20 @@ object Main extends Case {
   private def later(actor: ActorRef)(work: => Any) =
     after(500.millis)(if (control) gracefulStop(actor, 2.seconds) else Future.unit).foreach(_ => work)
 
-  def play(): Unit = {
+  def play(): Unit = if (sys.env.contains("LETTER")) letter() else others()
+
+  private def letter(): Unit = {
+    flow("deadLetter", held = "paid lost-only-after-the-end") { (k, _) =>
+      val actor = system.actorOf(till(k))
+      val listener = system.actorOf(Props(new Actor {
+        def receive = { case DeadLetter(Audit(`k`), _, _) => release(k) }
+      }))
+      system.eventStream.subscribe(listener, classOf[DeadLetter])
+      later(actor)(actor ! Audit(k))
+    }
+  }
+
+  private def others(): Unit = {
     flow("resolveOne", held = "paid") { (k, _) =>
       val actor = system.actorOf(till(k))
       later(actor)(system.actorSelection(actor.path).resolveOne().failed.foreach(_ => release(k)))
@@ -31,14 +44,6 @@ object Main extends Case {
     flow("ask", held = "paid") { (k, _) =>
       val actor = system.actorOf(till(k))
       later(actor)((actor ? "hello").failed.foreach(_ => release(k)))
-    }
-    flow("deadLetter", held = "paid lost-only-after-the-end") { (k, _) =>
-      val actor = system.actorOf(till(k))
-      val listener = system.actorOf(Props(new Actor {
-        def receive = { case DeadLetter(Audit(`k`), _, _) => release(k) }
-      }))
-      system.eventStream.subscribe(listener, classOf[DeadLetter])
-      later(actor)(actor ! Audit(k))
     }
     flow("name", held = "paid") { (k, _) =>
       val name = k.replace('/', '-')

@@ -1,7 +1,7 @@
 package testapp
 
 import java.util.concurrent.LinkedBlockingQueue
-import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, DeadLetter, InvalidActorNameException, Props}
+import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, InvalidActorNameException, Props}
 import org.apache.pekko.actor.typed.scaladsl.AskPattern._
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
@@ -18,7 +18,6 @@ final class AbsenceScenes(shared: Shared) {
     play("childsNameFree")(childGone(context => spawns(context.actorOf(Props.empty, "child"))))
     play("topNameFree")(gone("free")(_ => spawns(system.actorOf(Props.empty, "free"))))
     play("notResolved")(gone("unresolved")(it => fails(system.actorSelection(it.path).resolveOne(patience))))
-    play("deadLetterHeard")(deadLetterHeard())
     play("askRefused")(askRefused())
     play("stopsWhatHasEnded")(stopsWhatHasEnded())
     play("backingOff")(backingOff())
@@ -67,21 +66,6 @@ final class AbsenceScenes(shared: Shared) {
     val last = take(lastWords)
     once(step(Option.when(fails(system.actorSelection(actor.path).resolveOne(patience)))(mark())))
     (actor, last)
-  }
-
-  private def deadLetterHeard(): Unit = {
-    val (actor, last) = ended()
-    val heard = new LinkedBlockingQueue[Note]
-    val listener = system.actorOf(Props(new Actor {
-      def receive: Receive = { case DeadLetter(_: Note, _, `actor`) => heard.add(mark()) }
-    }))
-    system.eventStream.subscribe(listener, classOf[DeadLetter])
-    val (before, after) = step { val sent = mark(); actor ! Note.root("lost"); (sent, mark()) }
-    val answer = take(heard)
-    system.eventStream.unsubscribe(listener)
-    Claims.before(last, answer)
-    Claims.before(before, answer)
-    Claims.notBefore(last, after)
   }
 
   private def backingOff(): Unit = {

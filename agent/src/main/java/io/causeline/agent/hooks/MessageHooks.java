@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Absences;
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Arrivals;
@@ -105,11 +104,9 @@ public final class MessageHooks {
   @Hook(in = "routing.RoutedActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Route extends Leaves {
     @OnMethodEnter
-    public static Frame enter(@This Object router, @Argument(0) Parcel envelope) {
+    public static Frame enter(@Argument(0) Parcel envelope) {
       stamp(envelope);
-      Frame frame = Frame.relay(envelope);
-      Absences.passedOnBy(frame, router);
-      return frame;
+      return Frame.relay(envelope);
     }
   }
 
@@ -128,17 +125,11 @@ public final class MessageHooks {
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(
-        @This Object target, @Argument(0) @Nullable Object message) {
-      if (message == null
-          || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))) {
-        return null;
-      }
-      Frame frame = Frame.sendAndRelay(message);
-      if (target instanceof Carrier reference && reference.causelinePayload() != null) {
-        Absences.passedOnBy(frame, target);
-      }
-      return frame;
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
+      return message == null
+              || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))
+          ? null
+          : Frame.sendAndRelay(message);
     }
   }
 
@@ -146,8 +137,8 @@ public final class MessageHooks {
   @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
   public static final class Publish extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This Object stream, @Argument(0) @Nullable Object event) {
-      return Tell.enter(stream, event);
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
+      return Tell.enter(event);
     }
   }
 

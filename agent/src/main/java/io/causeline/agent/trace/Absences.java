@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The framework's word that an actor is gone, other than a death notice: a child that is not found,
- * a name that is free again, a dead letter. What follows comes after that actor's end.
+ * a name that is free again, a failed ask. What follows comes after that actor's end.
  *
  * <p>An instance holds what one handler has learned. Nothing is recorded until its step is, since
  * it may look and then stash its message.
@@ -95,8 +95,11 @@ public final class Absences {
     }
   }
 
-  /** Puts the message that is in transport after the end of the actor that it did not reach. */
-  static void undelivered(Frame letter, Object recipient) {
+  /**
+   * Puts the answer to an {@code Identify} after the end of the actor that it did not reach. An
+   * application's dead letter cannot go this way, since its chain must link it to its own send.
+   */
+  static void notIdentified(Frame letter, Object recipient) {
     Grave end = Deaths.endOf(recipient);
     if (end == null && Framework.nameOf(recipient.getClass()).equals("actor.EmptyLocalActorRef")) {
       Object path = Reflect.call(recipient, "path");
@@ -105,23 +108,6 @@ public final class Absences {
       int uid = Graves.uidOf(path);
       end = last != null && (uid == 0 || uid == last.uid()) ? last : null;
     }
-    if (end != null) {
-      delay(letter, end);
-    }
-  }
-
-  /** The same for a message that a backoff supervisor gives up, since its child has ended. */
-  static void undeliveredBy(Frame letter, @Nullable Cell relay) {
-    Completion ends =
-        relay != null && relay.role == Cell.Role.BACKOFF ? Ending.children(relay) : null;
-    for (; ends != null; ends = ends.also) {
-      delay(letter, new Grave(ends.record, ends.tick, 0));
-    }
-  }
-
-  /** The same for a pool or a message adapter that has ended, and passes it to dead letters. */
-  public static void passedOnBy(Frame letter, Object relay) {
-    Grave end = Deaths.endOf(relay);
     if (end != null) {
       delay(letter, end);
     }

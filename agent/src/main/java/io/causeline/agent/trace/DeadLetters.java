@@ -18,7 +18,6 @@ public final class DeadLetters {
     if (lost == null) {
       return null;
     }
-    Cell running = Frames.current().top().cell;
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
     LateWrites.arrive(lost);
@@ -31,14 +30,10 @@ public final class DeadLetters {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
       }
-      if (recipient != null) {
-        Absences.undelivered(frame, recipient);
-        Absences.undeliveredBy(frame, running);
-      }
       Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
     } else if (recipient != null
         && Framework.nameOf(Messages.unwrap(lost).getClass()).equals("actor.Identify")) {
-      Absences.undelivered(frame, recipient);
+      Absences.notIdentified(frame, recipient);
     }
     return frame;
   }

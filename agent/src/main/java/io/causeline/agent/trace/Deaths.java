@@ -27,13 +27,10 @@ public final class Deaths {
 
   /** Null unless this is a reference to a local actor whose end was recorded. */
   static Graves.@Nullable Grave endOf(Object reference) {
-    // A reference with no cell, such as a message adapter, is stamped itself when it ends.
-    Object ended =
-        cellOf(reference) instanceof Cell cell && cell.causelinePayload() == BuiltIn.DEATH_NOTICE
-            ? cell
-            : reference;
-    return ended instanceof Carrier end && Stamp.isRecord(end.causelineRecord())
-        ? new Graves.Grave(end.causelineRecord(), end.causelineTick(), 0)
+    return cellOf(reference) instanceof Cell cell
+            && cell.causelinePayload() == BuiltIn.DEATH_NOTICE
+            && Stamp.isRecord(cell.record)
+        ? new Graves.Grave(cell.record, cell.tick, 0)
         : null;
   }
 
