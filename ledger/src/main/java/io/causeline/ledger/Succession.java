@@ -73,7 +73,7 @@ final class Succession {
     if (isRemoving(members, nowNanos)) {
       return name.equals(leaver);
     }
-    if (whole.isEmpty()
+    if (whole.stream().allMatch(name::equals)
         || !whole.stream().allMatch(members::admits)
         || (isReplacing(members, nowNanos) && !turnOf.equals(name))) {
       return false;

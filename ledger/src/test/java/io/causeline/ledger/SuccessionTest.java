@@ -110,6 +110,19 @@ class SuccessionTest {
   }
 
   @Test
+  void aMonitorThatHasTheOnlyCopiesIsNotRemoved() {
+    var members =
+        new Membership(
+            List.of(TestCluster.member(0, 1), TestCluster.member(1, 2)), Map.of(), List.of());
+    var succession = new Succession();
+
+    succession.copiesAreWholeOn(Set.of("m0"));
+    assertThat(succession.allowsRemoval("m0", members, 0)).isFalse();
+    succession.copiesAreWholeOn(Set.of("m0", "m1"));
+    assertThat(succession.allowsRemoval("m0", members, 0)).isTrue();
+  }
+
+  @Test
   void aSuccessorThatCannotJoinLosesItsTurn() {
     var members =
         new Membership(
