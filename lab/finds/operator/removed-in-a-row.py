@@ -28,7 +28,8 @@ def remove(name):
     address = f"http://127.0.0.1:{PORT + 3}/api/v1/monitors/remove"
     body = json.dumps({"name": name}).encode()
     request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
-    for _ in range(20):
+    # A client that has waited for `steady` must not be refused.
+    for _ in range(1 if CONTROL else 20):
         try:
             urllib.request.urlopen(request, timeout=20).close()
             return say("removed", name)

@@ -1,0 +1,10 @@
+# turn-2: a monitor that restarts while starved stays at "catching up" (open)
+
+**Found by** the tester of the fixes to membership, twice in this release and once in 0.4.0.
+
+**How it shows.** Five monitors share two cores under a 25-fold burst, and two are restarted. They said "this monitor is catching up" for over 90 s, a minute or more past the end of the load,
+while the others checked late. Only three of five worked in that time. K21's script gives no result in the same way when its six JVMs share one core.
+
+**Cause.** Not found, and no fix was tried. A guess is that late checking takes the processor time that the cold JVMs need.
+
+**Test.** `lab/finds/run turn-2`. It depends on the machine's speed.
