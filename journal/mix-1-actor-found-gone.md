@@ -25,10 +25,10 @@ as the letter's sender. That touched every report on a dead letter to a stopped 
 verifier, where it has only its send.
 
 **What is left** (gone-3b, mix-1b). A wildcard that matches nobody is not ordered, since ends are kept by a hash of the path. Putting it after all ended children of that parent would hide races,
-and keeping the names would make each such question search up to 32,000 of them on the application's thread. Neither was built. A path is forgotten after 16,000 to 32,000 more ends in its JVM. To keep all would leak in any application with an actor for each request.
+and keeping the names would make each such question search up to 16,000 of them on the application's thread. Neither was built. A path is forgotten after 8,000 to 16,000 more ends in its JVM, and an entity's after a quarter of that. To keep all would leak in any application with an actor for each request.
 To give an unknown past once one is forgotten would put every later spawn of such an application under a gap, since a new name cannot be told from a forgotten one.
 To put a parent after all its ended children at each spawn needs no memory, but hides races between its children.
 
-**Cost.** Up to 3 MB of heap by its layout, and as much again with entities. Each end, each spawn with a name and each missing child hashes a path. An `Identify` of a stopped actor has three more records. None was timed.
+**Cost.** Up to about 1.4 MB of heap. With room for 16,000 in each table, `FootprintIT` failed its limit of 2 MB. Each end, each spawn with a name and each missing child hashes a path. An `Identify` of a stopped actor has three more records. None was timed.
 
 **Tests.** `OrderIT`'s `AbsenceScenes`, seen failing, and `lab/finds/run mix-1 mix-2a gone-1 gone-2 gone-5`, which the testers saw fail. Those that are left are expected to fail.

@@ -7,33 +7,35 @@ import org.jspecify.annotations.Nullable;
 
 /** The ends of the latest actors to stop, by their paths, for whoever finds such a path free. */
 final class Graves {
-  /** At least so many are kept, and at most twice as many, which take about 3 MB. */
-  private static final int KEPT = 1 << 14;
-
   /** The send of an actor's death notice, and the number that tells it from its namesakes. */
   record Grave(long record, long tick, int uid) {}
 
   private record Generations(Map<Long, Grave> newer, Map<Long, Grave> older) {}
 
-  static final Graves OF_ACTORS = new Graves();
+  static final Graves OF_ACTORS = new Graves(1 << 13);
 
   /** Apart, or passivation would soon push all others out. */
-  static final Graves OF_ENTITIES = new Graves();
+  static final Graves OF_ENTITIES = new Graves(1 << 11);
+
+  /** It keeps at most twice as many, at about 70 bytes each. */
+  private final int least;
 
   private volatile Generations kept = new Generations(new ConcurrentHashMap<>(), Map.of());
 
-  private Graves() {}
+  private Graves(int least) {
+    this.least = least;
+  }
 
   void add(Object path, long record, long tick) {
     Generations now = kept;
     now.newer.put(keyOf(path, ""), new Grave(record, tick, uidOf(path)));
-    if (now.newer.size() >= KEPT) {
+    if (now.newer.size() >= least) {
       age();
     }
   }
 
   private synchronized void age() {
-    if (kept.newer.size() >= KEPT) {
+    if (kept.newer.size() >= least) {
       kept = new Generations(new ConcurrentHashMap<>(), kept.newer);
     }
   }
