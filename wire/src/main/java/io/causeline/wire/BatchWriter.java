@@ -94,6 +94,18 @@ public final class BatchWriter {
   }
 
   /**
+   * Writes a whole record: the outcome of an earlier one of this actor.
+   *
+   * @param kind {@link RecordKind#CONFIRMED} or {@link RecordKind#WITHDRAWN}
+   * @param role the actor's true role, under the plan that read the earlier record
+   */
+  public void outcome(
+      RecordKind kind, long clock, Actor actor, Role role, Object id, long earlier) {
+    begin(kind, clock, actor, role, id, actor.lastStep, true, Stamp.NONE);
+    cause(earlier, Stamp.OWN).message(null);
+  }
+
+  /**
    * Says what caused the record.
    *
    * @param cause a stamp's record, an earlier record of the same actor, {@link Stamp#NONE} or

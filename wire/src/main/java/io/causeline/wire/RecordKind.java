@@ -33,7 +33,23 @@ public enum RecordKind {
    * A continuation has run for over a second, and goes on as a new strand of its thread. The old
    * strand's send comes before it, but whether it causes what follows is unknown.
    */
-  OVERRUN(EventKind.RECEIVE);
+  OVERRUN(EventKind.RECEIVE),
+  /**
+   * A {@link #STEP} whose handler still runs, and may yet stash its message. No record or stamp
+   * names it before its outcome, which is {@link #CONFIRMED} or {@link #WITHDRAWN}.
+   */
+  TENTATIVE(EventKind.RECEIVE),
+  /**
+   * The outcome of a tentative step that was handled, or of a record whose role was {@linkplain
+   * Role#provisional provisional}. Its cause is that record, and its role gives that record's
+   * kinds. An outcome is in no order: nothing comes before it, and nothing names it.
+   */
+  CONFIRMED(null),
+  /**
+   * The outcome of a tentative step that was none. The actor's next record names the one before
+   * that step.
+   */
+  WITHDRAWN(null);
 
   private static final RecordKind[] ALL = values();
 
@@ -46,6 +62,10 @@ public enum RecordKind {
   /** The event that rules and chains see in such a record. */
   public @Nullable EventKind event() {
     return event;
+  }
+
+  public boolean isOutcome() {
+    return this == CONFIRMED || this == WITHDRAWN;
   }
 
   public static RecordKind of(int ordinal) {

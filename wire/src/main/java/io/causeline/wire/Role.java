@@ -12,6 +12,8 @@ import java.util.List;
  *     is hashed
  * @param idComparable false if no pattern can tell whether it names such an actor's id
  * @param home for entities and persistent actors, as {@link Homes} has it; otherwise 0
+ * @param provisional true if the actor's set-up has yet to show its class. {@code kinds} then has
+ *     all that it may turn out to be, and each record gets a {@link RecordKind#CONFIRMED} later
  */
 public record Role(
     String kind,
@@ -21,10 +23,25 @@ public record Role(
     int planVersion,
     long idScheme,
     boolean idComparable,
-    int home) {
+    int home,
+    boolean provisional) {
 
   private static final int ID_COMPARABLE = 1;
   private static final int HAS_HOME = 2;
+  private static final int PROVISIONAL = 4;
+
+  /** For actors whose class is known. */
+  public Role(
+      String kind,
+      List<String> kinds,
+      String className,
+      Nature nature,
+      int planVersion,
+      long idScheme,
+      boolean idComparable,
+      int home) {
+    this(kind, kinds, className, nature, planVersion, idScheme, idComparable, home, false);
+  }
 
   /** For actors that have no home. */
   public Role(
@@ -45,11 +62,40 @@ public record Role(
 
   /** The role of those among these actors whose id was not sent. */
   public Role withoutId() {
-    return new Role(kind, kinds, className, nature, planVersion, idScheme, false, home);
+    return new Role(
+        kind, kinds, className, nature, planVersion, idScheme, false, home, provisional);
   }
 
   public Role at(int otherHome) {
-    return new Role(kind, kinds, className, nature, planVersion, idScheme, idComparable, otherHome);
+    return new Role(
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        otherHome,
+        provisional);
+  }
+
+  /** The provisional role of those among these actors that may yet get any of these kinds. */
+  public Role mayBecome(List<String> possible) {
+    return new Role(
+        kind, possible, className, nature, planVersion, idScheme, idComparable, home, true);
+  }
+
+  /** This role with the class and kinds that an outcome gives it. Identity never changes. */
+  public Role confirmedAs(Role outcome) {
+    return new Role(
+        outcome.kind,
+        outcome.kinds,
+        outcome.className,
+        nature,
+        planVersion,
+        idScheme,
+        idComparable,
+        home);
   }
 
   /**
@@ -84,7 +130,11 @@ public record Role(
 
   public void write(ByteWriter out) {
     out.text(kind).texts(kinds).text(className).varint(nature.ordinal()).varint(planVersion);
-    out.varint(idScheme).int8((idComparable ? ID_COMPARABLE : 0) | (home != 0 ? HAS_HOME : 0));
+    out.varint(idScheme);
+    out.int8(
+        (idComparable ? ID_COMPARABLE : 0)
+            | (home != 0 ? HAS_HOME : 0)
+            | (provisional ? PROVISIONAL : 0));
     if (home != 0) {
       out.varint(home);
     }
@@ -103,6 +153,14 @@ public record Role(
       throw new WireException("a role's home is out of range");
     }
     return new Role(
-        kind, kinds, className, nature, planVersion, idScheme, (flags & ID_COMPARABLE) != 0, home);
+        kind,
+        kinds,
+        className,
+        nature,
+        planVersion,
+        idScheme,
+        (flags & ID_COMPARABLE) != 0,
+        home,
+        (flags & PROVISIONAL) != 0);
   }
 }
