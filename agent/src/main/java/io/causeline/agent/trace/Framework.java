@@ -6,6 +6,9 @@ import java.util.List;
 public final class Framework {
   private static final List<String> ROOTS = List.of("org.apache.pekko.", "akka.");
 
+  /** Hooks name the classes of other libraries in full. No package of the framework begins so. */
+  private static final List<String> LIBRARIES = List.of("org.", "jdk.", "io.grpc.", "play.");
+
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";
 
@@ -30,7 +33,9 @@ public final class Framework {
 
   /** The full names that a name below the root package can have. */
   public static List<String> qualify(String name) {
-    return isPlatform(name) ? List.of(name) : ROOTS.stream().map(root -> root + name).toList();
+    return isPlatform(name) || startsWithAny(name, LIBRARIES)
+        ? List.of(name)
+        : ROOTS.stream().map(root -> root + name).toList();
   }
 
   /** Whether the class extends or implements the framework's type of this name. */

@@ -1,5 +1,6 @@
 package io.causeline.agent.weave;
 
+import io.causeline.agent.trace.Library;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -11,7 +12,7 @@ import java.lang.annotation.Target;
 public @interface Hook {
   String CONSTRUCTOR = "<init>";
 
-  /** Classes, named below the framework's root package unless they are Scala's or the JDK's. */
+  /** Classes, named below the framework's root package if they are the framework's. */
   String[] in();
 
   /** Methods, named without the prefix that Scala gives to a private one. */
@@ -28,6 +29,9 @@ public @interface Hook {
 
   /** Whether a listed class may lack the method. Otherwise the node is blind if one does. */
   boolean optional() default false;
+
+  /** The library, if any, that is distrusted if this cannot be woven. Else the node is blind. */
+  Library[] library() default {};
 
   /** The part of the start-up probe that must make this hook fire. */
   Probed probed() default Probed.NO;

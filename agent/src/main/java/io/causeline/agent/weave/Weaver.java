@@ -136,13 +136,27 @@ public final class Weaver implements ClassFileTransformer {
       byte[] woven = weaver.weave();
       for (Site site : weaver.unmatched) {
         if (!site.hook().optional()) {
-          Node.unhooked(name + " has no method " + String.join(" or ", site.hook().method()));
+          miss(site, name + " has no method " + String.join(" or ", site.hook().method()));
         }
       }
       return woven;
     } catch (Throwable failure) {
-      Node.unhooked(name + " could not be hooked: " + failure);
+      String reason = name + " could not be hooked: " + failure;
+      if (sites.isEmpty()) {
+        Node.unhooked(reason);
+      }
+      for (Site site : sites) {
+        miss(site, reason);
+      }
       return null;
+    }
+  }
+
+  private static void miss(Site site, String reason) {
+    if (site.hook().library().length == 0) {
+      Node.unhooked(reason);
+    } else {
+      site.hook().library()[0].distrust(reason);
     }
   }
 }
