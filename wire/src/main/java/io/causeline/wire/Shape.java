@@ -21,7 +21,8 @@ public record Shape(
     List<String> fields,
     int planVersion,
     @Nullable EventKind standsFor,
-    Source source) {
+    Source source,
+    Mark mark) {
   /**
    * Where in the application's code an event happened, as {@code File.scala:41}.
    *
@@ -32,15 +33,15 @@ public record Shape(
   }
 
   public Shape(String name, List<String> types, List<String> fields, int planVersion) {
-    this(name, types, fields, planVersion, null, Source.UNKNOWN);
+    this(name, types, fields, planVersion, null, Source.UNKNOWN, Mark.NONE);
   }
 
   public Shape standingFor(EventKind event) {
-    return new Shape(name, types, fields, planVersion, event, source);
+    return new Shape(name, types, fields, planVersion, event, source, mark);
   }
 
   public Shape from(Source where) {
-    return new Shape(name, types, fields, planVersion, standsFor, where);
+    return new Shape(name, types, fields, planVersion, standsFor, where, mark);
   }
 
   /** How {@link #types} has a name that may mean another class. No rule can spell it so. */
@@ -55,9 +56,12 @@ public record Shape(
   public void write(ByteWriter out) {
     out.text(name).texts(types).texts(fields).varint(planVersion);
     // Every batch repeats its shapes, and most have nothing more to say.
-    if (standsFor != null || !source.lines().isEmpty()) {
+    if (standsFor != null || !source.lines().isEmpty() || mark != Mark.NONE) {
       out.varint(standsFor == null ? 0 : standsFor.ordinal());
       out.texts(source.lines()).int8(source.exact() ? 1 : 0);
+    }
+    if (mark != Mark.NONE) {
+      out.varint(mark.ordinal());
     }
   }
 
@@ -68,7 +72,13 @@ public record Shape(
       return shape;
     }
     EventKind event = in.oneOf(EventKind.values());
-    return (event == EventKind.SEND ? shape : shape.standingFor(event))
-        .from(new Source(in.texts(), in.int8() != 0));
+    return new Shape(
+        shape.name,
+        shape.types,
+        shape.fields,
+        shape.planVersion,
+        event == EventKind.SEND ? null : event,
+        new Source(in.texts(), in.int8() != 0),
+        in.remaining() == 0 ? Mark.NONE : in.oneOf(Mark.values()));
   }
 }

@@ -1,0 +1,68 @@
+package io.causeline.wire;
+
+import java.util.List;
+
+/**
+ * What a built-in record means, and the fields that it has. A number that is unknown is 0. The
+ * order is part of the wire format.
+ */
+public enum Mark {
+  NONE(""),
+
+  /**
+   * A send into a crossing, made before any byte leaves. The place is a topic or a host. A response
+   * gives the clock of its request's {@link #READ}.
+   */
+  WRITE("write", "transport", "place", "requestClock"),
+
+  /**
+   * Says where a {@link #WRITE} to Kafka went. It is a strand of its own, whose cause is that
+   * write. It can come after the reads.
+   */
+  PLACED("placed", "position", "proof", "outcome", "writeClock"),
+
+  /** A {@link JournalMark#WRITING} that will get a {@link #CONFIRMED}. */
+  AWAITED_WRITING("writing", "state", "writer", "age"),
+
+  /**
+   * An aside directly after an event's {@code persists}. That event comes before the queries that
+   * read the write, although they may have read it before the actor heard from the journal.
+   */
+  CONFIRMED("confirmed", "position", "proof", "outcome", "writeClock"),
+
+  /**
+   * A receive from a crossing, which causes what follows. It follows the write that has the same
+   * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
+   * age is in milliseconds. A response gives the clock of its request's {@link #WRITE}.
+   */
+  READ(
+      "read",
+      "position",
+      "proof",
+      "transport",
+      "place",
+      "partition",
+      "offset",
+      "age",
+      "requestClock"),
+
+  /** As a {@link #READ}, where it is unknown what it causes, as on a polling thread. */
+  READ_UNTRACED("read", READ.fields.toArray(String[]::new)),
+
+  /** A wait for something that may bring order from outside, by no crossing. */
+  OUTSIDE("outside");
+
+  private final String shapeName;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of cannot be changed.
+  private final List<String> fields;
+
+  Mark(String name, String... fields) {
+    shapeName = "(" + name + ")";
+    this.fields = List.of(fields);
+  }
+
+  public Shape newShape() {
+    return new Shape(shapeName, List.of(), fields, 0, null, Shape.Source.UNKNOWN, this);
+  }
+}
