@@ -29,6 +29,21 @@
         <artifactId>maven-compiler-plugin</artifactId>
         <!-- Each new shape of concatenation would otherwise be linked while the application starts. -->
         <configuration><compilerArgs combine.children="append"><arg>-XDstringConcat=inline</arg></compilerArgs></configuration>
+        <executions>
+          <execution>
+            <id>default-compile</id>
+            <configuration><excludes><exclude>io/causeline/agent/Agent.java</exclude></excludes></configuration>
+          </execution>
+          <execution>
+            <id>entry-for-java-8</id>
+            <goals><goal>compile</goal></goals>
+            <configuration>
+              <release>8</release>
+              <includes><include>io/causeline/agent/Agent.java</include></includes>
+              <compilerArgs combine.self="override"><arg>-Xlint:-options</arg></compilerArgs>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>

@@ -2,6 +2,7 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,30 @@ class HarmlessIT {
   void badOptionsAreNamedAndLeaveTheApplicationAlone() throws Exception {
     App.Result result = App.run(List.of("-javaagent:" + App.AGENT + "=monitor=x"), "StartingApp");
     assertThat(result.errors()).contains("not monitored", "unknown agent option 'monitor=x'");
+  }
+
+  @Test
+  void java8CanLoadTheEntryClass() throws Exception {
+    try (JarFile jar = new JarFile(App.AGENT.toFile())) {
+      String entry = jar.getManifest().getMainAttributes().getValue("Premain-Class");
+      var in =
+          new DataInputStream(jar.getInputStream(jar.getEntry(entry.replace('.', '/') + ".class")));
+      in.skipNBytes(6);
+      assertThat(in.readUnsignedShort()).as("its major version").isEqualTo(52);
+    }
+  }
+
+  @Test
+  void onAnOldJdkItPrintsOneLineAndLoadsNoOtherClass() throws Exception {
+    String classPath = App.AGENT + File.pathSeparator + App.TEST_CLASSES;
+    try (App app = new App(List.of("-verbose:class"), classPath, "OldJdkApp")) {
+      App.Result result = app.finish();
+      assertThat(result.errors().lines().filter(line -> line.contains("causeline")))
+          .singleElement()
+          .asString()
+          .contains("not monitored", "needs JDK 17");
+      assertThat(result.output()).filteredOn(line -> line.contains(" io.causeline.")).hasSize(1);
+    }
   }
 
   @Test
