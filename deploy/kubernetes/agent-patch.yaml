@@ -9,6 +9,10 @@ spec:
         - name: causeline-agent
           image: causeline:0.5.0
           command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
+          # Without equal requests and limits here, a Guaranteed pod would become Burstable, and be killed sooner.
+          resources:
+            requests: {cpu: 100m, memory: 32Mi}
+            limits: {cpu: 100m, memory: 32Mi}
           securityContext:
             runAsNonRoot: true
             allowPrivilegeEscalation: false

@@ -28,6 +28,9 @@ record Assignment(int number, Node node, CapturePlan plan, long keyPrint, boolea
     /** The JVM is no node: no monitor has answered, or they no longer know it. */
     void unassign();
 
+    /** Says that an exit need not wait, since no monitor knows the node and none is there. */
+    default void allowExit() {}
+
     /** For the next sender, since every monitor that was configured may have been replaced. */
     default void membersAre(List<String> members) {}
 

@@ -79,6 +79,7 @@ final class LiveNode implements Uplink.Source {
 
   private @Nullable DeadNode endingPredecessor;
   private boolean saidUnreachable;
+  private boolean allowedExit;
 
   /** Whether it has been cut off since it began to close. */
   private boolean outstays;
@@ -156,9 +157,8 @@ final class LiveNode implements Uplink.Source {
     courtesy.giveWay();
     uplink.work(now);
     startIfReady();
-    if (uplink.allFailed() && clock == null && !saidUnreachable) {
-      saidUnreachable = true;
-      application.unassign();
+    if (clock == null && uplink.noneWillServe()) {
+      endApplicationsWait(deadline != null);
     }
     if (endingPredecessor != null && !endingPredecessor.work(now)) {
       endingPredecessor = null;
@@ -179,7 +179,19 @@ final class LiveNode implements Uplink.Source {
     return uplink.hasBacklog() ? Math.min(drainAt - now, DRAIN_EVERY_MIN) + now : drainAt;
   }
 
-  /** With every monitor down, only a sender that holds up no exit goes on trying. */
+  /** Monitors that are all down flag that time themselves, once they are back. */
+  private void endApplicationsWait(boolean exiting) {
+    if (!saidUnreachable) {
+      saidUnreachable = true;
+      application.unassign();
+    }
+    if (exiting && !allowedExit) {
+      allowedExit = true;
+      application.allowExit();
+    }
+  }
+
+  /** With every monitor down, only a sender with a process of its own goes on trying. */
   private boolean givesUp() {
     if (!outstays && isCutOff()) {
       outstays = true;
@@ -440,7 +452,7 @@ final class LiveNode implements Uplink.Source {
     uplink.sightings.add(sighting);
   }
 
-  /** For any thread. Says that closing holds no application up, so it may take all its time. */
+  /** For any thread. Lets closing take all its time, even with every monitor down. */
   void waitToBeHeard() {
     waitsToBeHeard = true;
   }

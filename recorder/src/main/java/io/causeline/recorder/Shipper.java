@@ -5,9 +5,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.Security;
 import java.time.Duration;
 import java.util.Base64;
@@ -27,12 +25,13 @@ public final class Shipper {
   static final String ASSIGN = "assign ";
   static final String UNASSIGN = "unassign";
   static final String MEMBERS = "members ";
+  static final String ALLOW_EXIT = "allow exit";
   static final int EXIT_SHORT_OF_MEMORY = 75;
 
   /** It leaves when its container has less than this free. */
   static final long FREE_BYTES_MIN = 16 << 20;
 
-  /** The monitors flag an outage of over 10 s themselves, and need a moment after a shorter one. */
+  /** For how long it tries after its application's end, unless a container ends with that. */
   private static final Duration LINGER = Duration.ofSeconds(15);
 
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
@@ -99,6 +98,11 @@ public final class Shipper {
       System.out.println(MEMBERS + String.join(" ", members));
     }
 
+    @Override
+    public void allowExit() {
+      System.out.println(ALLOW_EXIT);
+    }
+
     /** The application has ended already, or will see that this process has. */
     @Override
     public void stop() {}
@@ -122,7 +126,6 @@ public final class Shipper {
 
   private static int ship(Path file) throws IOException {
     Setup setup = Setup.read(new DataInputStream(System.in));
-    offerToBeKilledFirst();
     // Monitors that are restarted may come back at new addresses.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
@@ -157,15 +160,6 @@ public final class Shipper {
     priority.end(System.nanoTime());
     node.waitToBeHeard();
     sender.close(LINGER);
-  }
-
-  /** When memory runs out, Linux kills the process with the highest score. */
-  private static void offerToBeKilledFirst() {
-    try {
-      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000", StandardOpenOption.WRITE);
-    } catch (IOException notLinux) {
-      return;
-    }
   }
 
   private static void waitForHalt() {

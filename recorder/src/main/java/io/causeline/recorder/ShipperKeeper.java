@@ -26,6 +26,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private static final long SEGMENT_WAIT = SECONDS.toNanos(3);
   private static final int FAILED_STARTS_MAX = 3;
 
+  /** Time to give up two monitors that do not answer, and hand the last records to a third. */
+  static final Duration EXIT_WAIT = Duration.ofSeconds(4);
+
   private final String options;
   private final String classPath;
   private final RecorderConfig config;
@@ -34,7 +37,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private final Sightings sightings = new Sightings();
   private final CountDownLatch segmentMade = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
-  private final CountDownLatch ended = new CountDownLatch(1);
+  private final CountDownLatch mayExit = new CountDownLatch(1);
   private volatile @Nullable Application application;
   private volatile @Nullable SegmentFile file;
   private final AtomicBoolean connected = new AtomicBoolean();
@@ -109,7 +112,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       Log.warn("this JVM is not monitored: " + e);
     } finally {
       segmentMade.countDown();
-      ended.countDown();
+      mayExit.countDown();
     }
   }
 
@@ -188,6 +191,8 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
         } else if (line.equals(Shipper.UNASSIGN)) {
           follower.unassign();
           worked = true;
+        } else if (line.equals(Shipper.ALLOW_EXIT)) {
+          mayExit.countDown();
         } else {
           Log.warn(line.startsWith(Log.PREFIX) ? line.substring(Log.PREFIX.length()) : line);
         }
@@ -228,6 +233,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
         Application.await(closed, System.nanoTime() + PAUSE_MAX);
         Thread.interrupted();
       }
+      sender.close(EXIT_WAIT);
     }
   }
 
@@ -243,8 +249,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   }
 
   /**
-   * For the JVM's last moment: any other thread that has an event from now on stands still. The
-   * process goes on for a while after this JVM, unless they end together in a container.
+   * For the JVM's last moment: any other thread that has an event from now on stands still. It
+   * waits until the monitors have the last records, since a container ends all its processes with
+   * this one.
    */
   @Override
   public void close() {
@@ -252,11 +259,13 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     if (present == null) {
       return;
     }
-    long deadline = System.nanoTime() + LiveNode.CLOSE_LIMIT.toNanos();
+    long deadline = System.nanoTime() + EXIT_WAIT.toNanos();
     scribe.exit.begin();
     present.stop();
     closed.countDown();
-    Application.await(ended, deadline);
+    // A thread may exit just because it was interrupted.
+    Thread.interrupted();
+    Application.await(mayExit, deadline);
     deleteFile();
   }
 

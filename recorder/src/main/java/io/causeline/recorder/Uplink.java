@@ -54,6 +54,15 @@ final class Uplink {
     Frame.@Nullable Goodbye goodbye();
   }
 
+  /** The failure of a monitor that is slow, starting or out of touch, and may serve in a moment. */
+  private static final class NotNow extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NotNow(String reason) {
+      super(reason);
+    }
+  }
+
   /** What the catalog must hear of. Any thread may add to it. */
   final List<byte[]> sightings = Collections.synchronizedList(new ArrayList<>());
 
@@ -81,6 +90,7 @@ final class Uplink {
   private long ackedHere;
 
   private int failuresInARow;
+  private int lastingFailuresInARow;
   private boolean warned;
   private long retryAt = System.nanoTime();
   private long progressAt;
@@ -102,6 +112,11 @@ final class Uplink {
   /** Whether every monitor has been tried since one last worked. */
   boolean allFailed() {
     return failuresInARow >= monitors.size();
+  }
+
+  /** Whether every monitor is down or rejects this node, so that a short wait will not help. */
+  boolean noneWillServe() {
+    return allFailed() && lastingFailuresInARow >= monitors.size();
   }
 
   /** Whether a monitor has taken the goodbye. */
@@ -214,7 +229,7 @@ final class Uplink {
     if (refused.reason() == Frame.Reason.REJECTED) {
       throw new ProtocolException(refused.detail());
     }
-    throw new IOException(refused.detail());
+    throw new NotNow(refused.detail());
   }
 
   private void welcome(Frame.Welcome welcome, long now) throws IOException {
@@ -290,7 +305,7 @@ final class Uplink {
     // On a machine so loaded that every monitor seems dead, patience has to grow.
     int slowdown = Math.min(SLOWDOWN_MAX, 1 + failuresInARow / monitors.size());
     if (now - with.heardAt > SILENCE_MAX * slowdown) {
-      throw new IOException("it does not answer");
+      throw new NotNow("it does not answer");
     }
     if (!welcomed) {
       return;
@@ -331,6 +346,7 @@ final class Uplink {
       return;
     }
     failuresInARow++;
+    lastingFailuresInARow = cause instanceof NotNow ? 0 : lastingFailuresInARow + 1;
     boolean misconfigured = cause instanceof ProtocolException || cause instanceof SSLException;
     if (!warned && (misconfigured || allFailed())) {
       warned = true;

@@ -133,6 +133,47 @@ class ShipperTest {
   }
 
   @Test
+  void anExitHandsItsRecordsToAnotherMonitorBeforeItReturns() throws IOException {
+    try (MockMonitor other = new MockMonitor(cluster)) {
+      // The second member is the first node's own.
+      Recorder recorder = connected("monitors=" + cluster.members.get(1), CLASSES);
+      other.fault = MockMonitor.Fault.PAUSED;
+      steps(recorder, actor);
+      Thread.currentThread().interrupt();
+      recorder.close();
+
+      assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
+      assertThat(cluster.goodbyes.values()).singleElement().matches(Frame.Goodbye::clean);
+    } finally {
+      Thread.interrupted();
+    }
+  }
+
+  @Test
+  void neitherStartNorExitWaitsForMonitorsThatWereNeverThere() throws IOException {
+    monitor.close();
+    Recorder recorder = ShipperKeeper.prepare(options, CLASSES);
+    recorder.connect();
+    assertThat(recorder.awaitPlan(Duration.ofDays(1))).isFalse();
+    ProcessHandle shipper = shipper();
+    long began = System.nanoTime();
+    recorder.close();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(ShipperKeeper.EXIT_WAIT);
+    shipper.destroyForcibly();
+    Await.until("it has ended", () -> !shipper.isAlive());
+  }
+
+  /** The kernel may kill its victim's whole container, and systemd then stops the service. */
+  @Test
+  void theProcessIsNoLikelierToBeKilledThanItsApplication() throws IOException {
+    try (Recorder unused = connected(options, CLASSES)) {
+      assertThat(Files.readString(Path.of("/proc/" + shipper().pid() + "/oom_score_adj")))
+          .isEqualTo(Files.readString(Path.of("/proc/self/oom_score_adj")));
+    }
+  }
+
+  @Test
   void anExitWithinAShortOutageIsToldAfterIt() throws IOException {
     ProcessHandle shipper = cutOffAndClosed();
     monitor.fault = MockMonitor.Fault.NONE;
@@ -172,7 +213,13 @@ class ShipperTest {
     monitor.fault = MockMonitor.Fault.STARTING;
     Recorder recorder = ShipperKeeper.prepare(options, CLASSES);
     recorder.connect();
-    assertThat(recorder.awaitPlan(PATIENCE)).isFalse();
+    Await.until("it is turned away", () -> monitor.hellos.get() > 1);
+    long began = System.nanoTime();
+    Duration wait = Duration.ofMillis(200);
+    assertThat(recorder.awaitPlan(wait)).isFalse();
+    assertThat(Duration.ofNanos(System.nanoTime() - began))
+        .as("a start waits for a monitor that may serve in a moment")
+        .isGreaterThanOrEqualTo(wait);
     long ranAt = cluster.now();
     steps(recorder, actor);
     recorder.close();
