@@ -1,11 +1,15 @@
 #!/usr/bin/env python3
-"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [decided]
+"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [decided|exact|refused]
 
-A case is cases/NAME.scala, with cases/NAME.rules or else cases/paid.rules. It runs under the agent
-against one monitor. The program prints the right verdict for each trigger, and this script compares
+A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, and any JVM arguments in NAME.options.
+It runs under the agent against one monitor. The program prints the right verdict for each trigger, and this script compares
 those with the reports and gaps. A program that looks for harm is first run with no agent, where it must
 find none. The ports are PORT to PORT+9. CONTROL=1 leaves the trigger out, and SHOW=1 prints the reports.
-A gap may stand in for a verdict, unless `decided` is given.
+A gap may stand in for a verdict. The last argument demands more:
+
+    decided   no gap stands in for a verdict
+    exact     no gap at all, one report within 10 s for each violation, and no other report
+    refused   `rules check --classpath` refuses the rules too
 
 The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case could not be run.
 """
@@ -23,6 +27,7 @@ import time
 
 HERE = pathlib.Path(__file__).resolve().parent
 LONGEST_WINDOW = 3
+PROMISED_SECONDS = 10
 
 
 def give_up(reason):
@@ -39,7 +44,8 @@ def must(*command):
     return done.stdout
 
 
-def build(name, work):
+def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
+    """Returns the JVM's arguments that run the case."""
     shutil.copy(HERE / "pom.xml", work)
     must(
         "mvn",
@@ -51,32 +57,18 @@ def build(name, work):
         f"-DoutputDirectory={work}/lib",
     )
     (work / "classes").mkdir()
-    sources = [HERE / "cases/Support.scala", HERE / f"cases/{name}.scala"]
-    must(
-        "java",
-        "-cp",
-        f"{work}/lib/*",
-        "scala.tools.nsc.Main",
-        "-usejavacp",
-        "-nowarn",
-        "-d",
-        work / "classes",
-        *sources,
-    )
-    return f"{work}/classes:{work}/lib/*"
+    libraries = ("-cp", f"{work}/lib/*")
+    if source.suffix == ".java":
+        compiler, main_class = ["javac", *libraries, "-encoding", "UTF-8"], "app.Main"
+    else:
+        compiler, main_class = ["java", *libraries, "scala.tools.nsc.Main", "-usejavacp"], "Main"
+    must(*compiler, "-nowarn", "-d", work / "classes", source.with_stem("Support"), source)
+    return ["-cp", f"{work}/classes:{work}/lib/*", main_class]
 
 
-def play(label, class_path, *options):
+def play(label, program, *options):
     """Returns the verdicts that the program expects, and the harm that it met."""
-    command = [
-        "java",
-        "-Xmx256m",
-        "-XX:+ExitOnOutOfMemoryError",
-        *options,
-        "-cp",
-        class_path,
-        "Main",
-    ]
+    command = ["java", "-Xmx256m", "-XX:+ExitOnOutOfMemoryError", *options, *program]
     done = subprocess.run(
         command,
         stdout=subprocess.PIPE,
@@ -91,7 +83,8 @@ def play(label, class_path, *options):
     for line in lines:
         if line.startswith(("note\t", "causeline:")):
             print(f"{label}: {line.removeprefix('note').strip()[:250]}")
-    if done.returncode and not harm:
+    meant = [int(line.split("\t")[1]) for line in lines if line.startswith("exit\t")]
+    if done.returncode not in (meant or [0]) and not harm:
         give_up(f"{label}: exit code {done.returncode}\n" + "\n".join(lines[-20:]))
     return [line.split("\t")[1:] for line in lines if line.startswith("expect\t")], harm
 
@@ -100,14 +93,15 @@ def listed(what, cluster):
     return [json.loads(line) for line in must("./causeline", what, *cluster, "--json").splitlines()]
 
 
+def seconds(moment: str) -> float:
+    return datetime.datetime.fromisoformat(moment.replace("Z", "+00:00")).timestamp()
+
+
 def wait_until_checked(cluster):
     moment = time.time() + LONGEST_WINDOW
     while time.time() < moment + 30:
         through = listed("status", cluster)[0].get("checkedThrough")
-        if (
-            through
-            and datetime.datetime.fromisoformat(through.replace("Z", "+00:00")).timestamp() > moment
-        ):
+        if through and seconds(through) > moment:
             return
         time.sleep(0.5)
     give_up("checkedThrough did not reach the end of the run")
@@ -145,10 +139,35 @@ def compare(expected, reports, gaps, decided):
     return total["false reports"] + total["silent misses"] + decided * total["under a gap"]
 
 
-def run(name, decided, port, work):
-    class_path = build(name, work)
-    looks_for_harm = "extends Harm" in (HERE / f"cases/{name}.scala").read_text()
-    if looks_for_harm and play("no agent", class_path)[1]:
+def blemishes(expected: list[list[str]], reports: list[dict], gaps: list[dict]) -> list[str]:
+    """What `exact` forbids, beyond a wrong verdict."""
+    found = collections.Counter((it["rule"], str(it["bindings"].get("k"))) for it in reports)
+    found.subtract((rule, key) for rule, key, verdict in expected if verdict == "violated")
+    delays = [seconds(it["acknowledgedAt"]) - seconds(it["settledAt"]) for it in reports]
+    return [
+        *(f"too many reports of {rule} for {key}" for rule, key in +found),
+        *(f"a report took {delay:.0f} s" for delay in delays if delay > PROMISED_SECONDS),
+        *sorted({f"gap: {gap['reason'][:200]}" for gap in gaps}),
+    ]
+
+
+def is_refused(rules: pathlib.Path, class_path: str) -> bool:
+    must("./causeline", "rules", "check", rules)
+    check = ["./causeline", "rules", "check", str(rules), "--classpath", class_path]
+    return subprocess.run(check, check=False).returncode != 0
+
+
+def run(name, demand, port, work):
+    source = HERE / f"cases/{name}.scala"
+    source = source if source.exists() else source.with_suffix(".java")
+    program = build(source, work)
+    if demand == "refused" and not is_refused(source.with_suffix(".rules"), program[1]):
+        print("--classpath accepts the rules")
+        return 1
+    if source.with_suffix(".options").exists():
+        program.insert(0, f"@{source.with_suffix('.options')}")
+    looks_for_harm = "extends Harm" in source.read_text()
+    if looks_for_harm and play("no agent", program)[1]:
         give_up("the program fails with no agent, so the case shows nothing")
     rules = HERE / f"cases/{name}.rules"
     cluster = ("--dir", work / "cluster")
@@ -167,7 +186,7 @@ def run(name, decided, port, work):
             rules if rules.exists() else HERE / "cases/paid.rules",
         )
         expected, harm = play(
-            "with the agent", class_path, must("./causeline", "agent-flag", *cluster).strip()
+            "with the agent", program, must("./causeline", "agent-flag", *cluster).strip()
         )
         if looks_for_harm:
             print(*harm, f"{len(harm)} kinds of harm with the agent, and none without it", sep="\n")
@@ -177,17 +196,23 @@ def run(name, decided, port, work):
         wait_until_checked(cluster)
         if os.environ.get("SHOW"):
             print(must("./causeline", "reports", *cluster), must("./causeline", "gaps", *cluster))
-        return compare(expected, listed("reports", cluster), listed("gaps", cluster), decided)
+        reports, gaps = listed("reports", cluster), listed("gaps", cluster)
+        wrong = compare(expected, reports, gaps, demand == "decided")
+        others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
+        for other in others[-5:]:
+            print(other)
+        return wrong + len(others)
     finally:
         subprocess.run(["./causeline", "down", *cluster], capture_output=True, check=False)
 
 
 def main():
-    decided = sys.argv[2:] == ["decided"]
-    if len(sys.argv) != 2 + decided or not os.environ.get("PORT", "").isdigit():
+    demand = " ".join(sys.argv[2:])
+    known = len(sys.argv) > 1 and demand in ("", "decided", "exact", "refused")
+    if not known or not os.environ.get("PORT", "").isdigit():
         give_up(__doc__)
     with tempfile.TemporaryDirectory(prefix="agent-case-") as work:
-        return 1 if run(sys.argv[1], decided, int(os.environ["PORT"]), pathlib.Path(work)) else 0
+        return 1 if run(sys.argv[1], demand, int(os.environ["PORT"]), pathlib.Path(work)) else 0
 
 
 if __name__ == "__main__":
