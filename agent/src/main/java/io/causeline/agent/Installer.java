@@ -5,7 +5,6 @@ import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
-import io.causeline.agent.trace.SlowHandlers;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
@@ -40,7 +39,6 @@ public final class Installer {
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
     Node.recorder().findSendsWith(new Sends());
-    SlowHandlers.findClassesWith(instrumentation);
     installed = true;
     try {
       new Weaver(AllHooks.list()).install(instrumentation);

@@ -54,7 +54,7 @@ class LateIT {
         .map(
             entry ->
                 isStartOrTrucksStep(entry) ? entry.actorId() + " " + entry.kind() : idOf(entry))
-        .filter(List.of("crane START", "truck STEP", "block", "reply")::contains)
+        .filter(List.of("crane START", "truck TENTATIVE", "block", "reply")::contains)
         .toList();
   }
 
@@ -64,7 +64,8 @@ class LateIT {
 
   @Test
   void aStartAStepAndAReplyAreRecordedWhileTheirCodeStillRuns() {
-    assertThat(underWay()).containsExactlyInAnyOrder("crane START", "truck STEP", "block", "reply");
+    assertThat(underWay())
+        .containsExactlyInAnyOrder("crane START", "truck TENTATIVE", "block", "reply");
     assertThat(records.of(RecordKind.STEP)).map(Entry::actorId).containsOnlyOnce("blocked");
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).containsOnlyOnce("crane");
   }
@@ -82,26 +83,6 @@ class LateIT {
         .filteredOn(step -> step.actorId().equals("hesitant"))
         .map(step -> step.step() + " " + idOf(step))
         .containsExactly("1 open", "2 early");
-  }
-
-  @Test
-  void aLateStashThatTheCodeHidIsALossAlsoWhenTheMessageIsHandled() throws Exception {
-    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS);
-        App app = new App(List.of(App.agent(monitor, "stuck")), App.classPath(), "StuckApp")) {
-      awaitRecords(monitor, sent -> !sent.of(RecordKind.STEP).isEmpty());
-      app.ask("stash");
-      awaitRecords(monitor, sent -> !sent.losses().isEmpty());
-      app.ask("unstash");
-      app.finish();
-      assertThat(monitor.records().losses()).hasSize(2);
-    }
-  }
-
-  private static void awaitRecords(FakeMonitor monitor, Predicate<Records> wanted)
-      throws Exception {
-    for (int look = 0; look < 4 * LOOKS_MAX && !wanted.test(monitor.recordsSoFar()); look++) {
-      Thread.sleep(100);
-    }
   }
 
   private static Entry first(Predicate<Entry> wanted) {

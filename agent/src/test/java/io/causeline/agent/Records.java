@@ -27,7 +27,7 @@ final class Records {
 
   Records(List<Transcript> nodes) {
     for (Transcript node : nodes) {
-      node.entries().forEach(entry -> byId.put(entry.id(), entry));
+      byId.putAll(Settled.of(node.entries()));
       node.notices().stream()
           .filter(
               it ->

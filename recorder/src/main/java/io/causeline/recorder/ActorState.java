@@ -41,7 +41,10 @@ public class ActorState {
   /** Whether its start is recorded, while it may yet turn out to be persistent. */
   boolean startOpen;
 
-  /** Null unless it has acted while either of those was so. */
+  /** Whether its class shows that it never will be. */
+  private boolean neverPersistent;
+
+  /** Null unless it has acted while its class or its start was open. */
   @Nullable EarlyRecords early;
 
   /** A cache, which continuations may also fill. */
@@ -113,10 +116,14 @@ public class ActorState {
     reader = null;
   }
 
-  /** Empty while the actor has no class. */
-  public final String typeName() {
-    Class<?> known = type;
-    return known == null ? "" : known.getName();
+  /** Says that the class which the actor is about to get cannot be persistent. */
+  protected final void ruleOutPersistence() {
+    neverPersistent = true;
+  }
+
+  /** Whether its start may yet get a persistent actor's identity. */
+  final boolean awaitsIdentity() {
+    return startOpen && !neverPersistent && entityType == null;
   }
 
   final void setType(Class<?> type) {

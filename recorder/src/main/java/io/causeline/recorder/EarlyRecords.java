@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an actor has recorded while its kind was open, or before its start showed whether it is
- * persistent. The records are held, and are given their true role once that is known. Its
+ * persistent. Each record has a {@link Hold}, and is given its true role once that is known. Its
  * continuations add too, so each call needs the actor's lock.
  */
 final class EarlyRecords {
   static final long NEVER = Long.MAX_VALUE;
+
+  /** Beyond so many, the oldest keeps the kind that was presumed. */
+  private static final int RECORDS_MAX = 4096;
 
   /** What a rule could name: an event, and its message's class if it has one. */
   record Event(EventKind kind, @Nullable Class<?> type) {
@@ -33,66 +36,95 @@ final class EarlyRecords {
 
   private static final class Held {
     final Hold hold;
-    final SharedClock clock;
     final long time;
     final @Nullable Event event;
     RoleReader role;
     long identity;
 
-    Held(Hold hold, SharedClock clock, long time, @Nullable Event event, RoleReader role, long id) {
+    Held(Hold hold, long time, @Nullable Event event, RoleReader role, long identity) {
       this.hold = hold;
-      this.clock = clock;
       this.time = time;
       this.event = event;
       this.role = role;
-      identity = id;
+      this.identity = identity;
     }
   }
 
   private final ActorState actor;
   private final Deque<Held> held = new ArrayDeque<>(2);
 
-  /** For each event, the first record that has left with a kind that was only presumed. */
+  /** For each event, the first record that has kept a kind that was only presumed. */
   private final Map<Event, Held> presumed = new HashMap<>();
+
+  /** False after a set-up that threw, when no later one need ever come to decide a record. */
+  private boolean actorRuns;
 
   EarlyRecords(ActorState actor) {
     this.actor = actor;
   }
 
-  void add(Hold hold, SharedClock clock, long time, @Nullable Event event, RoleReader role) {
-    while (!held.isEmpty() && !held.peek().hold.isChangeable()) {
-      notePresumed(held.remove());
+  /** The flags of the hold on such a record. Its event is null unless a rule may name it. */
+  static int flagsOf(ActorState actor, RoleReader role, @Nullable Event event) {
+    int flags = Hold.OPEN | (role.kindOpen ? Hold.PROVISIONAL : 0);
+    if (event == null) {
+      return flags;
     }
-    held.add(new Held(hold, clock, time, event, role, actor.identity));
+    // The id is withheld for as long as the actor may turn out to be of a hashed kind.
+    if (role.idForm == IdForm.WITHHELD || actor.awaitsIdentity()) {
+      flags |= Hold.UNIDENTIFIED;
+    }
+    return role.lacksKindFor(event.kind(), event.type()) ? flags | Hold.KINDLESS : flags;
+  }
+
+  /** Takes the record that this activity has just written. */
+  void add(Hold hold, Activity activity, @Nullable Event event, RoleReader role) {
+    actorRuns |= !activity.onStrand;
+    held.add(new Held(hold, activity.clock, event, role, actor.identity));
+    if (held.size() > RECORDS_MAX || (!actorRuns && actor.typePending)) {
+      keepPresumed(held.remove());
+    }
   }
 
   /** Gives a start, the only record so far, the identity that the actor has now. */
   boolean restate() {
     Held start = held.peek();
-    return start == null
-        ? actor.identity == 0
-        : start.identity == actor.identity
-            || amend(start, start.role.catalog.readerOf(actor), actor.identity);
+    if (start == null || start.identity == actor.identity) {
+      return start != null || actor.identity == 0;
+    }
+    RoleReader role = start.role.catalog.readerOf(actor);
+    boolean inTime = start.hold.identify(actor, role, actor.identity);
+    if (inTime) {
+      start.role = role;
+      start.identity = actor.identity;
+    }
+    return inTime;
   }
 
-  /** Lets the records go as they are, while the kind stays open. */
+  /** Lets the records go as they are. */
   void release() {
+    actorRuns = false;
     for (Held record; (record = held.poll()) != null; ) {
-      record.hold.release(false);
-      notePresumed(record);
+      keepPresumed(record);
+    }
+  }
+
+  private void keepPresumed(Held record) {
+    record.hold.keepPresumed(actor);
+    record.hold.release();
+    if (record.event != null && record.role.kindOpen) {
+      presumed.putIfAbsent(record.event, record);
     }
   }
 
   /**
-   * Lets the records go under the actor's final class. Returns the time of the first that left too
-   * soon and that some rule would have read differently, or {@link #NEVER}.
+   * Gives the records the actor's final class. Returns the time of the first that has kept a
+   * presumed kind, and that some rule would have read differently, or {@link #NEVER}.
    */
-  long settle() {
-    for (Held record; (record = held.poll()) != null; ) {
-      if (!amend(record, finalRole(record), record.identity)) {
-        notePresumed(record);
-      }
-      record.hold.release(true);
+  long confirm() {
+    for (Held record : held) {
+      RoleReader role = finalRole(record);
+      record.hold.confirm(actor, role.isLike(record.role) ? null : role, record.identity);
+      record.role = role;
     }
     long first = NEVER;
     for (var early : presumed.entrySet()) {
@@ -105,6 +137,7 @@ final class EarlyRecords {
         first = Math.min(first, record.time);
       }
     }
+    presumed.clear();
     return first;
   }
 
@@ -112,22 +145,5 @@ final class EarlyRecords {
   private RoleReader finalRole(Held record) {
     Role was = record.role.role;
     return record.role.catalog.readerOf(actor, was.nature(), was.home());
-  }
-
-  private boolean amend(Held record, RoleReader role, long identity) {
-    boolean done =
-        (role.isLike(record.role) && identity == record.identity)
-            || record.hold.amend(role, actor, identity, record.clock);
-    if (done) {
-      record.role = role;
-      record.identity = identity;
-    }
-    return done;
-  }
-
-  private void notePresumed(Held record) {
-    if (record.event != null) {
-      presumed.putIfAbsent(record.event, record);
-    }
   }
 }

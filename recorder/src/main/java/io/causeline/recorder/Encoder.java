@@ -19,9 +19,6 @@ final class Encoder {
   /** After a pause, one batch stands for all further slices that are empty. */
   private static final int EMPTY_BATCHES_MAX = 20;
 
-  /** A second of the application's running. */
-  private static final int BEATS_MIN = 20;
-
   private final Segment segment;
   private final Assignment.Node node;
   private final Assignment.Follower application;
@@ -41,7 +38,7 @@ final class Encoder {
   private long completeThrough;
 
   /** Once so many slots are published, the records are complete through this time. */
-  private record Awaited(long count, long time, long beats) {}
+  private record Awaited(long count, long time) {}
 
   private final Deque<Awaited> awaited = new ArrayDeque<>();
   private boolean waitsForHolds = true;
@@ -149,7 +146,7 @@ final class Encoder {
     long time = clock.now() - 1;
     long claimed = ring.claimed();
     if (awaited.isEmpty() || awaited.getLast().count() < claimed) {
-      awaited.add(new Awaited(claimed, time, beats()));
+      awaited.add(new Awaited(claimed, time));
     }
     long complete = completeThrough;
     long published = ring.taken();
@@ -178,22 +175,13 @@ final class Encoder {
   /** Takes the first slot that is not ready, if it has held the others up too long. */
   private boolean endHold(long count, long claimed, long time) {
     if (!waitsForHolds) {
-      return ring.endHoldAsItStands(count);
+      return ring.endHold(count);
     }
     double behindIt = Ring.fullness(segment) * (claimed - count) / (claimed - ring.taken());
-    Awaited first = awaited.getFirst();
-    long waited = time - first.time();
-    // A handler is not slow because its JVM was paused.
-    boolean hasRun = beats() == 0 || beats() - first.beats() >= BEATS_MIN;
-    return ring.endHold(
-        count, hasRun ? waited : Math.min(waited, Hold.BRIEF_PATIENCE_MICROS), behindIt);
+    return ring.endHold(count, awaited.getFirst().time(), time, behindIt);
   }
 
-  private long beats() {
-    return segment.memory.getVolatile(Segment.BEATS);
-  }
-
-  /** From now on, it takes each held record as it stands. */
+  /** From now on, it takes each held record at once. */
   void stopWaitingForHolds() {
     waitsForHolds = false;
   }
@@ -254,6 +242,10 @@ final class Encoder {
       awaitsApplication = true;
       assigned = segment.followed();
       checkApplication();
+    }
+    if (last && isDrained()) {
+      long sureFrom = segment.memory.getVolatile(Segment.OUTCOME_LOST);
+      copier.undecided.concludeFrom(sureFrom, Math.max(completeThrough, watermark + 1));
     }
     watermark = completeThrough;
     finishBatch(last);

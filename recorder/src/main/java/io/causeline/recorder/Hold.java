@@ -2,170 +2,84 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the sender back from a record that has its slot and its true time, but may yet change: a
- * step whose message may be stashed, or a record of an actor whose kind is still open. A sender
- * that has waited long enough takes the record as it stands, and it can then change no more. A step
- * that is in doubt is waited for longer, and is then taken for a loss. That of an actor with a
- * stash is in doubt until a watching thread has {@linkplain #doubt looked} at its handler.
+ * A record that has its slot and its true time, but is not decided yet: a step whose message may be
+ * stashed, or a record of an actor whose set-up has yet to show its kind.
  *
- * <p>All sides decide by compare-and-set on the first word of the record's payload:
+ * <p>Nearly always the application decides within microseconds, by changing the record's flags in
+ * the ring. The sender waits a moment for that. It then clears {@link #OPEN}, and ships the record
+ * as undecided. Both sides use compare-and-set, so exactly one of them wins. An application that
+ * has lost puts the new flags in an <i>amendment</i>, a later slot from which {@link Undecided}
+ * makes the record's outcome.
+ *
+ * <p>The flags are in the first word of the record's payload:
  *
  * <pre>
  * | lap (10 bits) | slots ahead to its amendment (23) | the amendment's overflow cursor (24) | flags (7)
  * </pre>
  */
 public final class Hold {
-  /** How long the sender waits. All of the node's records wait, so it is part of the 10 seconds. */
-  static final long PATIENCE_MICROS = 2_000_000;
+  /**
+   * All of the node's records wait this long. Each that is shipped undecided costs the monitors.
+   */
+  private static final long WAIT_MICROS = 2_000_000;
 
-  static final long BRIEF_PATIENCE_MICROS = 500_000;
-
-  /** It stays well under the 5 s after which a node counts as silent. */
-  private static final long DOUBTED_PATIENCE_MICROS = 3_500_000;
+  private static final long IDENTITY_WAIT_MICROS = 2_000_000;
 
   /** No more of the ring than this waits behind a held record, so that a burst still fits. */
-  private static final double SHARE_MAX = 0.2;
+  private static final double SHARE_MAX = 0.125;
 
-  /** To wait longer would lose records too, since the last quarter is kept for named events. */
-  private static final double DOUBTED_SHARE_MAX = 0.6;
-
+  /** The record can still be changed in the ring. */
   static final int OPEN = 1;
 
-  /** A change is unlikely, or would matter to no rule. */
-  static final int BRIEF = 2;
+  /** The step may yet be withdrawn, or if it is withdrawn for now, be one after all. */
+  static final int TENTATIVE = 2;
 
   /** The step is none. */
   static final int WITHDRAWN = 4;
 
-  /** A rule needs the actor's kind, which the record does not have. */
-  static final int KINDLESS = 8;
+  /** The actor may yet get another kind. */
+  static final int PROVISIONAL = 8;
 
-  /** The slot is no record, but gives an earlier one its role and identity. */
-  static final int AMENDS = 16;
+  /** A rule needs the actor's kind, and none is even presumed. */
+  static final int KINDLESS = 16;
 
-  /** The handler may yet do the opposite of what is presumed. */
-  static final int DOUBTED = 32;
+  /** It is open which actor this is. No outcome can change that, so the sender waits longer. */
+  static final int UNIDENTIFIED = 32;
 
-  /** The step began earlier, and was withdrawn then. No rule may take it for its receive. */
-  static final int LATE = 64;
+  /** The slot is no record, but an amendment. Its cause is the count of the record's slot. */
+  static final int AMENDS = 64;
+
+  static final int UNDECIDED = TENTATIVE | PROVISIONAL;
 
   private static final int FLAG_BITS = 7;
+  private static final int FLAGS = (1 << FLAG_BITS) - 1;
   private static final long AMENDMENT_MASK = (1L << Ring.LAP_SHIFT) - (1L << FLAG_BITS);
 
-  private @Nullable Ring ring;
+  private @Nullable Registration node;
   private long position;
+
+  /** The first word, as this side has last wanted it. It is 0 if nothing is held. */
   private long word;
+
+  /** The record before this one in the actor's order. */
+  private long previous;
 
   /** Whether the sender has yet to take it, as far as this side has seen. */
   private boolean changeable;
 
-  /** The position that was last looked at, and the flag that it got. The lock guards both. */
-  private long lookedAt = Ring.FULL;
-
-  private long doubtAtLook;
-
-  /** A step that is still held, as another thread has seen it. */
-  public record Glimpse(long position, long word, boolean inDoubt, double shareBehind) {
-    public boolean isPresumedHandled() {
-      return (word & WITHDRAWN) == 0;
-    }
-
-    public boolean isOfActorWithStash() {
-      return (word & BRIEF) == 0;
-    }
-
-    /** Whether half of the sender's patience is used up after so long. */
-    public boolean isHalfOver(long waitedMicros) {
-      return isOver(word, 2 * waitedMicros, 2 * shareBehind);
-    }
-  }
+  /** The time of the latest amendment. */
+  private long amendedAt;
 
   /** Whether the sender waits no longer, with this share of the ring behind the record. */
   static boolean isOver(long word, long waitedMicros, double shareBehind) {
-    if ((word & DOUBTED) != 0) {
-      return waitedMicros >= DOUBTED_PATIENCE_MICROS || shareBehind >= DOUBTED_SHARE_MAX;
-    }
-    long patience = (word & BRIEF) != 0 ? BRIEF_PATIENCE_MICROS : PATIENCE_MICROS;
-    return waitedMicros >= patience || shareBehind >= SHARE_MAX;
-  }
-
-  /** For the watching thread. The slot itself shows whether what it reads here is up to date. */
-  public @Nullable Glimpse glimpse() {
-    Ring in = ring;
-    long at = position;
-    if (in == null || !changeable || in.isTaken(at)) {
-      return null;
-    }
-    long found = in.holdAt(at);
-    return (found & OPEN) == 0 || in.isTaken(at)
-        ? null
-        : new Glimpse(at, found & ~DOUBTED, (found & DOUBTED) != 0, in.shareBehind(at));
-  }
-
-  /** For the watching thread. It does nothing if the step has changed since the glimpse. */
-  public synchronized void doubt(Glimpse seen, boolean inDoubt) {
-    Ring in = requireNonNull(ring);
-    long before = seen.word | (in.holdAt(seen.position) & DOUBTED);
-    long doubt = inDoubt ? DOUBTED : 0;
-    if (!in.isTaken(seen.position) && in.replace(seen.position, before, seen.word | doubt)) {
-      lookedAt = seen.position;
-      doubtAtLook = doubt;
-    }
-  }
-
-  /** Holds nothing, as when the record could not be written. */
-  void clear() {
-    word = 0;
-    changeable = false;
-  }
-
-  void begin(Ring in, long slot, long first) {
-    if (ring != in) {
-      ring = in;
-    }
-    position = slot;
-    word = first;
-    changeable = true;
-  }
-
-  /** Says what a sender that waits no longer should take the step for. False if it is too late. */
-  public boolean presumeHandled(boolean handled) {
-    return decide(handled, word & ~BRIEF);
-  }
-
-  /** Ends the hold on a step. False if the sender has taken it the other way. */
-  boolean settle(boolean handled) {
-    return decide(handled, word & ~(OPEN | DOUBTED));
-  }
-
-  private boolean decide(boolean handled, long next) {
-    change(handled ? next & ~WITHDRAWN : next | WITHDRAWN);
-    return word == 0 || handled == ((word & WITHDRAWN) == 0);
-  }
-
-  /** Ends the hold. A record that needs a kind and has been given none is a loss. */
-  void release(boolean kindKnown) {
-    change(word & ~(kindKnown ? OPEN | KINDLESS : OPEN));
-  }
-
-  /** Gives the record another role, and goes on holding it. False if it is too late. */
-  boolean amend(RoleReader role, ActorState actor, long identity, SharedClock clock) {
-    if (ring == null || !isChangeable()) {
-      return false;
-    }
-    Payload payload = new Payload();
-    payload.holding = AMENDS;
-    payload.putWord(0);
-    payload.putWords(role.bare.definition());
-    payload.putWord(identity);
-    ring.write(RecordKind.ASIDE, new Activity(), actor, role.bare, payload, Stamp.NONE, 0, clock);
-    return payload.position != Ring.FULL
-        && change(word & ~AMENDMENT_MASK | Ring.back(payload.position, position) << FLAG_BITS);
+    long wait = (word & UNIDENTIFIED) != 0 ? IDENTITY_WAIT_MICROS : WAIT_MICROS;
+    return waitedMicros >= wait || shareBehind >= SHARE_MAX;
   }
 
   /** The position of the slot that amends the record of this count, or {@link Ring#FULL}. */
@@ -174,31 +88,161 @@ public final class Hold {
     return relative == 0 ? Ring.FULL : Ring.ahead(relative, count);
   }
 
-  boolean isChangeable() {
-    return changeable && ring != null && !ring.isTaken(position);
+  /** Holds nothing, as when the record could not be written. */
+  void clear() {
+    word = 0;
+    changeable = false;
   }
 
-  private boolean change(long next) {
-    changeable = changeable && (replace(next) || changeAfterLook(next));
-    return changeable;
-  }
-
-  /** Only a look changes a doubt. The sender withdraws a doubted step that it takes. */
-  private synchronized boolean changeAfterLook(long next) {
-    long doubt = lookedAt == position ? doubtAtLook : word & DOUBTED;
-    word = (word & ~DOUBTED) | doubt;
-    boolean changed = replace((next & OPEN) == 0 ? next : (next & ~DOUBTED) | doubt);
-    if (!changed && doubt != 0) {
-      word |= WITHDRAWN;
+  @SuppressWarnings("ReferenceEquality") // To store a reference costs more than to compare it.
+  void begin(Registration in, long slot, long first, long previousRecord) {
+    if (node != in) {
+      node = in;
     }
-    return changed;
+    position = slot;
+    word = first;
+    previous = previousRecord;
+    changeable = true;
+  }
+
+  /** Says what the step is if the JVM exits before its handler ends. */
+  public void presumeHandled(ActorState actor, boolean handled) {
+    long next = withdrawnUnless(handled, word);
+    if (next != word && !replace(next) && has(TENTATIVE)) {
+      tell(actor, next, null, 0);
+    }
+  }
+
+  /** Decides the step that this activity has entered. Call it before anything names the step. */
+  void settle(Activity activity, ActorState actor, boolean handled) {
+    long next = withdrawnUnless(handled, word & ~(OPEN | TENTATIVE));
+    if (!replace(next) && has(TENTATIVE)) {
+      settleShipped(activity, actor, next);
+    }
+  }
+
+  @DontInline
+  private void settleShipped(Activity activity, ActorState actor, long next) {
+    boolean told = tell(actor, next, null, 0) != Ring.FULL;
+    if (has(WITHDRAWN)) {
+      actor.latest = previous;
+    } else if (told) {
+      // Whatever follows the step, on any node, is then no earlier than its outcome.
+      activity.clock = amendedAt;
+      actor.clock = amendedAt;
+    } else {
+      activity.head = Stamp.UNKNOWN;
+      activity.latest = Stamp.UNKNOWN;
+      actor.latest = Stamp.UNKNOWN;
+    }
+  }
+
+  /** Leaves the step undecided for good, because the agent has lost track of its handler. */
+  public void abandonStep(ActorState actor) {
+    if (has(TENTATIVE)) {
+      actor.latest = Stamp.UNKNOWN;
+      ring().noteOutcomeLost(position);
+      release();
+    }
+  }
+
+  private static long withdrawnUnless(boolean handled, long word) {
+    return handled ? word & ~WITHDRAWN : word | WITHDRAWN;
+  }
+
+  /**
+   * Decides the actor's kind, and goes on holding the record.
+   *
+   * @param role null if it has that role already
+   */
+  void confirm(ActorState actor, @Nullable RoleReader role, long identity) {
+    decideKind(actor, word & ~(PROVISIONAL | KINDLESS), role, identity);
+  }
+
+  /**
+   * Lets the record keep the kind that was presumed. If it needs one and has none, it is a loss.
+   */
+  void keepPresumed(ActorState actor) {
+    decideKind(actor, word & ~PROVISIONAL, null, 0);
+  }
+
+  private void decideKind(ActorState actor, long next, @Nullable RoleReader role, long identity) {
+    if (has(PROVISIONAL) && (role != null || !replace(next))) {
+      long before = word;
+      long amendment = tell(actor, next, role, identity);
+      word = before;
+      // If the sender has taken the record, the amendment becomes its outcome.
+      if (amendment == Ring.FULL) {
+        release();
+        clear();
+      } else if (!replace(amendedBy(amendment, next))) {
+        word = next;
+      }
+    }
+  }
+
+  /** Gives the record another nature and identity, and goes on holding it. False if too late. */
+  boolean identify(ActorState actor, RoleReader role, long identity) {
+    long amendment = isChangeable() ? amend(actor, word, role, identity) : Ring.FULL;
+    return amendment != Ring.FULL && replace(amendedBy(amendment, word & ~UNIDENTIFIED));
+  }
+
+  /** Lets the sender take the record as it stands. */
+  void release() {
+    replace(word & ~OPEN);
+    changeable = false;
+  }
+
+  private long amendedBy(long amendment, long next) {
+    return (next & ~AMENDMENT_MASK) | Ring.back(amendment, position) << FLAG_BITS;
+  }
+
+  /** Writes an amendment without which the sender must not make an outcome. */
+  @DontInline
+  private long tell(ActorState actor, long next, @Nullable RoleReader role, long identity) {
+    long amendment = amend(actor, next, role, identity);
+    if (amendment == Ring.FULL) {
+      ring().noteOutcomeLost(position);
+    }
+    word = next;
+    return amendment;
+  }
+
+  /** Returns the amendment's position, or {@link Ring#FULL}. */
+  private long amend(ActorState actor, long next, @Nullable RoleReader role, long identity) {
+    Payload payload = new Payload();
+    payload.holding = ((int) next & FLAGS & ~OPEN) | AMENDS;
+    payload.putWord(0);
+    if (role != null) {
+      payload.defines = true;
+      payload.putWords(role.bare.definition());
+      payload.putWord(identity);
+    }
+    Activity aside = new Activity();
+    aside.clock = actor.clock;
+    SharedClock clock = requireNonNull(node).clock();
+    ring().write(RecordKind.ASIDE, aside, actor, null, payload, Ring.count(position), 0, clock);
+    amendedAt = aside.clock;
+    return payload.position;
+  }
+
+  private boolean has(int flag) {
+    return (word & flag) != 0;
+  }
+
+  private boolean isChangeable() {
+    return changeable && !ring().isTaken(position);
   }
 
   private boolean replace(long next) {
-    boolean replaced = isChangeable() && requireNonNull(ring).replace(position, word, next);
-    if (replaced) {
+    changeable = isChangeable() && ring().replace(position, word, next);
+    if (changeable) {
       word = next;
     }
-    return replaced;
+    return changeable;
+  }
+
+  private Ring ring() {
+    return requireNonNull(node).ring();
   }
 }

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -28,16 +29,24 @@ final class RecordCopier {
   /** The readings of one assignment. */
   private static final class Readings {
     final int number;
+    final CapturePlan plan;
     final int planVersion;
     final KeyedHash hash;
     final List<Role> roles = new ArrayList<>();
+    final Map<Role, Role> provisional = new HashMap<>();
     final Map<Shape, Shape> shapes = new HashMap<>();
     @Nullable Definition[] byNumber = new Definition[64];
 
     Readings(Assignment assignment, KeyedHash hash) {
       number = assignment.number();
-      planVersion = assignment.plan().version();
+      plan = assignment.plan();
+      planVersion = plan.version();
       this.hash = hash;
+    }
+
+    Role provisional(Role presumed) {
+      return provisional.computeIfAbsent(
+          presumed, role -> role.mayBecome(RoleReader.possibleKinds(role, plan)));
     }
   }
 
@@ -51,6 +60,8 @@ final class RecordCopier {
     /** Only a hash is kept, since each collection would have to copy every id that is. */
     @Nullable Object hashedId;
   }
+
+  final Undecided undecided;
 
   private final int node;
   private final RingReader ring;
@@ -76,6 +87,7 @@ final class RecordCopier {
     this.writer = writer;
     this.losses = losses;
     this.clock = clock;
+    undecided = new Undecided(writer, losses);
     actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, ringRecords / 16))];
   }
 
@@ -104,7 +116,7 @@ final class RecordCopier {
     if (ring.isAbandoned()) {
       return replace("a thread ran out of stack while it recorded");
     } else if (ring.has(Hold.AMENDS)) {
-      return fill(Stamp.NONE);
+      return amend();
     } else if (known == null || (known.number & 0xFF) != ring.assignment()) {
       return replace("a thread recorded under a plan that had long been replaced");
     }
@@ -117,12 +129,12 @@ final class RecordCopier {
       ofActor = Definition.decode(amendment.takeBytes(), known.roles, known.shapes);
       identity = ofActor.role.nature() == Role.Nature.PERSISTENT ? amendment.takeWord() : 0;
     }
-    if (ring.has(Hold.KINDLESS)) {
-      losses.once("an actor's set-up threw or took too long before it showed its kind");
-    } else if (ring.has(Hold.DOUBTED | Hold.LATE)) {
-      losses.once("a handler that may stash its message took too long to show whether it does");
-    }
     Role role = ofActor.role;
+    if (ring.has(Hold.PROVISIONAL)) {
+      role = known.provisional(role);
+    } else if (ring.has(Hold.KINDLESS)) {
+      losses.once(Undecided.KINDLESS);
+    }
     boolean namedByFirst =
         role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
     if (namedByFirst && ring.firstSeq() > seq) {
@@ -132,10 +144,15 @@ final class RecordCopier {
     KnownActor actor = actor(ofActor, known, identity);
     payload.at = idAt;
     long tick = ring.tick();
-    boolean withdrawn = ring.has(Hold.WITHDRAWN);
+    if (ring.has(Hold.UNDECIDED)) {
+      awaitOutcome(actor, ofActor.role);
+      payload.at = idAt;
+    }
+    boolean tentative = ring.has(Hold.TENTATIVE);
+    boolean withdrawn = !tentative && ring.has(Hold.WITHDRAWN);
     long record =
         writer.begin(
-            withdrawn ? RecordKind.ASIDE : ring.kind(),
+            tentative ? RecordKind.TENTATIVE : withdrawn ? RecordKind.ASIDE : ring.kind(),
             Stamp.clock(tick),
             actor,
             role,
@@ -158,6 +175,27 @@ final class RecordCopier {
       writer.value(hashed ? known.hash.of(payload.take()) : payload);
     }
     return known.planVersion;
+  }
+
+  /** Remembers the record that is about to be written. It may take the id from the payload. */
+  private void awaitOutcome(KnownActor actor, Role presumed) {
+    Object id =
+        actor.idForm == IdForm.CLEAR ? Objects.requireNonNull(ring.payload.take()) : id(actor);
+    var entry =
+        new Undecided.Entry(
+            Stamp.record(node, seq), Stamp.clock(ring.tick()), presumed, id, ring.holdFlags());
+    entry.actor.reset(actor.first);
+    entry.actor.identity = actor.identity;
+    undecided.add(ring.taken() - 1, entry);
+  }
+
+  /** An amendment that is no outcome has done its work in the ring, and leaves a blank. */
+  private int amend() {
+    if (!undecided.amend(ring, Stamp.clock(ring.tick()))) {
+      return fill(Stamp.NONE);
+    }
+    seq++;
+    return Integer.MAX_VALUE;
   }
 
   /** A continuation may have counted a step that its actor has since withdrawn. */

@@ -60,7 +60,7 @@ public final class Recorder implements AutoCloseable {
 
   /** The same, for an actor that may turn out to be persistent until {@link #closeStart}. */
   public void openStart(Context context, ActorState actor, long id, long bits) {
-    actor.startOpen = true;
+    actor.startOpen = scribe.ties.hasPersistence();
     start(context, actor, id, bits);
   }
 
@@ -123,44 +123,21 @@ public final class Recorder implements AutoCloseable {
     scribe.record(context, activity, RecordKind.STEP, message, received(id), bits);
   }
 
-  /**
-   * The same for a message that may yet be stashed. The record waits for {@link #settleStep}.
-   *
-   * @param likely whether the actor is known to stash
-   */
+  /** The same for a message that may yet be stashed. It is tentative until {@link #settleStep}. */
   public void holdStep(
-      Context context,
-      ActorState actor,
-      Object message,
-      long id,
-      long bits,
-      Hold hold,
-      boolean likely) {
+      Context context, ActorState actor, Object message, long id, long bits, Hold hold) {
     Activity activity = enter(context, actor);
     actor.step++;
     hold.clear();
-    int holding = Hold.OPEN | (likely ? Hold.DOUBTED : Hold.BRIEF);
-    scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold, holding);
+    scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold);
   }
 
-  /** Says whether that was a step. Returns false if the sender has taken it the other way. */
-  public boolean settleStep(ActorState actor, Hold hold, boolean handled) {
-    boolean inTime = hold.settle(handled);
-    if (handled != inTime) {
+  /** Says whether that was a step. Call it before the actor sends or records anything else. */
+  public void settleStep(Context context, ActorState actor, Hold hold, boolean handled) {
+    if (!handled) {
       actor.step--;
     }
-    return inTime;
-  }
-
-  /**
-   * Records a step that the sender has withdrawn, and that was one after all. It keeps its place in
-   * the order, but its time is not that of its receive, so it fits no pattern and is a loss.
-   */
-  public void lateStep(Context context, ActorState actor, Object message, long id, long bits) {
-    Activity activity = enter(context, actor);
-    actor.step++;
-    scribe.record(
-        context, activity, RecordKind.STEP, message, received(id), bits, new Hold(), Hold.LATE);
+    hold.settle(context.current(), actor, handled);
   }
 
   /**
@@ -311,14 +288,6 @@ public final class Recorder implements AutoCloseable {
         received(id),
         bits);
     context.leaveStamp(stampId, stampBits);
-  }
-
-  /** Shows the sender that the JVM is not paused. One thread calls it, 20 times a second. */
-  public void beat() {
-    Registration registration = scribe.registration();
-    if (registration != null) {
-      registration.ring().beat();
-    }
   }
 
   /** 0 until the node is registered. */

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's records on their way from application threads to the sender's {@link RingReader}. A
@@ -108,15 +109,8 @@ final class Ring {
   /** The share of the ring, or of its overflow if that is fuller, that is in use. */
   static double fullness(Segment segment) {
     long head = segment.memory.getVolatile(HEAD);
-    return shareBetween(head, segment.memory.getVolatile(TAIL), segment.ringRecords);
-  }
-
-  /** The same of what has been claimed from this position on. */
-  double shareBehind(long position) {
-    return shareBetween(position, memory.getVolatile(TAIL), capacity);
-  }
-
-  private static double shareBetween(long head, long tail, int capacity) {
+    long tail = segment.memory.getVolatile(TAIL);
+    int capacity = segment.ringRecords;
     return Math.max(
         (double) (count(tail) - count(head)) / capacity,
         (double) overflowBetween(head, tail) / overflowWords(capacity));
@@ -137,20 +131,23 @@ final class Ring {
 
   /**
    * Records one event, and returns its seq or {@link #FULL}. The last quarter of the ring is kept
-   * for events that rules name. The activity's clock is brought forward either way.
+   * for events that rules name, and for amendments. The activity's clock is brought forward either
+   * way.
+   *
+   * @param reading null for an amendment
    */
   long write(
       RecordKind kind,
       Activity activity,
       ActorState actor,
-      Reading reading,
+      @Nullable Reading reading,
       Payload payload,
       long cause,
       int causeIndex,
       SharedClock clock) {
     boolean defines = payload.defines;
     int overflow = Math.max(0, payload.at - INLINE_WORDS);
-    long position = claim(overflow, reading.watched() ? 4 : 3);
+    long position = claim(overflow, reading == null || reading.watched() ? 4 : 3);
     if (position == FULL) {
       activity.clock = Math.max(activity.clock, clock.now());
       return FULL;
@@ -180,31 +177,33 @@ final class Ring {
       activity.clock = clock.notBefore(activity.clock);
       memory.set(at + TICK, Stamp.tick(activity.clock, causeIndex));
       int flags = (defines ? DEFINES : 0) | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
-      memory.setRelease(at + HEADER, header | reading.headerBits() | flags);
+      long read = reading == null ? 0 : reading.headerBits();
+      memory.setRelease(at + HEADER, header | read | flags);
     } catch (StackOverflowError e) {
       // A slot that is never published would stop the ring for good. The claim has just made these
       // same two calls from deeper in the stack, so there is room for them.
       memory.compareAndSet(at + HEADER, memory.getVolatile(at + HEADER), header | ABANDONED);
       throw e;
     }
-    if (defines) {
+    if (defines && reading != null) {
       reading.noteKnownToSender();
     }
     return seq;
   }
 
-  void beat() {
-    memory.setRelease(Segment.BEATS, memory.get(Segment.BEATS) + 1);
+  /** Says that the sender will not learn what became of this held record. That is a loss. */
+  void noteOutcomeLost(long position) {
+    long known;
+    do {
+      known = memory.getVolatile(Segment.OUTCOME_LOST);
+    } while (known <= count(position)
+        && !memory.compareAndSet(Segment.OUTCOME_LOST, known, count(position) + 1));
+    new Losses(memory).once("it could not say how a slow handler or set-up ended");
   }
 
   /** Whether the sender has taken this record, so that its slot may hold another by now. */
   boolean isTaken(long position) {
     return count(memory.getVolatile(HEAD)) > count(position);
-  }
-
-  /** A held record's first word. */
-  long holdAt(long position) {
-    return memory.getVolatile(slotAt(count(position), capacity) + PAYLOAD);
   }
 
   /** Changes a held record's first word, unless the sender has. */

@@ -73,23 +73,27 @@ final class RingReader {
     return flags == Ring.HELD ? memory.getVolatile(slot + Ring.PAYLOAD) : 0;
   }
 
-  /** Ends the hold on a record that has held so much up for so long, if that is too much. */
-  boolean endHold(long count, long waitedMicros, double shareBehind) {
+  /**
+   * Takes a held record undecided, if it has held too much up or for too long.
+   *
+   * @param seenAt when the sender first saw it. Its own clock may be ahead of that
+   */
+  boolean endHold(long count, long seenAt, long now, double shareBehind) {
     long hold = isPublished(count) ? holdOf(count) : 0;
-    long withdrawn = (hold & Hold.DOUBTED) != 0 ? Hold.WITHDRAWN : 0;
-    return Hold.isOver(hold, waitedMicros, shareBehind) && endHold(count, hold, hold | withdrawn);
+    return hold != 0
+        && Hold.isOver(hold, now - Math.min(seenAt, clockOf(count)), shareBehind)
+        && endHold(count, hold);
   }
 
-  /** Ends a hold at the node's end, when a handler can no longer change anything. */
-  boolean endHoldAsItStands(long count) {
-    long hold = isPublished(count) ? holdOf(count) : 0;
-    return endHold(count, hold, hold & ~Hold.DOUBTED);
+  /** Takes a held record undecided, without waiting. */
+  boolean endHold(long count) {
+    return isPublished(count) && endHold(count, holdOf(count));
   }
 
-  private boolean endHold(long count, long hold, long taken) {
+  private boolean endHold(long count, long hold) {
     return (hold & Hold.OPEN) != 0
         && memory.compareAndSet(
-            Ring.slotAt(count, capacity) + Ring.PAYLOAD, hold, taken & ~Hold.OPEN);
+            Ring.slotAt(count, capacity) + Ring.PAYLOAD, hold, hold & ~Hold.OPEN);
   }
 
   /** The clock of a published record that has not been taken. An abandoned one's is 0. */
@@ -135,6 +139,10 @@ final class RingReader {
   /** Whether the record was held, and has this one of the {@link Hold}'s flags. */
   boolean has(int flag) {
     return (hold & flag) != 0;
+  }
+
+  int holdFlags() {
+    return (int) hold;
   }
 
   /** The definition and the identity that a later slot gives the record, if one does. */

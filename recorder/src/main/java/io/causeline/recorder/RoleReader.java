@@ -6,7 +6,9 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
@@ -146,13 +148,21 @@ final class RoleReader {
         && captures(event, type, kindOpen).size() > captures(event, type).size();
   }
 
-  /** An entity's own kind is its entity type, so only a declaration makes its class matter. */
-  private boolean mayGet(String kind) {
-    boolean mayGet = role.nature() != Role.Nature.ENTITY;
-    for (CapturePlan.Kind declared : catalog.plan.kinds()) {
-      mayGet |= declared.by() == CapturePlan.By.CLASS && declared.name().equals(kind);
+  /** The kinds that an actor has for now, and those of the plan that its set-up may yet give it. */
+  static List<String> possibleKinds(Role presumed, CapturePlan plan) {
+    Set<String> kinds = new LinkedHashSet<>(presumed.kinds());
+    for (CapturePlan.Kind declared : plan.kinds()) {
+      if (declared.by() == CapturePlan.By.CLASS) {
+        kinds.add(declared.name());
+      }
     }
-    return mayGet;
+    // An entity's own kind is its entity type, so only a declaration makes its class matter.
+    for (CapturePlan.Capture capture : plan.captures()) {
+      if (presumed.nature() != Role.Nature.ENTITY && capture.actorKind() != null) {
+        kinds.add(capture.actorKind());
+      }
+    }
+    return List.copyOf(kinds);
   }
 
   /** Those of the plan's captures that fit such an event of this role. */
@@ -162,12 +172,13 @@ final class RoleReader {
 
   private List<CapturePlan.Capture> captures(
       EventKind event, @Nullable Class<?> type, boolean ofAnyClass) {
+    List<String> kinds = ofAnyClass ? possibleKinds(role, catalog.plan) : role.kinds();
     List<CapturePlan.Capture> fitting = new ArrayList<>();
     for (CapturePlan.Capture capture : catalog.plan.captures()) {
       String kind = capture.actorKind();
       String written = capture.type();
       if (capture.event() == event
-          && (kind == null || role.kinds().contains(kind) || (ofAnyClass && mayGet(kind)))
+          && (kind == null || kinds.contains(kind))
           && (type == null
               || written == null
               || catalog.means(written, type, role) != Namesakes.Fit.NO)) {

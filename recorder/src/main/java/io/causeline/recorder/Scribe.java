@@ -58,10 +58,10 @@ final class Scribe {
       @Nullable Object message,
       long cause,
       long bits) {
-    record(context, activity, kind, message, cause, bits, null, 0);
+    record(context, activity, kind, message, cause, bits, null);
   }
 
-  /** The same under a hold with these flags, if one is given. */
+  /** The same for a step that is tentative, if a hold is given. */
   @DontInline
   void record(
       Context context,
@@ -70,8 +70,7 @@ final class Scribe {
       @Nullable Object message,
       long cause,
       long bits,
-      @Nullable Hold hold,
-      int holding) {
+      @Nullable Hold hold) {
     ActorState actor = activity.actor;
     if (actor == null) {
       throw new IllegalStateException("nothing is entered");
@@ -97,16 +96,12 @@ final class Scribe {
     Reading reading = reading(current.catalog().readerOf(actor), kind, message, cause);
     if (kind == RecordKind.FAIL) {
       reading = located(node, reading, (Throwable) message);
-    } else if (holding == Hold.LATE) {
-      reading =
-          current
-              .catalog()
-              .reading(reading.role, Objects.requireNonNull(message).getClass(), false);
     }
     int index = Stamp.index(bits);
     if (hold == null) {
       write(node, context, activity, actor, kind, reading, message, believed, index);
     } else {
+      int holding = Hold.OPEN | Hold.TENTATIVE;
       put(node, context, activity, actor, kind, reading, message, believed, index, hold, holding);
     }
     activity.head = activity.latest;
@@ -140,9 +135,12 @@ final class Scribe {
 
   private void settleIfKnown(ActorState actor) {
     EarlyRecords early = actor.early;
-    if (early != null && !actor.typePending && !actor.startOpen) {
-      actor.early = null;
-      long since = early.settle();
+    if (early != null && !actor.typePending) {
+      long since = early.confirm();
+      if (!actor.awaitsIdentity()) {
+        early.release();
+        actor.early = null;
+      }
       if (since != EarlyRecords.NEVER) {
         String kind = TypeNames.simpleName(Objects.requireNonNull(actor.type).getName());
         losses.since(since, "a " + kind + " acted before its set-up showed its kind");
@@ -377,7 +375,7 @@ final class Scribe {
       @Nullable Object message,
       long cause,
       int causeIndex) {
-    if (reading.role.kindOpen || (kind == RecordKind.START && actor.startOpen)) {
+    if (reading.role.kindOpen || (kind == RecordKind.START && actor.awaitsIdentity())) {
       writeEarly(node, context, activity, actor, kind, reading, message, cause, causeIndex);
     } else {
       put(node, context, activity, actor, kind, reading, message, cause, causeIndex, null, 0);
@@ -396,17 +394,14 @@ final class Scribe {
       long cause,
       int causeIndex) {
     EarlyRecords.Event event = reading.watched() ? eventOf(kind, reading, message) : null;
-    int holding = event == null ? Hold.OPEN | Hold.BRIEF : Hold.OPEN;
-    if (event != null && reading.role.lacksKindFor(event.kind(), event.type())) {
-      holding |= Hold.KINDLESS;
-    }
+    int holding = EarlyRecords.flagsOf(actor, reading.role, event);
     Hold hold = new Hold();
     put(node, context, activity, actor, kind, reading, message, cause, causeIndex, hold, holding);
     synchronized (actor) {
       if (actor.early == null) {
         actor.early = new EarlyRecords(actor);
       }
-      actor.early.add(hold, node.clock(), activity.clock, event, reading.role);
+      actor.early.add(hold, activity, event, reading.role);
       // A continuation may have raced with the set-up's end.
       settleIfKnown(actor);
     }
@@ -452,10 +447,10 @@ final class Scribe {
       losses.dropped(reading.watched());
       activity.latest = Stamp.UNKNOWN;
     } else {
-      activity.latest = Stamp.record(node.node(), seq);
       if (hold != null) {
-        hold.begin(node.ring(), payload.position, payload.words[0]);
+        hold.begin(node, payload.position, payload.words[0], activity.latest);
       }
+      activity.latest = Stamp.record(node.node(), seq);
     }
     activity.sends = 0;
     if (!activity.onStrand) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Segment {
-  /** A count that rises while the application runs. It stays 0 in a simulation. */
-  static final int BEATS = 8;
+  /** Of the slots before this count, some held record has a decision that was never written. */
+  static final int OUTCOME_LOST = 8;
 
   static final int CLOCK = 16;
   static final int TIES = 32;

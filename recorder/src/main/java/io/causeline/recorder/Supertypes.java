@@ -6,11 +6,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A class's ancestry, which is what a rule's type name is compared with. */
-final class Supertypes {
+public final class Supertypes {
   private Supertypes() {}
 
   /** The class itself, its superclasses, and then their interfaces. */
-  static Set<Class<?>> of(Class<?> type) {
+  public static Set<Class<?>> of(Class<?> type) {
     Set<Class<?>> found = new LinkedHashSet<>();
     collect(type, found);
     return found;

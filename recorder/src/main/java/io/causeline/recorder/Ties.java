@@ -63,6 +63,10 @@ final class Ties {
     memory.setVolatile(CAN_PERSIST, 1);
   }
 
+  boolean hasPersistence() {
+    return memory.getVolatile(CAN_PERSIST) != 0;
+  }
+
   void hostEntity() {
     if (memory.getVolatile(HOSTS_ENTITIES) == 0) {
       synchronized (this) {

@@ -1,27 +1,36 @@
 package io.causeline.recorder;
 
 import static io.causeline.wire.RecordKind.ASIDE;
+import static io.causeline.wire.RecordKind.CONFIRMED;
 import static io.causeline.wire.RecordKind.SEND;
 import static io.causeline.wire.RecordKind.START;
 import static io.causeline.wire.RecordKind.STEP;
 import static io.causeline.wire.RecordKind.STRAND;
-import static java.util.Objects.requireNonNull;
+import static io.causeline.wire.RecordKind.TENTATIVE;
+import static io.causeline.wire.RecordKind.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Notice;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Records that have their slot and their time before it is known what they say. */
 class HoldTest {
+  private static final int SLOW_MILLIS = 2_300;
+
   private record Audit(long id) {}
 
   private static final class Berth {}
@@ -31,34 +40,27 @@ class HoldTest {
   private final AtomicLong micros = new AtomicLong(50_000);
   private final Transcript transcript = new Transcript();
   private final MemoryNode node =
-      new MemoryNode(
-          1,
-          RecorderTest.plan(
-              1, List.of(), new Capture(EventKind.SEND, "Berth", "Audit", List.of("id"))),
-          1 << 8,
-          () -> micros.get() * 1000,
-          transcript::add);
+      new MemoryNode(1, plan(1), 1 << 8, () -> micros.get() * 1000, transcript::add);
   private final Recorder recorder = node.recorder();
   private final Context context = new Context();
   private final ActorState actor = new ActorState(null, "a", Berth.class, () -> "");
+  private final ActorState busy = new ActorState(null, "b", Berth.class, () -> "");
   private final Hold hold = new Hold();
 
   @Test
-  void aSlowStepKeepsItsTimeAndNothingIsVouchedForMeanwhile() {
-    holdStep(hold);
-    pass(1_000);
-    assertThat(transcript.headers()).isEmpty();
-    assertThat(recorder.settleStep(actor, hold, true)).isTrue();
-    assertThat(entries()).extracting(Entry::kind, Entry::clock).containsOnly(tuple(STEP, 50_000L));
+  void aQuickStepIsDecidedInTheRing() {
+    holdStep();
+    node.flushWholeSlices();
+    settle(true);
+    assertThat(kinds()).containsExactly(STEP);
   }
 
   @Test
-  void aStashedMessageLeavesNoStepNotEvenInAContinuationsCount() {
-    holdStep(hold);
+  void aMessageThatIsStashedAtOnceLeavesNoStepNotEvenInAContinuationsCount() {
+    holdStep();
     recorder.strand(new Context(), actor, BuiltIn.TIMER, Stamp.NONE, 0);
-    pass(1_000);
-    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
-    recorder.step(context, actor, "next", Stamp.NONE, 0);
+    settle(false);
+    step();
     assertThat(entries())
         .extracting(Entry::kind, Entry::step)
         .containsExactly(tuple(ASIDE, 0L), tuple(STRAND, 0L), tuple(STEP, 1L));
@@ -66,167 +68,245 @@ class HoldTest {
   }
 
   @Test
-  void aHandlerThatHangsHoldsTheNodeUpOnlyForAWhile() {
-    holdStep(hold);
-    pass(2_300);
-    assertThat(transcript.entries()).extracting(Entry::clock).containsExactly(50_000L);
-    assertThat(recorder.settleStep(actor, hold, false)).isFalse();
-  }
-
-  @Test
-  void aPauseOfTheWholeJvmDoesNotUseUpTheWait() {
-    recorder.beat();
-    holdStep(hold);
-    pass(4_000);
-    recorder.beat();
-    pass(100);
-    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
-
-    holdStep(hold);
-    for (int beat = 0; beat < 23; beat++) {
-      recorder.beat();
+  void slowHandlersAreShippedAsTentativeAndHoldNothingBack() {
+    for (int step = 0; step < 20; step++) {
+      recorder.holdStep(new Context(), actor, "message", Stamp.NONE, 0, new Hold());
       pass(100);
     }
-    assertThat(recorder.settleStep(actor, hold, false)).as("a handler that hangs").isFalse();
-  }
-
-  @Test
-  void oneThatHangsAfterItHasStashedLeavesNoStep() {
-    holdStep(hold);
-    hold.presumeHandled(false);
-    pass(2_300);
-    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(ASIDE);
-    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
-  }
-
-  @Test
-  void aDoubtedStepIsWaitedForLongerAndCanStillGoEitherWay() {
-    for (boolean handled : List.of(true, false)) {
-      holdDoubted();
-      pass(3_000);
-      assertThat(hold.presumeHandled(handled)).isTrue();
-      pass(200);
-      assertThat(recorder.settleStep(actor, hold, handled)).isTrue();
-    }
-    assertThat(entries()).extracting(Entry::kind).containsExactly(STEP, ASIDE);
-    assertThat(transcript.notices()).isEmpty();
-  }
-
-  @Test
-  void aDoubtedStepThatOutlastsTheWaitIsALossAndNoStep() {
-    holdDoubted();
-    pass(3_800);
-    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(ASIDE);
-    assertThat(transcript.headers().get(0).notices())
-        .hasOnlyElementsOfType(Notice.Loss.class)
-        .hasSize(1);
-    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
-  }
-
-  @Test
-  void aDoubtThatIsLiftedOrThatTheNodesEndSettlesLeavesTheStep() {
-    holdDoubted();
-    hold.doubt(requireNonNull(hold.glimpse()), false);
-    pass(2_300);
-    assertThat(transcript.entries()).hasSize(1);
-    holdDoubted();
-    recorder.close();
-    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(STEP, STEP);
-    assertThat(transcript.notices()).isEmpty();
-  }
-
-  @Test
-  void aDoubtOfAnEarlierStepTouchesNoLaterOne() {
-    holdStep(hold);
-    Hold.Glimpse earlier = requireNonNull(hold.glimpse());
-    recorder.settleStep(actor, hold, true);
-    holdStep(hold);
-    hold.doubt(earlier, true);
-    pass(2_300);
-    assertThat(transcript.entries()).extracting(Entry::kind).containsExactly(STEP, STEP);
-  }
-
-  @Test
-  void theDelaysOfManySlowHandlersDoNotAddUp() {
-    for (int step = 0; step < 20; step++) {
-      holdStep(new Hold());
-      pass(300);
-    }
+    pass(SLOW_MILLIS);
     List<BatchHeader> headers = transcript.headers();
-    assertThat(micros.get() - headers.get(headers.size() - 1).watermark()).isLessThan(2_300_000);
+    assertThat(micros.get() - headers.get(headers.size() - 1).watermark()).isLessThan(100_000);
+    assertThat(transcript.entries()).hasSize(20).allMatch(entry -> entry.kind() == TENTATIVE);
+    assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void aSlowStepKeepsItsTimeAndIsConfirmedBeforeAnythingFollowsIt() {
+    holdStep();
+    pass(60_000);
+    settle(true);
+    recorder.send(context, "unnamed");
+    List<Entry> entries = entries();
+    assertThat(entries)
+        .extracting(Entry::kind, Entry::clock, Entry::actorId)
+        .containsExactly(tuple(TENTATIVE, 50_000L, "a"), tuple(CONFIRMED, micros.get(), "a"));
+    assertThat(List.of(entries.get(1).cause(), context.stampId())).containsOnly(id(0));
+    assertThat(Stamp.clock(context.stampBits())).isEqualTo(micros.get());
+    assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void nothingFollowsAStepThatIsWithdrawn() {
+    step();
+    holdStep();
+    pass(SLOW_MILLIS);
+    settle(false);
+    step();
+    assertThat(kinds()).containsExactly(STEP, TENTATIVE, WITHDRAWN, STEP);
+    assertThat(entries().get(2).cause()).isEqualTo(id(1));
+    assertThat(entries().get(3)).returns(id(0), Entry::previous).returns(2L, Entry::step);
+    assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void aHandlerThatHasStashedMayStillSend() {
+    holdStep();
+    hold.presumeHandled(actor, false);
+    pass(SLOW_MILLIS);
+    settle(true);
+    assertThat(kinds()).containsExactly(TENTATIVE, CONFIRMED);
+  }
+
+  @Test
+  void anOutcomeComesHoweverOftenThePlanHasChanged() {
+    holdStep();
+    pass(SLOW_MILLIS);
+    for (int version = 2; version < 10; version++) {
+      node.use(plan(version), false);
+      pass(200);
+    }
+    settle(true);
+    assertThat(kinds()).containsExactly(TENTATIVE, CONFIRMED);
+    assertThat(transcript.headers()).last().returns(9, BatchHeader::planVersion);
+    assertThat(losses()).isEmpty();
   }
 
   @Test
   void aHoldGivesWayToABurstAndItsSlotIsLeftAloneAfterwards() {
-    holdStep(hold);
-    ActorState busy = new ActorState(null, "b", Yard.class, () -> "");
+    holdStep();
     for (int step = 0; step < 1_000; step++) {
       recorder.step(new Context(), busy, "", Stamp.NONE, 0);
       node.flush();
     }
-    assertThat(recorder.settleStep(actor, hold, false)).isFalse();
-    assertThat(entries()).hasSize(1_001).allMatch(entry -> entry.kind() == STEP);
-    assertThat(transcript.notices()).isEmpty();
+    settle(false);
+    assertThat(kinds()).startsWith(TENTATIVE).endsWith(WITHDRAWN);
+    assertThat(kinds()).filteredOn(STEP::equals).hasSize(1_000);
+    assertThat(losses()).isEmpty();
   }
 
   @Test
-  void aBurstThatComesBeforeAnyLookIsALossAndNoStep() {
-    holdDoubted();
-    ActorState busy = new ActorState(null, "b", Yard.class, () -> "");
+  void anOutcomeHasRoomInARingThatUnnamedStepsHaveFilled() {
+    holdStep();
+    pass(SLOW_MILLIS);
     for (int step = 0; step < 1_000; step++) {
       recorder.step(new Context(), busy, "", Stamp.NONE, 0);
-      node.flush();
     }
-    assertThat(recorder.settleStep(actor, hold, false)).isTrue();
-    assertThat(entries()).hasSize(1_001).first().extracting(Entry::kind).isEqualTo(ASIDE);
-    assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
+    settle(true);
+    assertThat(kinds()).endsWith(CONFIRMED);
   }
 
   @Test
-  void whatASetUpRecordsGetsTheKindThatItEndsWith() {
-    ActorState pending = setUp(Yard.class);
-    pass(400);
-    recorder.retype(pending, Berth.class);
+  void anOutcomeWithNoRoomIsALossAndIsNotMadeUpAtTheExit() {
+    holdStep();
+    pass(SLOW_MILLIS);
+    Context other = new Context();
+    recorder.step(other, busy, "", Stamp.NONE, 0);
+    for (int send = 0; send < 1_000; send++) {
+      recorder.send(other, new Audit(send));
+    }
+    settle(true);
+    node.flush();
+    recorder.send(context, new Audit(0));
+    recorder.close();
+    assertThat(kinds()).noneMatch(RecordKind::isOutcome);
+    assertThat(entries())
+        .last()
+        .returns(Stamp.UNKNOWN, Entry::previous)
+        .returns(Stamp.UNKNOWN, Entry::cause);
+    assertThat(losses()).anyMatch(loss -> loss.reason().contains("slow handler"));
+  }
+
+  @Test
+  void aCleanExitDecidesEachStepAsItStands() {
+    holdStep();
+    Hold stashing = new Hold();
+    recorder.holdStep(new Context(), busy, "message", Stamp.NONE, 0, stashing);
+    pass(SLOW_MILLIS);
+    stashing.presumeHandled(busy, false);
+    recorder.close();
+    assertThat(entries())
+        .filteredOn(entry -> entry.kind().isOutcome())
+        .extracting(Entry::kind, Entry::cause)
+        .containsExactly(tuple(CONFIRMED, id(0)), tuple(WITHDRAWN, id(1)));
+    assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void eachStepHasOneOutcomeWhoeverWinsTheRaceForIt() throws InterruptedException {
+    List<Boolean> handled = new Random(1).ints(20_000, 0, 2).mapToObj(bit -> bit == 1).toList();
+    AtomicLong drains = new AtomicLong();
+    Thread handler = new Thread(() -> handleAll(handled, drains));
+    handler.start();
+    while (handler.isAlive()) {
+      micros.addAndGet(SLOW_MILLIS * 1000L);
+      node.flushWholeSlices();
+      drains.incrementAndGet();
+      LockSupport.parkNanos(1);
+    }
+    handler.join();
+
+    List<Boolean> shipped = new ArrayList<>();
+    long open = Stamp.NONE;
+    for (Entry entry : entries()) {
+      assertThat(entry.kind().isOutcome() ? entry.cause() : Stamp.NONE).isEqualTo(open);
+      open = entry.kind() == TENTATIVE ? entry.id() : Stamp.NONE;
+      if (entry.kind() != TENTATIVE) {
+        shipped.add(entry.kind() == STEP || entry.kind() == CONFIRMED);
+      }
+    }
+    assertThat(shipped).isEqualTo(handled);
+    assertThat(kinds()).contains(STEP, ASIDE, CONFIRMED, WITHDRAWN);
+  }
+
+  /** Now and then it waits for the sender, so that the ring never fills. */
+  private void handleAll(List<Boolean> handled, AtomicLong drains) {
+    for (int step = 0; step < handled.size(); step++) {
+      holdStep();
+      for (long until = step % 16 == 0 ? drains.get() + 2 : 0; drains.get() < until; ) {
+        LockSupport.parkNanos(1);
+      }
+      for (int spin = step % 97; spin > 0; spin--) {
+        Thread.onSpinWait();
+      }
+      settle(handled.get(step));
+    }
+  }
+
+  @Test
+  void whatAQuickSetUpRecordsGetsItsKindInTheRing() {
+    recorder.retype(setUp(Yard.class), Berth.class);
     assertThat(entries())
         .filteredOn(entry -> entry.role().nature() != Role.Nature.THREAD)
-        .extracting(Entry::kind, entry -> entry.role().kind(), entry -> entry.fields().get("id"))
-        .containsExactly(tuple(START, "Berth", null), tuple(SEND, "Berth", 7L));
-    assertThat(transcript.notices()).isEmpty();
+        .extracting(Entry::kind, entry -> entry.role().kinds(), entry -> entry.fields().get("id"))
+        .containsExactly(tuple(START, List.of("Berth"), null), tuple(SEND, List.of("Berth"), 7L));
+    assertThat(entries()).noneMatch(entry -> entry.role().provisional());
   }
 
   @Test
-  void aKindThatIsStillUnknownWhenTheSenderGoesOnIsALossInThatVeryBatch() {
-    setUp(Object.class);
-    pass(2_300);
-    assertThat(transcript.headers().get(0).notices())
-        .hasOnlyElementsOfType(Notice.Loss.class)
-        .hasSize(1);
+  void aSlowSetUpGivesItsKindByAnOutcomeWhateverWasPresumed() {
+    for (Class<?> presumed : List.of(Berth.class, Yard.class, Object.class)) {
+      int at = entries().size();
+      ActorState pending = setUp(presumed);
+      pass(SLOW_MILLIS);
+      assertThat(transcript.entries().subList(at, at + 2))
+          .allMatch(entry -> entry.role().provisional() && entry.role().kinds().contains("Berth"))
+          .last()
+          .returns(7L, send -> send.fields().get("id"));
+      recorder.retype(pending, Berth.class);
+      assertThat(entries().stream().skip(at + 2L))
+          .extracting(Entry::kind, Entry::cause, entry -> entry.role().kinds())
+          .containsExactly(
+              tuple(CONFIRMED, id(at), List.of("Berth")),
+              tuple(CONFIRMED, id(at + 1), List.of("Berth")));
+    }
+    assertThat(losses()).isEmpty();
   }
 
   @Test
-  void soIsOneThatASetUpHasThrownWithout() {
-    recorder.releaseEarly(setUp(Object.class));
-    node.flush();
-    assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
+  void aSlowSetUpThatThrowsKeepsItsPresumedKindAndSoDoItsContinuations() {
+    ActorState pending = setUp(Yard.class);
+    pass(SLOW_MILLIS);
+    recorder.releaseEarly(pending);
+    recorder.strand(new Context(), pending, BuiltIn.TIMER, Stamp.NONE, 0);
+    pass(SLOW_MILLIS);
+    assertThat(entries().stream().skip(2))
+        .allMatch(entry -> entry.role().kinds().equals(List.of("Yard")))
+        .extracting(Entry::kind)
+        .containsExactly(CONFIRMED, CONFIRMED, STRAND);
+    assertThat(losses()).isEmpty();
+
+    recorder.retype(pending, Berth.class);
+    assertThat(losses()).as("once a later set-up shows that it was wrong").hasSize(1);
   }
 
   @Test
-  void aSlowSetUpIsALossOnlyIfItsPresumedKindWasWrong() {
-    ActorState right = setUp(Berth.class);
-    ActorState wrong = setUp(Yard.class);
-    pass(2_300);
-    recorder.retype(right, Berth.class);
-    node.flush();
-    assertThat(transcript.notices()).isEmpty();
-    recorder.retype(wrong, Berth.class);
-    node.flush();
-    assertThat(transcript.notices()).hasOnlyElementsOfType(Notice.Loss.class).hasSize(1);
+  void aSetUpThatThrowsWithNoKindIsALoss() {
+    for (int millis : List.of(0, SLOW_MILLIS)) {
+      long began = micros.addAndGet(1);
+      ActorState pending = setUp(Object.class);
+      pass(millis);
+      recorder.releaseEarly(pending);
+      assertThat(losses()).last().matches(loss -> loss.from() <= began && loss.to() >= began);
+    }
+    assertThat(losses()).hasSize(2);
+  }
+
+  @Test
+  void aStartIsDecidedOnceItsClassIsKnownThoughItsConstructorHangs() {
+    recorder.canPersist();
+    ActorState starting = new ActorState(null, "s", Yard.class, () -> "");
+    starting.awaitType();
+    recorder.openStart(context, starting, Stamp.NONE, 0);
+    starting.ruleOutPersistence();
+    recorder.retype(starting, Yard.class);
+    assertThat(entries()).singleElement().matches(start -> !start.role().provisional());
   }
 
   @Test
   void anActorThatTurnsOutPersistentHasOneStartUnlessThatHasLeft() {
-    for (int millis : List.of(400, 2_300)) {
-      ActorState starting = new ActorState(null, "after " + millis, Berth.class, () -> "");
+    recorder.canPersist();
+    for (int millis : List.of(1_500, 2_300)) {
+      ActorState starting = new ActorState(null, "after " + millis, Yard.class, () -> "");
       recorder.openStart(context, starting, Stamp.NONE, 0);
       pass(millis);
       starting.makePersistent(5);
@@ -235,7 +315,15 @@ class HoldTest {
     assertThat(entries())
         .filteredOn(entry -> entry.kind() == START)
         .extracting(Entry::actorId, Entry::identity)
-        .containsExactly(tuple("after 400", 5L), tuple("after 2300", 0L), tuple("after 2300", 5L));
+        .containsExactly(tuple("after 1500", 5L), tuple("after 2300", 0L), tuple("after 2300", 5L));
+  }
+
+  private static CapturePlan plan(int version) {
+    return RecorderTest.plan(
+        version,
+        List.of(),
+        new Capture(EventKind.SEND, "Berth", "Audit", List.of("id")),
+        new Capture(EventKind.START, "Yard", null, List.of()));
   }
 
   private ActorState setUp(Class<?> presumed) {
@@ -246,14 +334,16 @@ class HoldTest {
     return pending;
   }
 
-  private void holdDoubted() {
-    recorder.holdStep(context, actor, "message", Stamp.NONE, 0, hold, true);
+  private void step() {
+    recorder.step(context, actor, "other", Stamp.NONE, 0);
   }
 
-  /** A step whose handler has been looked at, and is not expected to stash. */
-  private void holdStep(Hold with) {
-    recorder.holdStep(context, actor, "message", Stamp.NONE, 0, with, true);
-    with.doubt(requireNonNull(with.glimpse()), false);
+  private void holdStep() {
+    recorder.holdStep(context, actor, "message", Stamp.NONE, 0, hold);
+  }
+
+  private void settle(boolean handled) {
+    recorder.settleStep(context, actor, hold, handled);
   }
 
   private void pass(int millis) {
@@ -267,5 +357,21 @@ class HoldTest {
   private List<Entry> entries() {
     node.flush();
     return transcript.entries();
+  }
+
+  private List<RecordKind> kinds() {
+    return entries().stream().map(Entry::kind).toList();
+  }
+
+  private static long id(int seq) {
+    return Stamp.record(1, seq);
+  }
+
+  private List<Notice.Loss> losses() {
+    node.flush();
+    return transcript.notices().stream()
+        .filter(Notice.Loss.class::isInstance)
+        .map(Notice.Loss.class::cast)
+        .toList();
   }
 }

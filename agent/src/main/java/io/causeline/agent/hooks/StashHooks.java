@@ -21,6 +21,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.Signature;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.BuiltIn;
@@ -35,11 +36,14 @@ public final class StashHooks {
   /** The same envelope comes back through the mailbox, so unstashing needs no hook. */
   @Hook(in = "actor.StashSupport", method = "stash", probed = Probed.CLASSIC)
   public static final class ClassicStash {
-    @OnMethodExit
-    public static void exit(@This Object stash) {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object stash, @Thrown @Nullable Throwable full) {
       Activation activation = Frames.current().top().activation();
-      if (activation != null) {
+      if (activation != null && full == null) {
         activation.stashCurrent((Carrier) Reflect.call(stash, "context", "currentMessage"));
+      } else if (activation != null && !Framework.isA(stash.getClass(), "actor.Actor")) {
+        // Persistence's own stash is full, so no handler gets the message.
+        activation.awaitHandler(true);
       }
     }
   }

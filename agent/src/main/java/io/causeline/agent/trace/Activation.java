@@ -117,21 +117,18 @@ public final class Activation {
       if (inStep) {
         frame.send(Objects.requireNonNull(frame.payload), place);
       }
-    } else if (opening.presumeHandled(false)) {
+    } else {
+      opening.presumeHandled(false);
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
-    } else {
-      // Its step has been shipped. It will go on with that step, so as to be received only once.
-      withdraw();
-      mark(place);
-      place.causelineCarry(place.causelineRecord(), place.causelineTick(), frame.payload);
     }
   }
 
   /** Withdraws the step if its message is dropped unhandled, and says whether it did. */
   public boolean drop(Object message) {
-    boolean dropped = mayBeNoStep() && isCurrent(Messages.unwrap(message));
+    Object content = Messages.unwrap(message);
+    boolean dropped = mayBeNoStep() && (isCurrent(content) || standsForCurrent(content));
     if (dropped) {
       enterBetweenSteps();
     }
@@ -173,8 +170,8 @@ public final class Activation {
   /** Puts the actor after a send, which is no cause of what it goes on to do. */
   void follow(long sent, long tick) {
     if (!Stamps.hasNoPast(sent, tick)) {
-      if (owed == Owed.START) {
-        start();
+      if (owed == Owed.START || owed == Owed.STEP) {
+        open();
       }
       Context context = frame.context;
       long record = sent == Stamp.NONE ? Stamp.UNKNOWN : sent;
@@ -297,8 +294,8 @@ public final class Activation {
       owed = Owed.NOTHING;
       markJournal(JournalMark.RECOVERED);
     } else if (owed == Owed.STEP && awaitsHandler && stashed == null) {
-      // Persistence has discarded the command.
-      enterBetweenSteps();
+      // Persistence has discarded the command, which causes its reply or failure.
+      enterForMessage();
     } else if (owed == Owed.STEP) {
       recordStep();
     } else {
@@ -314,11 +311,6 @@ public final class Activation {
     Object message = node.causelineMessage();
     if (frame.payload == null || Messages.kindOf(frame.payload) == Kind.INTERNAL) {
       enterBetweenSteps();
-    } else if (Stamp.index(frame.tick) == Stamp.OWN) {
-      Node.recorder().loss("a message was unstashed whose step had been recorded too soon");
-      goOnFrom(frame, BuiltIn.SIGNAL);
-      delivered = message;
-      inStep = true;
     } else {
       beginStep(frame.payload, message);
     }
@@ -440,14 +432,11 @@ public final class Activation {
     return owed == Owed.STEP && stashed == null && !awaitsHandler;
   }
 
-  /** Takes back a step that is owed. If it is too late for that, the actor has reached it. */
+  /** Takes back a step that is owed. */
   private void withdraw() {
     if (owed == Owed.STEP) {
-      boolean inTime = opening.withdrawStep();
+      opening.withdrawStep();
       owed = Owed.NOTHING;
-      if (!inTime) {
-        reached();
-      }
     }
   }
 

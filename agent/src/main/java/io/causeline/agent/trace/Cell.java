@@ -35,10 +35,15 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   private static final List<String> STREAM_KEEPERS =
       List.of("stream.impl.StreamSupervisor", "stream.impl.MaterializerGuardian");
 
-  private record Traits(Role role, boolean stashes) {}
+  private static final List<String> PERSISTENT =
+      List.of(
+          "persistence.Eventsourced",
+          "persistence.typed.javadsl.EventSourcedBehavior",
+          "persistence.typed.state.javadsl.DurableStateBehavior");
 
-  private static final ClassFacts<Traits> TRAITS =
-      ClassFacts.from(type -> new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport")));
+  private record Traits(Role role, boolean stashes, boolean persists) {}
+
+  private static final ClassFacts<Traits> TRAITS = ClassFacts.from(Cell::traitsOf);
 
   private final Object self;
 
@@ -178,10 +183,10 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   public synchronized void identify(Class<?> type) {
     Traits traits = TRAITS.get(type);
     if (role == Role.UNIDENTIFIED) {
-      mayStash |= traits.stashes();
+      learn(traits);
       become(traits.role(), Authors.named(type));
     } else if (isTypePending() && !typed) {
-      mayStash |= traits.stashes();
+      learn(traits);
       Node.recorder().retype(this, Authors.named(type));
     }
   }
@@ -197,7 +202,6 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     awaitType();
     Class<?> author = Authors.of(behavior);
     if (author != null) {
-      mayStash |= Stashers.mayMakeStash(author);
       become(TRAITS.get(author).role(), author);
     } else {
       become(isUsers() ? Role.APPLICATION : Role.RELAY, behavior.getClass());
@@ -226,8 +230,15 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   public synchronized void refine(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
       firstBehavior = null;
-      mayStash |= Stashers.mayMakeStash(type);
+      learn(TRAITS.get(type));
       Node.recorder().retype(this, Authors.named(type));
+    }
+  }
+
+  private void learn(Traits traits) {
+    mayStash |= traits.stashes();
+    if (!traits.persists()) {
+      ruleOutPersistence();
     }
   }
 
@@ -298,6 +309,11 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   private static String decode(Object pathElement) {
     return URLDecoder.decode((String) pathElement, StandardCharsets.UTF_8);
+  }
+
+  private static Traits traitsOf(Class<?> type) {
+    boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
+    return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists);
   }
 
   private static Role roleOf(Class<?> type) {

@@ -27,8 +27,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Reads a typed set-up's code for the {@code AbstractBehavior} that it is going to make. That is
- * the kind of a set-up that throws first, or that takes too long for its records to be held. The
- * recorder owns up if a forecast proves wrong.
+ * the kind of a set-up that throws first, or that the JVM's exit cuts short. The recorder owns up
+ * if a forecast proves wrong.
  */
 final class Forecast {
   private static final int METHODS_MAX = 64;

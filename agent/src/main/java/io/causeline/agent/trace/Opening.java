@@ -9,15 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The record with which a frame's start or step begins, while it is not known what it should say.
- * If its time may matter, it is written at once and {@linkplain Hold held}. Otherwise it is a
- * {@link Debt}, which holds up no other record.
+ * If its time may matter, it is written at once under a {@link Hold}, and decided later. Otherwise
+ * it is a {@link Debt}, which leaves no record if the message is stashed.
  */
 final class Opening {
   private final Frame frame;
   private final Debt debt = new Debt(this);
   private final Hold hold = new Hold();
   private boolean held;
-  private boolean watched;
 
   /** The message of a step that is a debt, with its fields as they were when it began. */
   private @Nullable Object asReceived;
@@ -58,31 +57,24 @@ final class Opening {
     // Any typed actor may make a stash in the very step that fills it.
     held = cell.mayStash ? Node.recorder().watchesBeginning(cell, payload()) : cell.typed;
     if (held) {
-      if (!watched) {
-        watched = true;
-        SlowHandlers.watch(this);
-      }
       prepareStep(frame.context);
-      Node.recorder()
-          .holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold, cell.mayStash);
+      Node.recorder().holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold);
     } else if (cell.mayStash) {
       asReceived = Node.recorder().snapshot(frame.context, cell, payload());
       debt.incur();
     }
   }
 
-  /** Says how the step stands, in case the handler takes long. False if it took too long. */
-  boolean presumeHandled(boolean handled) {
-    return !held || hold.presumeHandled(handled);
+  /** Says how the step stands, in case the JVM exits before its handler ends. */
+  void presumeHandled(boolean handled) {
+    if (held) {
+      hold.presumeHandled(cell(), handled);
+    }
   }
 
   void confirmStep() {
-    boolean wasHeld = held;
-    held = false;
-    if (wasHeld && Node.recorder().settleStep(cell(), hold, true)) {
-      return;
-    } else if (wasHeld && Node.recorder().watchesBeginning(cell(), payload())) {
-      Node.recorder().lateStep(frame.context, cell(), payload(), frame.record, frame.tick);
+    if (held) {
+      settleHeld(true);
     } else {
       debt.beginPaying();
       writeStep(frame.context);
@@ -90,32 +82,25 @@ final class Opening {
     }
   }
 
-  /** Takes back the step, whose message was not handled. False if it has been shipped as one. */
-  boolean withdrawStep() {
-    boolean inTime = !held || Node.recorder().settleStep(cell(), hold, false);
-    if (!inTime) {
-      Node.recorder().loss("a handler took long, and then stashed or dropped its message");
-      SlowHandlers.noteUnforeseen(handler());
+  /** Takes back the step, whose message was not handled. */
+  void withdrawStep() {
+    if (held) {
+      settleHeld(false);
     }
     forget();
-    return inTime;
   }
 
-  Hold hold() {
-    return hold;
-  }
-
-  /** The classes of the actor and of its message. Another thread may get a stale answer. */
-  String handler() {
-    Cell cell = frame.cell;
-    Object payload = frame.payload;
-    return cell == null || payload == null
-        ? ""
-        : cell.typeName() + " " + payload.getClass().getName();
+  private void settleHeld(boolean handled) {
+    Node.recorder().settleStep(frame.context, cell(), hold, handled);
+    held = false;
   }
 
   void forget() {
-    held = false;
+    if (held) {
+      // Only an error in a hook leaves a step unsettled.
+      held = false;
+      hold.abandonStep(cell());
+    }
     asReceived = null;
     debt.cancel();
   }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Supertypes;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ final class Pipes extends AnalyzerAdapter {
   private static Stream<String> resultsOf(Source call, @Nullable ClassLoader loader) {
     try {
       Class<?> owner = Class.forName(call.owner.replace('/', '.'), false, loader);
-      return HandlersCode.ancestors(owner)
+      return Supertypes.of(owner).stream()
           .flatMap(type -> Stream.of(type.getDeclaredMethods()))
           .filter(it -> it.getName().equals(call.name))
           .filter(it -> Type.getMethodDescriptor(it).equals(call.desc))

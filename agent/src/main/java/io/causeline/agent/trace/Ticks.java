@@ -22,7 +22,6 @@ public final class Ticks {
       return;
     }
     Sender.daemon(Ticks::count, "causeline-ticks").start();
-    SlowHandlers.start();
   }
 
   static int now() {
@@ -41,7 +40,6 @@ public final class Ticks {
     for (int next = 1; ; next++) {
       try {
         Thread.sleep(TICK_MILLIS);
-        Node.recorder().beat();
       } catch (InterruptedException byTheApplication) {
         // An early tick does no harm.
       } catch (OutOfMemoryError theApplicationsTrouble) {

@@ -2,6 +2,8 @@ package io.causeline.agent.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import org.apache.pekko.actor.ActorRef;
@@ -42,18 +44,20 @@ class SendsTest {
   }
 
   @Test
-  void whatIsPipedFromAnotherClasssMethodIsAMessage() {
+  void whatIsPipedFromAnotherClasssMethodIsAMessage() throws IOException {
     assertThat(isMessage(Saved.class)).isTrue();
     assertThat(isMessage(Loaded.class)).isTrue();
   }
 
   @Test
-  void aResultThatIsChangedOrNotPipedIsNone() {
+  void aResultThatIsChangedOrNotPipedIsNone() throws IOException {
     assertThat(isMessage(Phase.class)).isFalse();
   }
 
-  private static boolean isMessage(Class<?> type) {
-    return new Sends()
-        .usesAsMessage(ClassFiles.of(Piper.class), Set.of(type.getName()), type.getClassLoader());
+  private static boolean isMessage(Class<?> type) throws IOException {
+    try (InputStream file = Piper.class.getResourceAsStream("SendsTest$Piper.class")) {
+      return new Sends()
+          .usesAsMessage(file.readAllBytes(), Set.of(type.getName()), type.getClassLoader());
+    }
   }
 }
