@@ -5,6 +5,7 @@ import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
@@ -245,6 +246,17 @@ final class Catalog {
         mark.newShape(),
         new FieldPath[0],
         new boolean[] {idScheme != 0, false, false});
+  }
+
+  /** A query cannot tell what kind of actor wrote an event, so that holds for its id too. */
+  Reading reading(RoleReader role, Marked message) {
+    Shape shape = message.mark.newShape();
+    boolean[] hashed = new boolean[shape.fields().size()];
+    for (int i = 0; i < hashed.length; i++) {
+      boolean fromId = List.of("state", "position", "place").contains(shape.fields().get(i));
+      hashed[i] = message.ofJournal && fromId && idScheme != 0;
+    }
+    return new Reading(role, message.mark == Mark.WRITE, shape, new FieldPath[0], hashed);
   }
 
   Shape nameOnly(Class<?> type) {

@@ -47,6 +47,11 @@ public final class Context {
     return current().actor != null && current().onStrand;
   }
 
+  /** Whether the thread runs a method that a rule names, to read a field. */
+  public boolean isReadingFields() {
+    return payload.inUse;
+  }
+
   /** Whether this is the latest record of what the thread is doing. */
   public boolean isAt(long record) {
     return current().latest == record;

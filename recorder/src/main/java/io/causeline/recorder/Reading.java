@@ -26,7 +26,7 @@ final class Reading {
    * Describes a reading.
    *
    * @param watched whether some rule names the event
-   * @param fields one for each of the shape's fields; none for a {@link JournalState}
+   * @param fields one for each of the shape's fields; none for a built-in message
    * @param hashed for each field, whether it leaves only as a keyed hash
    */
   Reading(
@@ -115,6 +115,8 @@ final class Reading {
       into.putWords(early.words);
     } else if (fields.length > 0) {
       packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
+    } else if (message instanceof Marked marked) {
+      marked.pack(into, role.catalog.noRules);
     }
   }
 

@@ -192,6 +192,10 @@ public final class Recorder implements AutoCloseable {
     scribe.mark(context, entered(context), mark, state);
   }
 
+  public CrossingRecorder crossings() {
+    return new CrossingRecorder(this, scribe);
+  }
+
   /** Gives named sends and failures their source lines. Call it before anything is recorded. */
   public void locateWith(Locator locator) {
     scribe.locator = locator;
@@ -413,7 +417,7 @@ public final class Recorder implements AutoCloseable {
     return activity;
   }
 
-  private static Activity enterStrand(Context context, ActorState owner) {
+  static Activity enterStrand(Context context, ActorState owner) {
     Activity activity = enter(context, owner);
     activity.onStrand = true;
     activity.latest = Stamp.NONE;
@@ -421,7 +425,7 @@ public final class Recorder implements AutoCloseable {
     return activity;
   }
 
-  private Activity entered(Context context) {
+  Activity entered(Context context) {
     Activity activity = context.current();
     if (activity.actor == null) {
       throw new IllegalStateException("nothing is entered");
@@ -466,7 +470,7 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  private ActorState thread(String name) {
+  ActorState thread(String name) {
     int slot = name.hashCode() & (threads.length() - 1);
     ActorState known = threads.get(slot);
     if (known == null || !known.id.equals(name)) {

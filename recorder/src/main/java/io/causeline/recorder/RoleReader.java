@@ -4,6 +4,7 @@ import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,6 +35,7 @@ final class RoleReader {
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
   private final @Nullable Reading[] marks = new Reading[JournalMark.values().length];
+  private final @Nullable Reading[] marked = new Reading[2 * Mark.values().length];
   private final Reading spawned;
   private final Reading started;
   private final Reading stopped;
@@ -90,6 +92,17 @@ final class RoleReader {
     return known;
   }
 
+  @DontInline
+  Reading mark(Marked message) {
+    int at = 2 * message.mark.ordinal() + (message.ofJournal ? 1 : 0);
+    Reading known = marked[at];
+    if (known == null) {
+      known = catalog.reading(this, message);
+      marked[at] = known;
+    }
+    return known;
+  }
+
   Reading start(boolean bySpawn) {
     return bySpawn ? spawned : started;
   }
@@ -111,6 +124,9 @@ final class RoleReader {
 
   /** An aside is no event of a rule's, whatever its message. */
   Reading aside(@Nullable Object message) {
+    if (message instanceof Marked withFields) {
+      return mark(withFields);
+    }
     return message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : bare;
   }
 
@@ -119,7 +135,12 @@ final class RoleReader {
       return builtIns[builtIn.ordinal()];
     }
     Reading known = table.get(message.getClass());
-    return known != null ? known : learn(table, event, message.getClass());
+    if (known != null) {
+      return known;
+    }
+    return message instanceof Marked withFields
+        ? mark(withFields)
+        : learn(table, event, message.getClass());
   }
 
   @DontInline

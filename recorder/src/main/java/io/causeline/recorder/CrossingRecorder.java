@@ -1,0 +1,164 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what carries order between services: journals' queries, Kafka and calls. Unless a method
+ * says otherwise, the thread must have entered a step or a strand. Each write and read leaves the
+ * stamp of its own record in the context.
+ */
+public final class CrossingRecorder {
+  private static final Marked OUTSIDE = new Numbers(Mark.OUTSIDE, false);
+
+  private final Recorder recorder;
+  private final Scribe scribe;
+
+  CrossingRecorder(Recorder recorder, Scribe scribe) {
+    this.recorder = recorder;
+    this.scribe = scribe;
+  }
+
+  /** Call it before any byte can leave. On a thread that has entered nothing, it is a root. */
+  public void write(
+      Context context, Transport transport, @Nullable String place, long requestClock) {
+    recorder.send(context, new Write(transport, place, requestClock));
+  }
+
+  /**
+   * Puts what follows after a read.
+   *
+   * @param traced whether the read is known to cause what follows
+   */
+  public void read(Context context, Read read, boolean traced) {
+    read(context, read, traced, Stamp.NONE, 0);
+  }
+
+  /** The same for a read that came with this stamp. */
+  public void read(Context context, Read read, boolean traced, long id, long bits) {
+    Activity activity = recorder.entered(context);
+    scribe.take(context, activity, RecordKind.JOIN, new Taken(read, traced), id, bits);
+    leaveStamp(context, activity);
+  }
+
+  /** Enters a new strand of a thread, which a read causes. The stamp is 0 unless one came. */
+  public void readOnNewStrand(Context context, String thread, Read read, long id, long bits) {
+    Activity activity = Recorder.enterStrand(context, recorder.thread(thread));
+    scribe.record(context, activity, RecordKind.STRAND, new Taken(read, true), id, bits);
+    leaveStamp(context, activity);
+  }
+
+  /** Records that something has come in that may bring order from outside, by no crossing. */
+  public void outside(Context context) {
+    scribe.take(context, recorder.entered(context), RecordKind.WAIT, OUTSIDE, Stamp.NONE, 0);
+  }
+
+  /** Says where the write with this stamp went. Does not change what the thread is doing. */
+  public void placed(
+      Context context, long id, long bits, long position, long proof, WriteOutcome outcome) {
+    if (!Stamp.isRecord(id)) {
+      return;
+    }
+    Marked placed =
+        new Numbers(Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits));
+    context.push();
+    try {
+      Activity activity =
+          Recorder.enterStrand(context, recorder.thread(Thread.currentThread().getName()));
+      scribe.record(context, activity, RecordKind.STRAND, placed, id, bits);
+    } finally {
+      context.pop();
+    }
+  }
+
+  /** Records that the running actor is about to write an event, which it will have confirmed. */
+  public void awaitedWriting(Context context, JournalState event) {
+    scribe.ties.hostEntity();
+    aside(context, new Numbers(Mark.AWAITED_WRITING, true, event.state(), event.writer(), 0));
+  }
+
+  /** Says what became of such a write. Call it directly after the event's {@code persists}. */
+  public void confirmed(
+      Context context, JournalState event, WriteOutcome outcome, long writeClock) {
+    long[] values = {event.state(), event.writer(), outcome.ordinal(), writeClock};
+    aside(context, new Numbers(Mark.CONFIRMED, true, values));
+  }
+
+  private void aside(Context context, Marked message) {
+    Activity activity = recorder.entered(context);
+    long head = activity.head;
+    int generation = activity.generation;
+    long bits = Stamp.tick(activity.clock, Stamp.OWN);
+    scribe.take(context, activity, RecordKind.ASIDE, message, head, bits);
+    if (activity.generation == generation) {
+      activity.head = head;
+    }
+    leaveStamp(context, activity);
+  }
+
+  private static void leaveStamp(Context context, Activity activity) {
+    context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
+  }
+
+  private static final class Write extends Marked {
+    private final Transport transport;
+    private final @Nullable String place;
+    private final long requestClock;
+
+    Write(Transport transport, @Nullable String place, long requestClock) {
+      super(Mark.WRITE, false);
+      this.transport = transport;
+      this.place = place;
+      this.requestClock = requestClock;
+    }
+
+    @Override
+    void pack(Payload into, boolean idsWithheld) {
+      into.putWhole(transport.ordinal());
+      into.put(place);
+      into.putWhole(requestClock);
+    }
+  }
+
+  private static final class Taken extends Marked {
+    private final Read read;
+
+    Taken(Read read, boolean traced) {
+      super(traced ? Mark.READ : Mark.READ_UNTRACED, read.transport() == Transport.JOURNAL);
+      this.read = read;
+    }
+
+    @Override
+    void pack(Payload into, boolean idsWithheld) {
+      boolean withheld = ofJournal && idsWithheld;
+      into.putWhole(withheld ? 0 : read.position());
+      into.putWhole(read.proof());
+      into.putWhole(read.transport().ordinal());
+      into.put(withheld ? null : read.place());
+      into.putWhole(read.partition());
+      into.putWhole(read.offset());
+      into.putWhole(read.age());
+      into.putWhole(read.requestClock());
+    }
+  }
+
+  private static final class Numbers extends Marked {
+    private final long[] values;
+
+    Numbers(Mark mark, boolean ofJournal, long... values) {
+      super(mark, ofJournal);
+      this.values = values;
+    }
+
+    @Override
+    void pack(Payload into, boolean idsWithheld) {
+      for (long value : values) {
+        into.putWhole(value);
+      }
+    }
+  }
+}

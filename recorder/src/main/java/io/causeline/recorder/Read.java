@@ -1,0 +1,31 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a {@link io.causeline.wire.Mark#READ}. A number that is unknown is 0.
+ *
+ * @param place a topic, a persistence id or a host
+ * @param offset a record's offset, or an event's sequence number
+ * @param age milliseconds since the write, by the store's clock
+ * @param requestClock for a response, the clock of its request's write
+ */
+public record Read(
+    Transport transport,
+    @Nullable String place,
+    long position,
+    long proof,
+    int partition,
+    long offset,
+    long age,
+    long requestClock) {
+  /** A request or a response, which has no position. */
+  public static Read ofCall(Transport transport, @Nullable String host, long requestClock) {
+    return new Read(transport, host, 0, 0, 0, 0, 0, requestClock);
+  }
+
+  public Read withAge(long millis) {
+    return new Read(transport, place, position, proof, partition, offset, millis, requestClock);
+  }
+}
