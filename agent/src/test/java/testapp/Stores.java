@@ -22,7 +22,7 @@ public final class Stores {
   private Stores() {}
 
   /** Rejects an event that is an exception, and waits for one that is a future. */
-  public static final class Journal extends AsyncWriteJournal {
+  public static class Journal extends AsyncWriteJournal {
     @Override
     public Future<Iterable<Optional<Exception>>> doAsyncWriteMessages(
         Iterable<AtomicWrite> writes) {

@@ -15,6 +15,8 @@ public final class AllHooks {
           MessageHooks.class,
           StashHooks.class,
           PersistenceHooks.class,
+          QueryHooks.class,
+          KafkaHooks.class,
           TimerHooks.class,
           ScalaFutureHooks.class,
           StageHooks.class,

@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.JournalState;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.WriteOutcome;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,6 @@ final class JournalPlace {
 
   private static final String SNAPSHOT_LOADED = "persistence.SnapshotProtocol$LoadSnapshotResult";
 
-  /** A journal that gives an earlier timestamp does not count milliseconds since 1970. */
-  private static final long DATES_BEGIN = 1_000_000_000_000L;
-
   private final long id;
   private final long store;
 
@@ -37,6 +35,7 @@ final class JournalPlace {
   private long writtenAt;
 
   private boolean recovering = true;
+  private @Nullable AwaitedWrites awaited;
 
   /** The last that it loaded or saved. The store's thread sets it too. */
   private volatile @Nullable Snapshot snapshot;
@@ -49,8 +48,17 @@ final class JournalPlace {
    * out, and it only says whose writer a recovery may borrow.
    */
   JournalPlace(String persistenceId, boolean ofState, long store) {
-    id = Keys.combine(Keys.code(ofState ? "state" : "events"), Keys.code(persistenceId));
+    id = idCode(persistenceId, ofState);
     this.store = store;
+  }
+
+  /** The code by which a query names the event that it reads, as the writer's mark does. */
+  static long positionOfEvent(String persistenceId, long sequenceNumber) {
+    return Keys.combine(idCode(persistenceId, false), Keys.code(sequenceNumber));
+  }
+
+  private static long idCode(String persistenceId, boolean ofState) {
+    return Keys.combine(Keys.code(ofState ? "state" : "events"), Keys.code(persistenceId));
   }
 
   /** Takes a journal's or snapshot store's reply. Returns whether it has recovered more by it. */
@@ -109,11 +117,44 @@ final class JournalPlace {
     return moveTo(revision, ownWriter);
   }
 
-  /** Notes an event that it is about to write. A number is used again after a rejection. */
-  void write(Object event) {
+  /**
+   * Records an event that it is about to write. A number is used again after a rejection.
+   *
+   * @param named whether a rule names its {@code persists}
+   */
+  void write(Frame frame, Object event, boolean named) {
     number = numberOf(event);
     writer = writerOf(event);
     isAtSnapshot = false;
+    if (named && awaited == null) {
+      awaited = new AwaitedWrites();
+    }
+    if (awaited == null) {
+      frame.activation.markJournal(JournalMark.WRITING);
+    } else {
+      awaited.add(frame, number, state());
+    }
+  }
+
+  boolean isWriterOf(Object event) {
+    return writer == writerOf(event);
+  }
+
+  long lastNumber() {
+    return number;
+  }
+
+  /** Records what became of the awaited events up to this number. */
+  void settleThrough(Frame frame, long sequenceNumber, WriteOutcome outcome) {
+    if (awaited != null) {
+      awaited.settleThrough(frame, sequenceNumber, outcome);
+      awaited = awaited.isEmpty() ? null : awaited;
+    }
+  }
+
+  /** Records that it will hear of none of its writes any more. */
+  void leaveWrites(Frame frame) {
+    settleThrough(frame, Long.MAX_VALUE, WriteOutcome.UNKNOWN);
   }
 
   /** Notes, on the store's thread, that it is about to save a snapshot. Returns that state. */
@@ -139,6 +180,9 @@ final class JournalPlace {
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
   void mark(Frame frame, JournalMark mark) {
+    if (mark == JournalMark.LEAVING) {
+      leaveWrites(frame);
+    }
     Snapshot last = snapshot;
     if (last != null && (mark == JournalMark.LEAVING ? last.number == number : isAtSnapshot)) {
       mark(frame, mark, last.state, last.savedAt);
@@ -149,8 +193,7 @@ final class JournalPlace {
   }
 
   private static void mark(Frame frame, JournalMark mark, JournalState at, long writtenAt) {
-    boolean isDated = mark == JournalMark.RECOVERED && writtenAt > DATES_BEGIN;
-    long age = isDated ? Math.max(1, System.currentTimeMillis() - writtenAt) : 0;
+    long age = mark == JournalMark.RECOVERED ? Element.ageOf(writtenAt) : 0;
     Node.recorder().journal(frame.context, mark, new JournalState(at.state(), at.writer(), age));
   }
 
@@ -170,12 +213,15 @@ final class JournalPlace {
     return (int) Keys.combine(store, state) & (WRITTEN.length - 1);
   }
 
-  private static long numberOf(Object eventOrSnapshot) {
+  static long numberOf(Object eventOrSnapshot) {
     return (Long) Reflect.call(eventOrSnapshot, "sequenceNr");
   }
 
   private static long writerOf(Object event) {
-    String uuid = (String) Reflect.call(event, "writerUuid");
+    return writerCode((String) Reflect.call(event, "writerUuid"));
+  }
+
+  static long writerCode(String uuid) {
     return uuid.isEmpty() ? 0 : Keys.code(uuid) | 1;
   }
 }

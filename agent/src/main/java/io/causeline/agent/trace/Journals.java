@@ -6,6 +6,7 @@ import io.causeline.recorder.Recorder;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.WriteOutcome;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,11 +46,25 @@ public final class Journals {
   public static void writing(Object events) {
     Frame frame = Frames.current().top();
     JournalPlace place = placeOf(frame);
-    if (place != null) {
+    Cell cell = frame.cell;
+    if (place != null && cell != null) {
+      boolean anyNamed = Notes.isWritingNamed(cell);
       for (Object event : Reflect.elements(events)) {
-        place.write(event);
-        frame.activation.markJournal(JournalMark.WRITING);
+        place.write(frame, event, cell.typed ? anyNamed : isNamed(cell, event));
       }
+    }
+  }
+
+  private static boolean isNamed(Cell cell, Object event) {
+    return Node.recorder().watchesWrite(cell, Notes.untagged(Reflect.call(event, "payload")));
+  }
+
+  /** Notes that the running actor hears that the journal has rejected this event, or has failed. */
+  public static void notWritten(Object event, WriteOutcome outcome) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.isWriterOf(event)) {
+      place.settleThrough(frame, JournalPlace.numberOf(event), outcome);
     }
   }
 
@@ -124,6 +139,9 @@ public final class Journals {
     long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
     if (isInMemory(type)) {
       journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
+    }
+    if (cell.journal != null) {
+      cell.journal.leaveWrites(frame);
     }
     cell.journal = new JournalPlace(persistenceId, ofState, journal);
     if (cell.isEntity()) {

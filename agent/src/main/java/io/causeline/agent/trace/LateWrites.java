@@ -51,11 +51,9 @@ public final class LateWrites {
 
   /** A typed actor waits for its write before it stops itself, but its supervisor need not. */
   static void leaveTyped(Cell cell) {
-    Object written = cell.writing;
+    boolean named = Notes.isWritingNamed(cell);
     cell.writing = null;
-    if (written != null
-        && (cell.writingSeveral ? Reflect.elements(written) : List.of(written))
-            .stream().anyMatch(event -> Node.recorder().watchesWrite(cell, event))) {
+    if (named) {
       Node.recorder().loss("an actor was stopped or restarted while it waited for its journal");
     }
   }

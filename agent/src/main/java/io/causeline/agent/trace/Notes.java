@@ -1,6 +1,8 @@
 package io.causeline.agent.trace;
 
 import io.causeline.wire.EventKind;
+import io.causeline.wire.WriteOutcome;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */
@@ -37,20 +39,30 @@ public final class Notes {
       return;
     }
     cell.writing = null;
-    if (!cell.writingSeveral) {
-      note(frame, EventKind.PERSIST, written);
-      return;
+    List<Object> events = cell.writingSeveral ? Reflect.elements(written) : List.of(written);
+    long number = cell.journal == null ? 0 : cell.journal.lastNumber() - events.size();
+    for (Object event : events) {
+      persisted(frame, event, ++number);
     }
-    for (Object event : Reflect.elements(written)) {
-      note(frame, EventKind.PERSIST, event);
+  }
+
+  /** Whether a rule names any of what a typed actor is writing. */
+  static boolean isWritingNamed(Cell cell) {
+    Object written = cell.writing;
+    if (written == null) {
+      return false;
     }
+    return cell.writingSeveral
+        ? Reflect.elements(written).stream().anyMatch(it -> Node.recorder().watchesWrite(cell, it))
+        : Node.recorder().watchesWrite(cell, written);
   }
 
   /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
   public static void callingBack() {
     Frame frame = Frames.current().top();
     if (frame.payload != null && isConfirmation(frame.payload)) {
-      note(frame, EventKind.PERSIST, Reflect.call(frame.payload, "persistent", "payload"));
+      Object event = Reflect.call(frame.payload, "persistent");
+      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event));
     }
   }
 
@@ -72,10 +84,15 @@ public final class Notes {
         .equals("persistence.JournalProtocol$WriteMessageSuccess");
   }
 
-  private static void note(Frame frame, EventKind event, Object message) {
-    if (event == EventKind.PERSIST && frame.cell != null && frame.cell.journal != null) {
+  private static void persisted(Frame frame, Object event, long number) {
+    note(frame, EventKind.PERSIST, event);
+    if (frame.cell != null && frame.cell.journal != null) {
       frame.cell.journal.confirm();
+      frame.cell.journal.settleThrough(frame, number, WriteOutcome.ONCE);
     }
+  }
+
+  private static void note(Frame frame, EventKind event, Object message) {
     frame.open();
     Node.recorder().note(frame.context, event, untagged(message));
   }

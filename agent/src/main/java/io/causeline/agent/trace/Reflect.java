@@ -26,7 +26,10 @@ public final class Reflect {
   }
 
   public static Object call(Object target, String getter) {
+    return Objects.requireNonNull(callNullable(target, getter), getter);
+  }
 
+  static @Nullable Object callNullable(Object target, String getter) {
     Map<String, Method> known = GETTERS.get(target.getClass());
     Method method = known.get(getter);
     if (method == null) {
@@ -34,7 +37,7 @@ public final class Reflect {
       known.put(getter, method);
     }
     try {
-      return Objects.requireNonNull(method.invoke(target), getter);
+      return method.invoke(target);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(getter, e);
     }

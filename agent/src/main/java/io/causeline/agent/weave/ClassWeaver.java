@@ -14,6 +14,7 @@ import org.objectweb.asm.FieldVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.SerialVersionUIDAdder;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Gives one class its graft and its hooks. Its other methods are copied without being parsed. */
@@ -37,7 +38,9 @@ final class ClassWeaver extends ClassVisitor {
   byte[] weave() {
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     cv = writer;
-    reader.accept(this, ClassReader.EXPAND_FRAMES);
+    // Java's serialization must take the class for the same as in a JVM with no agent.
+    ClassVisitor first = graft == Graft.ENVELOPE ? new SerialVersionUIDAdder(this) : this;
+    reader.accept(first, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
   }
 

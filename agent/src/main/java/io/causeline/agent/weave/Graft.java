@@ -65,6 +65,16 @@ enum Graft {
       "actor.RepointableActorRef",
       "persistence.SnapshotProtocol$SaveSnapshot",
       "remote.artery.Association"),
+  KAFKA(
+      Holder.class,
+      "org.apache.kafka.clients.producer.KafkaProducer",
+      "org.apache.kafka.clients.producer.KafkaProducer$AppendCallbacks",
+      "org.apache.kafka.clients.producer.KafkaProducer$InterceptorCallback",
+      "org.apache.kafka.clients.consumer.ConsumerRecord",
+      "org.apache.kafka.clients.consumer.internals.CompletedFetch",
+      "org.apache.kafka.clients.consumer.internals.Fetcher$CompletedFetch"),
+  ENVELOPE(
+      Holder.class, "persistence.query.EventEnvelope", "persistence.query.typed.EventEnvelope"),
   CALLBACK(Callback.class, "scala.concurrent.impl.Promise$Transformation"),
   OUTCOME(
       Noted.class,
@@ -104,7 +114,7 @@ enum Graft {
         PARCEL.addTo(type);
         type.variable("causelineSeen", boolean.class);
       }
-      case HOLDER -> holder(type);
+      case HOLDER, KAFKA, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
         type.variable("causelineQuiet", boolean.class);

@@ -1,0 +1,47 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.Read;
+import io.causeline.wire.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each envelope of a journal's query its position. An envelope names no writer, but a plugin
+ * makes it from an event that does, and a copy is made from another envelope. Either is looked at
+ * just before, on the same thread.
+ */
+public final class Queries {
+  private static final ThreadLocal<@Nullable Original> LOOKED_AT = new ThreadLocal<>();
+
+  private record Original(String persistenceId, long number, long timestamp, long writer) {
+    /** The very same string shows that the id was taken from here, and not from another journal. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean is(String otherId, long otherNumber, long otherTimestamp) {
+      return persistenceId == otherId && number == otherNumber && timestamp == otherTimestamp;
+    }
+  }
+
+  private Queries() {}
+
+  /** Notes that the running code takes the timestamp of an event as its journal has it. */
+  public static void lookAtEvent(String persistenceId, long number, long timestamp, String writer) {
+    LOOKED_AT.set(new Original(persistenceId, number, timestamp, JournalPlace.writerCode(writer)));
+  }
+
+  /** The same for an envelope. */
+  public static void lookAtEnvelope(Holder envelope, String persistenceId, long timestamp) {
+    if (envelope.causelineHeld() instanceof Element element) {
+      Read read = element.read();
+      LOOKED_AT.set(new Original(persistenceId, read.offset(), timestamp, read.proof()));
+    }
+  }
+
+  /** Notes a new envelope. */
+  public static void made(Holder envelope, String persistenceId, long number, long timestamp) {
+    Original original = LOOKED_AT.get();
+    long writer =
+        original != null && original.is(persistenceId, number, timestamp) ? original.writer : 0;
+    long position = JournalPlace.positionOfEvent(persistenceId, number);
+    Read read = new Read(Transport.JOURNAL, persistenceId, position, writer, 0, number, 0, 0);
+    envelope.causelineHold(new Element(read, timestamp, null));
+  }
+}
