@@ -157,7 +157,8 @@ final class Edits {
                 .toList(),
             plan.version(),
             ofAll.standsFor(),
-            ofAll.source()));
+            ofAll.source(),
+            ofAll.mark()));
   }
 
   /** Whether the clause was there, and on, in every edition. */
