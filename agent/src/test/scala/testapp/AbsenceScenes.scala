@@ -1,12 +1,14 @@
 package testapp
 
-import java.util.concurrent.LinkedBlockingQueue
-import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, InvalidActorNameException, Props}
+import java.util.concurrent.{Executors, LinkedBlockingQueue, TimeoutException}
+import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, ActorSelection, InvalidActorNameException, Props}
+import org.apache.pekko.actor.typed.ActorRefResolver
 import org.apache.pekko.actor.typed.scaladsl.AskPattern._
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
-import scala.concurrent.Await
+import scala.concurrent.{Await, ExecutionContext, Future}
+import scala.concurrent.duration._
 
 /** The framework says that an actor is gone, though nobody watches it. */
 final class AbsenceScenes(shared: Shared) {
@@ -19,6 +21,12 @@ final class AbsenceScenes(shared: Shared) {
     play("topNameFree")(gone("free")(_ => spawns(system.actorOf(Props.empty, "free"))))
     play("notResolved")(gone("unresolved")(it => fails(system.actorSelection(it.path).resolveOne(patience))))
     play("askRefused")(askRefused())
+    play("notResolvedBesideSibling")(gone("sibling")(_ => fails(ActorSelection(sink, "../sibling").resolveOne(patience))))
+    play("notResolvedBelow")(gone("above") { it => awaitEnd(it); fails(system.actorSelection(it.path / "below").resolveOne(patience)) })
+    play("refusalIsNoEffect")(refusalIsNoEffect())
+    play("resolvedReference")(resolvedReference())
+    play("adapterAsked")(adapterAsked())
+    play("unrelatedTimeOut")(unrelatedTimeOut())
     play("stopsWhatHasEnded")(stopsWhatHasEnded())
     play("backingOff")(backingOff())
   }
@@ -33,7 +41,7 @@ final class AbsenceScenes(shared: Shared) {
 
   private def spawns(spawn: => ActorRef) = try { spawn; true } catch { case _: InvalidActorNameException => false }
 
-  private def fails(future: scala.concurrent.Future[_]) = Await.ready(future, patience).value.get.isFailure
+  private def fails(future: Future[_]) = Await.ready(future, patience).value.get.isFailure
 
   private def once(look: => Option[Note]): Note = Iterator.continually { Thread.sleep(5); look }.flatten.next()
 
@@ -81,6 +89,63 @@ final class AbsenceScenes(shared: Shared) {
     Claims.notBefore(last, step { refused(); mark() })
     val typedAsk = actor.toTyped[Any]
     Claims.before(last, step { fails(typedAsk.ask[Any](_ => Note.root("typed"))(patience, system.toTyped.scheduler)); mark() })
+  }
+
+  private def refusal(actor: ActorRef) = Patterns.ask(actor, Note.root("question"), patience.toMillis)
+
+  private def readFromText(actor: ActorRef): ActorRef = {
+    val resolver = ActorRefResolver(system.toTyped)
+    resolver.resolveActorRef[Any](resolver.toSerializationFormat(actor.toTyped[Any])).toClassic
+  }
+
+  /** Waits until its parent has let go of the actor, in a way that orders nothing. */
+  private def awaitEnd(actor: ActorRef): Unit = while (readFromText(actor) eq actor) Thread.sleep(1)
+
+  private def refusalIsNoEffect(): Unit = {
+    val actor = step(system.actorOf(Props(new Actor {
+      def receive: Receive = { case _ => context.stop(self) }
+    })))
+    val stop = Note.root("stop")
+    step(actor ! stop)
+    awaitEnd(actor)
+    val marks = new LinkedBlockingQueue[Note]
+    step(refusal(actor).failed.foreach(_ => marks.add(mark()))(system.dispatcher))
+    Claims.precedes(stop, take(marks))
+    Claims.precedes(stop, step { fails(refusal(actor)); mark() })
+  }
+
+  private def resolvedReference(): Unit = {
+    val (actor, last) = ended()
+    awaitEnd(actor)
+    Claims.notBefore(last, step { readFromText(actor); mark() })
+    Claims.before(last, step { fails(refusal(readFromText(actor))); mark() })
+  }
+
+  /** The message adapter of an actor that has ended, and that actor's last words. */
+  private def endedAdapter(): (ActorRef, Note) = {
+    val made = new LinkedBlockingQueue[(ActorRef, Note)]
+    awaitEnd(step(system.spawnAnonymous(Behaviors.setup[Note] { context =>
+      made.add(context.messageAdapter[Note](identity).toClassic -> mark())
+      Behaviors.stopped
+    })).toClassic)
+    take(made)
+  }
+
+  private def adapterAsked(): Unit = {
+    val (adapter, last) = endedAdapter()
+    Claims.before(last, step { fails(refusal(adapter)); mark() })
+    Claims.before(last, step { fails(refusal(readFromText(adapter))); mark() })
+  }
+
+  /** The scheduler finds the actor stopped, on the thread that later makes a time-out. */
+  private def unrelatedTimeOut(): Unit = {
+    val (actor, last) = ended()
+    val thread = ExecutionContext.fromExecutorService(Executors.newSingleThreadExecutor())
+    step(system.scheduler.scheduleWithFixedDelay(Duration.Zero, 10.millis, actor, "poll")(thread))
+    Thread.sleep(100)
+    val timeOut = step(Future(Future.failed(new TimeoutException))(thread))
+    Claims.notBefore(last, step { fails(timeOut.flatten); mark() })
+    thread.shutdown()
   }
 
   private def stopsWhatHasEnded(): Unit = {

@@ -1,13 +1,19 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Absences;
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Cell;
+import io.causeline.agent.trace.Deaths;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.Misses;
+import io.causeline.agent.trace.Refusals;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.agent.weave.Hook.Probed;
 import org.jspecify.annotations.Nullable;
 
 /** The ways to learn that an actor has stopped, with no watch. */
@@ -46,13 +52,53 @@ public final class AbsenceHooks {
     }
   }
 
-  @Hook(in = "scala.concurrent.Future$", method = "failed")
-  public static final class FailAtOnce {
+  @Hook(
+      in = {"pattern.AskableActorRef$", "pattern.ExplicitlyAskableActorRef$"},
+      method = "internalAsk$extension",
+      probed = Probed.CLASSIC)
+  public static final class Ask {
     @OnMethodExit
-    public static void exit(@Argument(0) Object failure, @Return Object future) {
-      if (future instanceof Noted noted) {
-        Absences.failedAtOnce(noted, failure);
+    public static void exit(@Argument(0) @Nullable Object target, @Return Object future) {
+      if (target != null) {
+        Refusals.asked(target, future);
       }
+    }
+  }
+
+  @Hook(in = "actor.typed.scaladsl.AskPattern$PromiseRef", method = "ask")
+  public static final class AskTyped {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object target, @Return Object future) {
+      Refusals.asked(target, future);
+    }
+  }
+
+  @Hook(
+      in = {"actor.LocalActorRef", "actor.RepointableActorRef"},
+      method = "getSingleChild")
+  public static final class SelectChild {
+    @OnMethodExit
+    public static void exit(@This Object parent, @Argument(0) String name) {
+      Misses.selectChild(parent, name);
+    }
+  }
+
+  @Hook(in = "actor.dungeon.Children", method = "stopFunctionRefs")
+  public static final class EndAdapters {
+    @OnMethodEnter
+    public static void enter(@This Object actorCell) {
+      if (((Holder) actorCell).causelineHeld() instanceof Cell cell) {
+        Deaths.endAdapters(cell);
+      }
+    }
+  }
+
+  /** A message adapter, or a stage's reference, such as that of {@code Source.actorRef}. */
+  @Hook(in = "actor.FunctionRef", method = "stop")
+  public static final class EndReference {
+    @OnMethodEnter
+    public static void enter(@This Carrier reference) {
+      Deaths.endReference(reference);
     }
   }
 }

@@ -169,14 +169,6 @@ public final class StreamHooks {
   }
 
   /** A stage's reference, such as that of {@code Source.actorRef}, can be watched. */
-  @Hook(in = "actor.FunctionRef", method = "sendTerminated", arity = 0)
-  public static final class EndReference {
-    @OnMethodEnter
-    public static void enter(@This Carrier reference) {
-      HandOvers.end(reference);
-    }
-  }
-
   @Hook(in = "actor.FunctionRef", method = "sendTerminated", arity = 2)
   public static final class TellWatcher extends Leaves {
     @OnMethodEnter

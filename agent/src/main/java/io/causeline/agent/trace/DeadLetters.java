@@ -18,6 +18,7 @@ public final class DeadLetters {
     if (lost == null) {
       return null;
     }
+    Frame sending = Frames.current().top();
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
     LateWrites.arrive(lost);
@@ -33,7 +34,10 @@ public final class DeadLetters {
       Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
     } else if (recipient != null
         && Framework.nameOf(Messages.unwrap(lost).getClass()).equals("actor.Identify")) {
-      Absences.notIdentified(frame, recipient);
+      Gone gone = Misses.of(sending, lost, recipient);
+      if (gone != null) {
+        Refusals.putAfter(gone, frame);
+      }
     }
     return frame;
   }

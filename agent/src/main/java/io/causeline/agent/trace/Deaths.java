@@ -17,21 +17,34 @@ public final class Deaths {
     if (frame.cell == cell) {
       stop(frame);
       frame.send(BuiltIn.DEATH_NOTICE, cell);
-      // Nobody looks for a stream by its path.
-      if (Stamp.isRecord(cell.record) && cell.role != Cell.Role.OPAQUE) {
-        Graves graves = cell.isEntity() ? Graves.OF_ENTITIES : Graves.OF_ACTORS;
-        graves.add(cell.path(), cell.record, cell.tick);
+      bury(cell, cell.path(), cell);
+    }
+  }
+
+  /** Records the running actor's stop, before its message adapters end with it. */
+  public static void endAdapters(Cell cell) {
+    Frame frame = Frames.current().top();
+    if (frame.cell == cell) {
+      stop(frame);
+    }
+  }
+
+  /** Stamps a reference with no actor behind it as it ends, for all who watch it or come to. */
+  public static void endReference(Carrier reference) {
+    if (reference.causelinePayload() == null) {
+      Frame frame = Frames.current().top();
+      frame.send(BuiltIn.DEATH_NOTICE, reference);
+      if (frame.cell != null) {
+        bury(frame.cell, Reflect.call(reference, "path"), reference);
       }
     }
   }
 
-  /** Null unless this is a reference to a local actor whose end was recorded. */
-  static Graves.@Nullable Grave endOf(Object reference) {
-    return cellOf(reference) instanceof Cell cell
-            && cell.causelinePayload() == BuiltIn.DEATH_NOTICE
-            && Stamp.isRecord(cell.record)
-        ? new Graves.Grave(cell.record, cell.tick, 0)
-        : null;
+  private static void bury(Cell owner, Object path, Carrier end) {
+    // Nobody looks for a stream by its path.
+    if (Stamp.isRecord(end.causelineRecord()) && owner.role != Cell.Role.OPAQUE) {
+      Graves.add(Address.of(path), end, owner.isEntity());
+    }
   }
 
   /**
@@ -49,6 +62,8 @@ public final class Deaths {
     } else if (cellOf(dead) instanceof Cell cell
         && cell.causelinePayload() == BuiltIn.DEATH_NOTICE) {
       Stamps.copy(cell, notice);
+    } else if (Gone.of(dead) instanceof Gone.End end) {
+      notice.causelineCarry(end.stamp(), end.tick(), BuiltIn.DEATH_NOTICE);
     } else {
       notice.causelineCarry(Stamp.NONE, 0, BuiltIn.DEATH_NOTICE);
     }
@@ -62,7 +77,7 @@ public final class Deaths {
   }
 
   /** A reference that was resolved from a path after the end has no cell. */
-  private static @Nullable Object cellOf(Object reference) {
+  static @Nullable Object cellOf(Object reference) {
     Object holder =
         Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef")
             ? Reflect.call(reference, "underlying")

@@ -53,6 +53,9 @@ public final class Frame extends Slot {
   /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
   @Nullable Object wrapped;
 
+  /** What the message in hand has last passed, in case it is lost there; see {@link Misses}. */
+  @Nullable Object via;
+
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
 
@@ -485,6 +488,7 @@ public final class Frame extends Slot {
     }
     payload = null;
     wrapped = null;
+    via = null;
     continuation.clear();
     timerMessage = null;
     zipped = null;

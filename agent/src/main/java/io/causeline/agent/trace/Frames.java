@@ -30,9 +30,6 @@ public final class Frames {
   /** Takes a stamp that is read at once. */
   Slot scratch = new Slot();
 
-  /** The end of the actor that an ask has just found stopped; see {@link Absences#stopped}. */
-  Graves.@Nullable Grave foundStopped;
-
   /** What the pool has done whose tasks the thread runs, if it is the application's. */
   Pools.@Nullable Work pool;
 

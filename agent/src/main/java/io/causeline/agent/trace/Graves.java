@@ -1,21 +1,17 @@
 package io.causeline.agent.trace;
 
-import io.causeline.wire.Keys;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The ends of the latest actors to stop, by their paths, for whoever finds such a path free. */
 final class Graves {
-  /** The send of an actor's death notice, and the number that tells it from its namesakes. */
-  record Grave(long record, long tick, int uid) {}
+  private record Generations(Map<Long, Gone.End> newer, Map<Long, Gone.End> older) {}
 
-  private record Generations(Map<Long, Grave> newer, Map<Long, Grave> older) {}
-
-  static final Graves OF_ACTORS = new Graves(1 << 13);
+  private static final Graves OF_ACTORS = new Graves(1 << 13);
 
   /** Apart, or passivation would soon push all others out. */
-  static final Graves OF_ENTITIES = new Graves(1 << 11);
+  private static final Graves OF_ENTITIES = new Graves(1 << 11);
 
   /** It keeps at most twice as many, at about 70 bytes each. */
   private final int least;
@@ -26,9 +22,23 @@ final class Graves {
     this.least = least;
   }
 
-  void add(Object path, long record, long tick) {
+  static void add(Address address, Carrier end, boolean ofEntity) {
+    (ofEntity ? OF_ENTITIES : OF_ACTORS)
+        .put(
+            address.key(), new Gone.End(end.causelineRecord(), end.causelineTick(), address.uid()));
+  }
+
+  /** Null if no actor has ended there. */
+  static @Nullable Gone find(Address address) {
+    long key = address.key();
+    Gone.End last = OF_ACTORS.get(key);
+    last = last == null ? OF_ENTITIES.get(key) : last;
+    return last != null && (address.uid() == 0 || address.uid() == last.uid()) ? last : null;
+  }
+
+  private void put(long key, Gone.End end) {
     Generations now = kept;
-    now.newer.put(keyOf(path, ""), new Grave(record, tick, uidOf(path)));
+    now.newer.put(key, end);
     if (now.newer.size() >= least) {
       age();
     }
@@ -40,29 +50,9 @@ final class Graves {
     }
   }
 
-  /** The last actor at this path, or at its child's, where {@code rest} is a slash and a name. */
-  @Nullable Grave at(Object path, String rest) {
+  private Gone.@Nullable End get(long key) {
     Generations now = kept;
-    if (now.newer.isEmpty() && now.older.isEmpty()) {
-      return null;
-    }
-    long key = keyOf(path, rest);
-    Grave grave = now.newer.get(key);
-    return grave == null ? now.older.get(key) : grave;
-  }
-
-  /** It is 0 for a path that means any actor of that name. */
-  static int uidOf(Object path) {
-    return (Integer) Reflect.call(path, "uid");
-  }
-
-  /** Each actor system has its own root, though several may have one name. */
-  private static long keyOf(Object path, String rest) {
-    long key = System.identityHashCode(Reflect.call(path, "root"));
-    String text = Reflect.call(path, "toStringWithoutAddress") + rest;
-    for (int at = 0; at < text.length(); at++) {
-      key = Keys.combine(key, text.charAt(at));
-    }
-    return key;
+    Gone.End end = now.newer.get(key);
+    return end == null ? now.older.get(key) : end;
   }
 }

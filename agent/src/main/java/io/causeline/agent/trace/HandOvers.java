@@ -51,13 +51,6 @@ public final class HandOvers {
     }
   }
 
-  /** Stamps a reference with no actor behind it as it ends, for all who watch it or come to. */
-  public static void end(Carrier reference) {
-    if (reference.causelinePayload() == null) {
-      Frames.current().top().send(BuiltIn.DEATH_NOTICE, reference);
-    }
-  }
-
   /** The element with its stamp. Null is left for the queue to refuse. */
   public static @Nullable Object wrap(@Nullable Object element) {
     return element == null ? null : new Stamped(element);

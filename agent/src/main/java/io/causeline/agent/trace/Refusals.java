@@ -1,0 +1,71 @@
+package io.causeline.agent.trace;
+
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.Stamp;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The framework's answers that an actor is gone: an ask that fails at once, and an empty {@code
+ * ActorIdentity}. Such an answer is caused by its request, and only comes after the end. The order
+ * lies on the answer itself, so one that nobody reads orders nothing.
+ */
+public final class Refusals {
+  private Refusals() {}
+
+  /** Notes the future that an ask returns. */
+  public static void asked(Object target, Object future) {
+    if (future instanceof Noted noted
+        && Promises.hasFailed(future)
+        && noted.causelineOutcome() == null) {
+      failedAtOnce(target, noted);
+    }
+  }
+
+  @DontInline
+  private static void failedAtOnce(Object target, Noted future) {
+    // An ask with no time to wait fails at once too, but with another exception.
+    boolean refused = Reflect.call(future, "value", "get", "exception") instanceof TimeoutException;
+    Gone gone = refused ? Gone.of(classic(target)) : null;
+    if (gone != null) {
+      Slot answer = new Slot();
+      Frames.current().top().sendBuiltIn(BuiltIn.COMPLETION, answer);
+      putAfter(gone, answer);
+      future.causelineNote(new Completion(answer.record, answer.tick, 0, null, "", null));
+    }
+  }
+
+  private static Object classic(Object target) {
+    return switch (Framework.nameOf(target.getClass())) {
+      case "actor.typed.internal.adapter.ActorRefAdapter" -> Reflect.call(target, "classicRef");
+      case "actor.typed.internal.adapter.ActorSystemAdapter" ->
+          Reflect.call(target, "classicSystem", "guardian");
+      default -> target;
+    };
+  }
+
+  /** Turns the stamp of a request into that of its answer, which a strand of its own sends. */
+  static void putAfter(Gone gone, Slot request) {
+    boolean root = Stamps.hasNoPast(request.record, request.tick);
+    if (!root && !Stamp.isRecord(request.record)) {
+      return;
+    }
+    Recorder recorder = Node.recorder();
+    Context context = Frames.current().context;
+    context.push();
+    try {
+      if (root) {
+        recorder.thread(context, Thread.currentThread().getName());
+      } else {
+        recorder.strand(context, null, BuiltIn.COMPLETIONS, request.record, request.tick);
+      }
+      gone.record(context);
+      recorder.send(context, BuiltIn.COMPLETIONS);
+      request.causelineCarry(context.stampId(), context.stampBits(), request.payload);
+    } finally {
+      context.pop();
+    }
+  }
+}
