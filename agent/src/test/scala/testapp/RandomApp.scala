@@ -74,14 +74,15 @@ final class Program(val world: World, seed: Int) {
 
   def list(line: String): Unit = lines.add(s"LINE\t$seed\t$line")
 
-  def claim(past: Past): String = {
-    val id = s"$seed/${name("n")}"
+  def actorName(): String = s"$seed-${name("a")}"
+
+  def claim(past: Past, id: String = s"$seed/${name("n")}"): String = {
     val sets = List(past.before.must, past.before.may, past.causes.must, past.causes.may).map(_.mkString(","))
     lines.add((List("PAST", seed.toString, id, past.raced.toString) ++ sets).mkString("\t"))
     id
   }
 
-  private def keep(actor: ActorRef): ActorRef = { spawned.add(actor); actor }
+  def keep(actor: ActorRef): ActorRef = { spawned.add(actor); actor }
 }
 
 /** A failure that a program means to have. */

@@ -4,7 +4,9 @@ import java.time.Duration
 import java.util.concurrent.{Callable, CompletableFuture, CompletionException, CompletionStage, ExecutionException, Executor}
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.locks.LockSupport
-import org.apache.pekko.actor.ActorRef
+import org.apache.pekko.actor.{ActorRef, Props}
+import org.apache.pekko.actor.typed.scaladsl.Behaviors
+import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.Patterns
 import scala.concurrent.{Await, ExecutionContext, Future, Promise}
 import scala.concurrent.duration._
@@ -75,6 +77,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     "tell" -> (() => tell(pick(program.workers), held = false, None)),
     "stash" -> (() => stash()),
     "pipe" -> (() => pipe()),
+    "crash" -> (() => crash()),
     "scalaCallback" -> (() => scalaCallback()),
     "scalaCompose" -> (() => scalaCompose()),
     "scalaAll" -> (() => scalaAll()),
@@ -168,6 +171,21 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
       case future: Future[_] => Patterns.pipe(future, system.dispatcher).to(target)
       case _                 => Patterns.pipe(stage(source), system.dispatcher).to(target)
     }
+  }
+
+  /** Has a new actor take a step that ends in a fatal error. The failure's past is claimed under the actor's name. */
+  private def crash(): Unit = {
+    val step = new Later(mayBlock = false)
+    val (message, sent) = note("")
+    val (id, thrown) = (program.actorName(), program.expect(()))
+    say(s"$id will run ${step.name} and fail")
+    def run(): Nothing = {
+      step.inStep(sent) { strand => strand.play(); program.claim(strand.past, id) }
+      FailuresApp.fatal(whenUncaught = thrown)
+    }
+    program.keep(choose(
+      "classicCrash" -> (() => system.actorOf(Props(new Runner(_ => run())), id)),
+      "typedCrash" -> (() => system.spawn(Behaviors.receiveMessage[Note](_ => run()), id).toClassic))) ! message
   }
 
   // Futures in scope

@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs random programs of futures, asks, pipes, tasks, threads, waits and stashes, and compares the
- * recorded past of each send with the one that the program has worked out for itself.
+ * Runs random programs of futures, asks, pipes, tasks, threads, waits, stashes and fatal errors,
+ * and compares the recorded past of each send and failure with the one that the program has worked
+ * out for itself.
  *
  * <p>The system properties {@code programs} and {@code programs.from} choose the seeds, and {@code
  * programs.without} names the moves to leave out. A seed fixes the moves, but not their timing.
@@ -126,6 +127,9 @@ class RandomOrderIT {
           && entry.message().equals("Note")
           && sends.putIfAbsent(Records.idOf(entry), entry.id()) == null) {
         own.put(entry.id(), new Found(Set.of(Records.idOf(entry)), false, false));
+      }
+      if (kind == RecordKind.FAIL) {
+        sends.put(entry.actorId(), entry.id());
       }
       before.put(entry.id(), upTo(entry.previous()).and(upTo(entry.cause())));
 

@@ -60,7 +60,7 @@ public final class LifecycleHooks {
   }
 
   @Hook(in = "actor.ActorCell", method = "systemInvoke", probed = Probed.CLASSIC)
-  public static final class Signal extends Leaves {
+  public static final class Signal extends LeavesActor {
     @OnMethodEnter
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
       Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
@@ -181,7 +181,10 @@ public final class LifecycleHooks {
     }
   }
 
-  @Hook(in = "actor.typed.internal.RestartSupervisor", method = "restartCompleted")
+  /** What the new instance throws is a failure of its own. */
+  @Hook(
+      in = {"actor.typed.internal.RestartSupervisor", "actor.dungeon.FaultHandling"},
+      method = {"restartCompleted", "finishRecreate"})
   public static final class SetUpAgain {
     @OnMethodEnter
     public static void enter() {

@@ -63,7 +63,7 @@ public final class MessageHooks {
   }
 
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
-  public static final class Receive extends Leaves {
+  public static final class Receive extends LeavesActor {
     @OnMethodEnter
     public static @Nullable Frame enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
       return actorCell.causelineQuiet() ? null : Arrivals.receive(actorCell, envelope);

@@ -13,7 +13,7 @@ public final class TestKitHooks {
   private TestKitHooks() {}
 
   @Hook(in = "testkit.TestActorRef", method = "receive", arity = 2)
-  public static final class ReceiveDirectly extends Leaves {
+  public static final class ReceiveDirectly extends LeavesActor {
     @OnMethodEnter
     public static @Nullable Frame enter(@This Object actor, @Argument(0) @Nullable Object message) {
       return message == null ? null : DirectCall.begin(actor, message);

@@ -1,0 +1,64 @@
+package io.causeline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.RecordKind;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever an actor's code throws is one failure of that actor. */
+class FailuresIT {
+  private static Records records;
+
+  @BeforeAll
+  static void play() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "failures")), "FailuresApp");
+      assertThat(result.errors()).doesNotContain("causeline");
+      records = monitor.records();
+    }
+    assertThat(records.losses()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "handler, NoClassDefFoundError",
+    "memory, OutOfMemoryError",
+    "control, Break",
+    "constructor, NoClassDefFoundError",
+    "props, NoClassDefFoundError",
+    "preStart, NoClassDefFoundError",
+    "postStop, NoClassDefFoundError",
+    "postRestart, IllegalStateException NoClassDefFoundError",
+    "bothRestarts, IllegalStateException IllegalArgumentException NoClassDefFoundError",
+    "callback, NoClassDefFoundError",
+    "direct, IllegalStateException",
+    "typedHandler, NoClassDefFoundError",
+    "setUp, NoClassDefFoundError",
+    "signal, NoClassDefFoundError",
+    "adapter, NoClassDefFoundError",
+    "unstashed, NoClassDefFoundError",
+    "command, NoClassDefFoundError",
+    "event, NoClassDefFoundError",
+    "thenRun, NoClassDefFoundError"
+  })
+  void eachThrowIsOneFailure(String actor, String thrown) {
+    assertThat(of(actor, RecordKind.FAIL)).map(Entry::message).containsExactly(thrown.split(" "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"handler", "typedHandler", "command"})
+  void aFatalErrorIsCausedByItsStep(String actor) {
+    assertThat(of(actor, RecordKind.FAIL))
+        .map(Entry::cause)
+        .containsExactly(of(actor, RecordKind.STEP).get(0).id());
+  }
+
+  private static List<Entry> of(String actor, RecordKind kind) {
+    return records.of(kind).stream().filter(entry -> entry.actorId().equals(actor)).toList();
+  }
+}
