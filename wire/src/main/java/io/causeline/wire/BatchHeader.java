@@ -35,7 +35,7 @@ public record BatchHeader(
     int planVersion,
     List<Notice> notices) {
 
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /** Archives hold batches of this format too. Later ones only add to it. */
   private static final int FORMAT_VERSION_MIN = 2;

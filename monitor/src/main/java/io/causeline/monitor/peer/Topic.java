@@ -20,7 +20,7 @@ public enum Topic {
   CHAIN_PART_WANTED,
   CHAIN_PART;
 
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
 
   private static final Topic[] ALL = values();
 
