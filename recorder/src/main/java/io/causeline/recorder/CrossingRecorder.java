@@ -90,13 +90,7 @@ public final class CrossingRecorder {
 
   private void aside(Context context, Marked message) {
     Activity activity = recorder.entered(context);
-    long head = activity.head;
-    int generation = activity.generation;
-    long bits = Stamp.tick(activity.clock, Stamp.OWN);
-    scribe.take(context, activity, RecordKind.ASIDE, message, head, bits);
-    if (activity.generation == generation) {
-      activity.head = head;
-    }
+    scribe.mark(context, activity, message);
     leaveStamp(context, activity);
   }
 

@@ -235,6 +235,15 @@ final class Scribe {
     }
   }
 
+  /** The same for a mark that a query needs. */
+  void mark(Context context, Activity activity, Marked message) {
+    Recording current = recordingOrMiss();
+    if (current != null && !current.catalog().noRules) {
+      RoleReader role = current.catalog().readerOf(Objects.requireNonNull(activity.actor));
+      writeWithin(current, context, activity, RecordKind.ASIDE, role.mark(message), message);
+    }
+  }
+
   /** Writes a record that the activity's head causes, and that does not take its place. */
   private void writeWithin(
       Recording current,

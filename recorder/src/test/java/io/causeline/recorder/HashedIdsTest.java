@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,33 @@ class HashedIdsTest {
     assertThat(identityOf(7)).isNotEqualTo(7).isNotEqualTo(identityOf(8));
     node.use(hashing(4, "Customer"), false);
     assertThat(identityOf(7)).isEqualTo(7);
+  }
+
+  @Test
+  void aQuerysPersistenceIdStaysBehindAndItsPositionStillFitsTheWrite() {
+    assertThat(query().fields()).as("with no rules").containsEntry("position", 0L);
+    node.use(hashing(1, "Customer"), false);
+    Context context = new Context();
+    JournalState event = new JournalState(71, 5);
+    node.recorder().step(context, customer, "tick", 0, 0);
+    node.recorder().journal(context, JournalMark.WRITING, event);
+    node.recorder().crossings().awaitedWriting(context, event);
+    node.recorder().crossings().confirmed(context, event, WriteOutcome.ONCE, 1);
+    Object position = query().fields().get("position");
+
+    assertThat(sent).doesNotContain(SECRET);
+    assertThat(position).asString().startsWith("#");
+    assertThat(transcript.entries())
+        .filteredOn(entry -> entry.kind() == RecordKind.ASIDE)
+        .hasSize(3)
+        .allMatch(entry -> entry.fields().containsValue(position));
+  }
+
+  private Entry query() {
+    Read read = new Read(Transport.JOURNAL, "Customer|" + SECRET, 71, 5, 0, 1, 0, 0);
+    node.recorder().crossings().readOnNewStrand(new Context(), "reader", read, 0, 0);
+    node.flush();
+    return transcript.entries().get(transcript.entries().size() - 1);
   }
 
   private long identityOf(long code) {

@@ -1,0 +1,142 @@
+package io.causeline.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.WriteOutcome;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+
+/** Kafka's real client, against a mock broker. */
+@DisabledIfSystemProperty(named = "framework", matches = ".+")
+class KafkaIT {
+  @SuppressWarnings("NullAway.Init")
+  private static Positions run;
+
+  @BeforeAll
+  static void play() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "kafka")), "KafkaApp");
+      Records records = monitor.records();
+      assertThat(result.errors()).doesNotContain("causeline");
+      assertThat(records.losses()).isEmpty();
+      assertThat(records.withUnknownPast()).isEmpty();
+      assertThat(records.all().toString()).doesNotContain("secret");
+      run = new Positions(records);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "read first, write first",
+    "read second, write first + write second",
+    "listed 0, write first",
+    "listed 1, write first + write second",
+    "read queued first, write first",
+    "called back, write second",
+    "streamed 0, write early",
+    "streamed 1, write early + write late",
+    "read committed flushed, write flushed + commit",
+    "read uncommitted lingering, write flushed + write lingering",
+    "read old, write old",
+    "read new, write new",
+    "read far, write far"
+  })
+  void aStepFollowsJustTheWritesThatWereHandedOverBeforeIt(String step, String writes) {
+    assertThat(writesBefore(run, step)).containsExactly(writes.split(" \\+ "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "batch, ONCE, 2",
+    "atomic, ONCE, 4",
+    "unacknowledged, UNKNOWN, 1",
+    "retried, AT_LEAST_ONCE, 1",
+    "refused, NEVER, 0"
+  })
+  void eachWriteIsToldWhereItWent(String topic, WriteOutcome outcome, int writes) {
+    assertThat(placements(run, topic))
+        .hasSize(writes)
+        .allSatisfy(
+            it -> assertThat(it.fields()).containsEntry("outcome", (long) outcome.ordinal()));
+    assertThat(run.marked(Mark.PLACED)).hasSameSizeAs(run.marked(Mark.WRITE));
+  }
+
+  @Test
+  void aClientOfAnUnknownVersionHasOnlyExitsAndEntrances(@TempDir Path patches) throws Exception {
+    Path folder = Files.createDirectory(patches.resolve("kafka"));
+    Files.writeString(folder.resolve("kafka-version.properties"), "version=9.0.0");
+
+    Positions unknown = playPatched(patches, "9.0.0 is not a version that the agent knows");
+
+    assertThat(placements(unknown, "batch"))
+        .map(placed -> placed.fields().get("position"))
+        .containsExactly(0L, 0L);
+  }
+
+  @Test
+  void soHasAConsumerWhoseHookDoesNotFire(@TempDir Path patches) throws Exception {
+    String type = "org/apache/kafka/clients/consumer/internals/FetchCollector";
+    ClassWriter renamed = new ClassWriter(0);
+    Remapper names =
+        new Remapper(Opcodes.ASM9) {
+          @Override
+          public String mapMethodName(String owner, String name, String descriptor) {
+            return owner.equals(type) && name.equals("fetchRecords") ? "renamed" : name;
+          }
+        };
+    new ClassReader(type).accept(new ClassRemapper(renamed, names), 0);
+    Files.createDirectories(patches.resolve(type).getParent());
+    Files.write(patches.resolve(type + ".class"), renamed.toByteArray());
+
+    playPatched(patches, "the hook Fetch does not fire");
+  }
+
+  private static Positions playPatched(Path patches, String warning) throws Exception {
+    String classPath = patches + File.pathSeparator + App.classPath();
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);
+        App app = new App(List.of(App.agent(monitor, "kafka")), classPath, "KafkaApp", "short")) {
+      assertThat(app.finish().errors())
+          .containsOnlyOnce("order through kafka-clients is unknown: " + warning);
+      Positions patched = new Positions(monitor.records());
+      assertThat(monitor.records().losses()).isEmpty();
+      assertThat(patched.before("read first"))
+          .filteredOn(entry -> entry.message().equals("(read)"))
+          .map(read -> Positions.values(read, "place", "position"))
+          .containsExactly(List.of("batch", 0L));
+      return patched;
+    }
+  }
+
+  private static List<Entry> placements(Positions run, String topic) {
+    List<Long> writes =
+        run.marked(Mark.WRITE).stream()
+            .filter(write -> topic.equals(write.fields().get("place")))
+            .map(Entry::id)
+            .toList();
+    return run.marked(Mark.PLACED).stream().filter(it -> writes.contains(it.cause())).toList();
+  }
+
+  private static List<String> writesBefore(Positions run, String step) {
+    return run.before(step).stream()
+        .filter(entry -> entry.kind() == RecordKind.STEP)
+        .map(entry -> String.valueOf(entry.fields().get("id")))
+        .filter(id -> id.startsWith("write ") || id.equals("commit"))
+        .toList();
+  }
+}
