@@ -24,6 +24,7 @@ import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.JournalMark;
@@ -44,6 +45,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Two real recorders and two monitors on a clock that the test moves. It plays the ledger too. */
 final class Scene {
@@ -147,6 +149,10 @@ final class Scene {
     for (Node node : nodes) {
       node.agent.flush();
       node.agent.setClock();
+      if (node.byHand != null) {
+        node.unsent.clear();
+        node.unsent.add(node.byHand.finish(now - 1, 0, plan.version(), false));
+      }
       if (node.state.status() == Status.LIVE && !node.delayed) {
         batches.addAll(node.unsent);
         node.unsent.forEach(batch -> node.watermark = BatchHeader.read(batch).watermark());
@@ -321,6 +327,7 @@ final class Scene {
     private final MemoryNode agent;
     private NodeState state;
     private long watermark;
+    private @Nullable BatchWriter byHand;
 
     /** Its batches are on their way, though it is live. */
     boolean delayed;
@@ -329,6 +336,12 @@ final class Scene {
       agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);
       agent.recorder().watchesPeers();
       state = new NodeState(id, name, now, Status.LIVE, 0);
+    }
+
+    /** The test writes its records, in place of its recorder. Call it before the first round. */
+    BatchWriter recordsByHand() {
+      byHand = new BatchWriter(state.id());
+      return byHand;
     }
 
     /** What it has recorded since the last round never arrives. */

@@ -343,6 +343,9 @@ public final class Chain {
   }
 
   private Event place(Vertex record, int index, Event.Kind kind, Vertex message) {
+    if (record.type.role.provisional()) {
+      graph.noteUndecidedInChain(record.clock);
+    }
     String id =
         Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
     return events

@@ -22,6 +22,9 @@ public final class Timing {
   /** A partition that is this late, and does not catch up, puts the time in between aside. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
 
+  /** A verdict waits this long for a slow handler or set-up, and is then a suspect under a gap. */
+  public static final long OUTCOME_AWAITED = PROMISE * 67 / 100;
+
   /** A question that is not answered by now counts as a loss. */
   public static final long ANSWER_AWAITED = PROMISE * 60 / 100;
 
@@ -76,6 +79,7 @@ public final class Timing {
             AGENT_RESENDS,
             NODE_SILENT,
             ANSWER_AWAITED,
+            OUTCOME_AWAITED,
             OVERLOADED,
             OVERDUE,
             PROMISE);

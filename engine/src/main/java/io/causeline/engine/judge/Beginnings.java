@@ -46,11 +46,13 @@ final class Beginnings {
   /** One event, which must follow one of a group unless it is the first. */
   private static final class Link {
     final int cell;
+    final Slot slot;
     final Answer matches;
     final @Nullable Group after;
     @Nullable Way way;
 
-    Link(int cell, Answer matches, @Nullable Group after) {
+    Link(int cell, Slot slot, Answer matches, @Nullable Group after) {
+      this.slot = slot;
       this.cell = cell;
       this.matches = matches;
       this.after = after;
@@ -105,7 +107,7 @@ final class Beginnings {
             group.bindings,
             (matches, more) -> {
               Group own = next.computeIfAbsent(Arrays.asList(more), unused -> new Group(more));
-              own.links.add(new Link(cell, matches, after));
+              own.links.add(new Link(cell, slot, matches, after));
               own.earliest = Math.min(own.earliest, row.clock(cell));
             });
       }
@@ -136,6 +138,9 @@ final class Beginnings {
           return new Way(answer, cells);
         }
         best = best.or(answer);
+        if (answer == Answer.UNKNOWN) {
+          doubt(key.undecided(link.cell, link.slot));
+        }
       }
     }
     return new Way(best, List.of());
@@ -147,7 +152,11 @@ final class Beginnings {
 
   private Answer before(int earlier, int later) {
     Answer answer = orders.before(trigger, earlier, later, null);
-    doubt = answer == Answer.UNKNOWN ? orders.doubt : doubt;
+    doubt(answer == Answer.UNKNOWN ? orders.doubt : null);
     return answer;
+  }
+
+  private void doubt(@Nullable Doubt more) {
+    doubt = more == null || doubt == Doubt.UNDECIDED ? doubt : more;
   }
 }

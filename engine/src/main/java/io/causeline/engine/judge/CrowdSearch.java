@@ -47,7 +47,7 @@ final class CrowdSearch {
             Math.max(0, trial.from - fall),
             trial.to + fall,
             this::settles);
-    doubt = unmet != null ? unmet : doubt;
+    doubt = Doubt.first(unmet, doubt);
   }
 
   private boolean settles(Vertex record) {
@@ -65,6 +65,11 @@ final class CrowdSearch {
       return false;
     }
     Order order = order(record);
+    Doubt undecided = order.answer() == Answer.NO ? null : key.undecided(record, check.target);
+    if (undecided != null) {
+      doubt = Doubt.first(doubt, undecided);
+      return false;
+    }
     if (order.answer() == Answer.YES
         && matches == Answer.YES
         && apart <= within - skew

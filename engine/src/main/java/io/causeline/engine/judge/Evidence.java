@@ -44,6 +44,12 @@ final class Evidence {
   /** Why the last report that could not be made was not. */
   Doubt lack = Doubt.EVIDENCE;
 
+  /**
+   * The clock of the latest record that the last report shows in part, for lack of its outcome, or
+   * 0.
+   */
+  long undecidedAt;
+
   Evidence(Key key, Orders orders, Ways ways) {
     this.key = key;
     this.orders = orders;
@@ -153,6 +159,7 @@ final class Evidence {
       graph.find(row.id(cell), Walk.CAUSES, 0);
     }
     lack = Doubt.EVIDENCE;
+    graph.takeUndecidedInChain();
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
     Chain.fetch(
@@ -188,6 +195,11 @@ final class Evidence {
     boolean violated = ruling.verdict == Ruling.Verdict.VIOLATED || clause.negated();
     Standings standings = new Standings(clause, trigger, violated, trial.skew);
     List<Event> matched = addMatches(chain, triggersCauses, trial, matches, standings);
+    if (clause.needsMatch()) {
+      noteUndecidedMatches(trial, matches, settledAt);
+    }
+    undecidedAt = graph.takeUndecidedInChain();
+    chain.require(undecidedAt == 0);
     return new Report(
         id,
         check.rule.name(),
@@ -207,6 +219,26 @@ final class Evidence {
         assumptions,
         clause.needsMatch() && !check.target.hasMatched,
         check.rule.text());
+  }
+
+  /** A stored report gains only later matches, so it cannot do without these. */
+  private void noteUndecidedMatches(Trial trial, IntArrayList shown, long settledAt) {
+    for (int use = 0; key.hasUndecided && use < row.useCount; use++) {
+      int cell = row.cellOf(use);
+      long clock = row.clock(cell);
+      if (key.isOf(use, trial.check.target)
+          && cell != trial.cell
+          && clock <= settledAt
+          && key.undecided(cell, trial.check.target) != null
+          && key.matches(trial.check, use, trial.bindings) != Answer.NO
+          && shown
+                  .intStream()
+                  .filter(it -> row.clock(it) > clock && row.clock(it) <= trial.clock)
+                  .count()
+              < MATCHES_SHOWN + trial.check.clause.count() - 1) {
+        key.graph().noteUndecidedInChain(clock);
+      }
+    }
   }
 
   private List<Event> addMatches(

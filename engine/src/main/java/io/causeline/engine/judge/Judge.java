@@ -179,7 +179,11 @@ final class Judge {
       ruling.closed = true;
       ruling.settledAt = Math.min(ruling.settledAt, count.through());
     }
-    return count.doubt();
+    Doubt mayClose = ruling.closed ? null : count.mayClose(trial.check);
+    if (mayClose != null && !trial.check.clause.negated()) {
+      ruling.settledAt = count.through();
+    }
+    return Doubt.first(count.doubt(), mayClose);
   }
 
   private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {

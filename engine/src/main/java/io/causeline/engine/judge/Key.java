@@ -59,6 +59,12 @@ final class Key {
   /** Whether this visit goes on with the answers to an earlier one's questions. */
   boolean hasWaited;
 
+  /** The clock of the latest undecided record that the trigger at hand has met, or 0. */
+  long undecidedSince;
+
+  /** Whether any of its cells is undecided. */
+  boolean hasUndecided;
+
   /**
    * By the id of a history's first slot. Each is good only where {@link Lifetime#seenIn} is this
    * visit.
@@ -90,6 +96,9 @@ final class Key {
 
     /** Whether its first start here may follow an end that has freed earlier events. */
     boolean followsEnd;
+
+    /** Whether one of its starts or ends may prove to be none. */
+    boolean isUndecided;
 
     boolean hasNews;
     long oldestTrigger;
@@ -197,6 +206,26 @@ final class Key {
     return row.slot(use) == slot.id && row.clock(row.cellOf(use)) <= moment.frontier();
   }
 
+  /** Why a cell may prove to be no event of its slot, or null if it has no outcome to wait for. */
+  @Nullable Doubt undecided(int cell, Slot slot) {
+    return row.is(cell, Cell.UNDECIDED) && isUndecided(type(cell), slot)
+        ? meetUndecided(row.id(cell), row.clock(cell))
+        : null;
+  }
+
+  @Nullable Doubt undecided(Vertex record, Slot slot) {
+    return isUndecided(record.type, slot) ? meetUndecided(record.id, record.clock) : null;
+  }
+
+  private static boolean isUndecided(RecordType type, Slot slot) {
+    return type.isTentative() || (type.role.provisional() && slot.namesKind());
+  }
+
+  Doubt meetUndecided(long record, long clock) {
+    undecidedSince = Math.max(undecidedSince, clock);
+    return coverage.fates().doubtOf(record);
+  }
+
   Lifetime lifetime(Slot historyFrom) {
     if (historyFrom.id >= lifetimes.length) {
       int known = lifetimes.length;
@@ -214,6 +243,7 @@ final class Key {
       lifetime.lastStartedAt = 0;
       lifetime.lastEndedAt = 0;
       lifetime.followsEnd = false;
+      lifetime.isUndecided = false;
       lifetime.hasNews = false;
       lifetime.oldestTrigger = Rows.NEVER;
     }
@@ -349,7 +379,7 @@ final class Key {
         @Nullable Object[] extended = bindings.clone();
         Answer answer = route.bind(values, extended);
         if (answer != Answer.NO) {
-          action.accept(answer, extended);
+          action.accept(undecided(cell, slot) == null ? answer : Answer.UNKNOWN, extended);
         }
       }
     }
@@ -358,7 +388,7 @@ final class Key {
   /** Whether the event of a use matches its slot, for a trigger's values. */
   Answer matches(Check check, int use, @Nullable Object[] bindings) {
     if (!check.needsValues && !row.useIs(use, Use.UNSURE)) {
-      return Answer.YES;
+      return undecided(row.cellOf(use), slot(use)) == null ? Answer.YES : Answer.UNKNOWN;
     }
     Answer[] any = {Answer.NO};
     @Nullable Object[] known =

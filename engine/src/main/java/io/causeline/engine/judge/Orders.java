@@ -98,7 +98,9 @@ final class Orders {
       Order order = find.get();
       Doubt why = order.doubt();
       noted = why != null ? why.ordinal() : order.answer() == Answer.YES ? NOTED_YES : NOTED_NO;
-      row.notes.put(asker.record, code, noted);
+      if (why != Doubt.UNDECIDED) {
+        row.notes.put(asker.record, code, noted);
+      }
     }
     if (noted < 0) {
       return Answer.of(noted == NOTED_YES);

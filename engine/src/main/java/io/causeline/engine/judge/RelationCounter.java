@@ -125,7 +125,7 @@ final class RelationCounter {
       int possibleBefore = possibleValues.size();
       isRelated = false;
       surelyMatches = false;
-      Answer answer = counts(trial, use);
+      Answer answer = counts(trial, use, ruling);
       if (isRelated
           && trial.check.needsMatch
           && clause.relation().backward()
@@ -207,9 +207,9 @@ final class RelationCounter {
     return Math.abs(row.clock(row.cellOf(use)) - trial.clock);
   }
 
-  private Answer counts(Trial trial, int use) {
+  private Answer counts(Trial trial, int use, Ruling ruling) {
     work++;
-    if (!trial.check.needsValues) {
+    if (!trial.check.needsValues && !row.is(row.cellOf(use), Cell.UNDECIDED)) {
       countedWith = Trial.NO_VALUES;
       Answer matches = key.matches(trial.check, use, trial.bindings);
       surelyMatches = matches == Answer.YES;
@@ -219,20 +219,31 @@ final class RelationCounter {
     Answer best = Answer.NO;
     int cell = row.cellOf(use);
     @Nullable Object[] values = key.values(cell);
+    Doubt undecided = key.undecided(cell, trial.check.target);
     int variable = trial.check.clause.distinctVariable();
     for (Route route : key.plan.routes(key.type(cell))) {
       if (route.slot != trial.check.target) {
         continue;
       }
-      @Nullable Object[] bindings = trial.bindings.clone();
+      @Nullable Object[] bindings =
+          trial.bindings == Trial.NO_VALUES
+              ? Route.unbound(route.slot.variables)
+              : trial.bindings.clone();
       Answer matches = route.bind(values, bindings);
-      surelyMatches |= matches == Answer.YES;
+      surelyMatches |= matches == Answer.YES && undecided == null;
       Answer answer = matches == Answer.NO ? matches : relates(trial, use, bindings);
       answer =
           answer == Answer.NO
               ? answer
               : answer.and(
                   unsure(matches, row.useIs(use, Use.UNSURE) ? Doubt.UNREADABLE : Doubt.VALUE));
+      if (undecided != null && answer != Answer.NO) {
+        if (answer == Answer.YES && !ruling.undecided.contains(cell)) {
+          ruling.undecided.add(cell);
+          ruling.undecidedWith.add(bindings);
+        }
+        answer = unsure(Answer.UNKNOWN, undecided);
+      }
       countedWith = answer == Answer.YES ? bindings : countedWith;
       best = best.or(answer);
       if (variable != Clause.NONE && answer != Answer.NO) {
@@ -331,7 +342,11 @@ final class RelationCounter {
           lastInterruption = use;
           return Answer.NO;
         }
-        unknown = unknown == null && between == Answer.UNKNOWN ? orders.doubt : unknown;
+        if (between == Answer.UNKNOWN) {
+          unknown =
+              Doubt.first(
+                  unknown, Doubt.first(key.undecided(row.cellOf(use), unless), orders.doubt));
+        }
       }
     }
     return unknown != null
@@ -369,7 +384,7 @@ final class RelationCounter {
 
   private Answer unsure(Answer answer, Doubt why) {
     if (answer == Answer.UNKNOWN) {
-      doubt = doubt == null ? why : doubt;
+      doubt = Doubt.first(doubt, why);
       doubtsOnlyUnseen = false;
     }
     return answer;

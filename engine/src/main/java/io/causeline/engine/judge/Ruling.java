@@ -46,6 +46,11 @@ final class Ruling {
   /** Those of them that may count, such as one within the clocks' error of the window's start. */
   final IntArrayList mayCount = new IntArrayList(0);
 
+  /** The undecided events that will count if they are confirmed, and their values. */
+  final IntArrayList undecided = new IntArrayList(0);
+
+  final List<@Nullable Object[]> undecidedWith = new ArrayList<>(0);
+
   /** Null if the clause counts no steps, or it is too early to. */
   StepWindow.@Nullable Count steps;
 
@@ -65,12 +70,14 @@ final class Ruling {
     related.clear();
     mayCount.clear();
     countedWith.clear();
+    undecided.clear();
+    undecidedWith.clear();
     steps = null;
     unmatched = false;
     looksMatched = false;
   }
 
   void doubt(@Nullable Doubt more) {
-    doubt = doubt == null ? more : doubt;
+    doubt = Doubt.first(doubt, more);
   }
 }

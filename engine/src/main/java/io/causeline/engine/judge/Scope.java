@@ -4,6 +4,8 @@ import io.causeline.engine.gap.Budget;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.state.EndedHistories;
+import io.causeline.engine.state.HeldBack;
+import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.engine.state.Watches;
 import java.util.Arrays;
@@ -18,6 +20,8 @@ public final class Scope {
   public final Coverage coverage;
   public final Watches watches = new Watches();
   public final EndedHistories ended = new EndedHistories();
+  public final HeldBack heldBack = new HeldBack();
+  public final KeptSuspects keptSuspects = new KeptSuspects();
   public final StepWait stepWait = new StepWait();
   public final Output output = new Output();
 

@@ -8,11 +8,13 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +39,20 @@ final class StepWindow {
    * @param through the time that they were counted to, or that of the step that closed the window
    * @param last the last of them, or {@link Stamp#NONE}
    * @param doubt why more may have begun
+   * @param undecided why one more, which began at {@code through}, may or may not be a step
    */
-  record Count(int steps, long through, long last, @Nullable Doubt doubt) {
+  record Count(
+      int steps, long through, long last, @Nullable Doubt doubt, @Nullable Doubt undecided) {
     static final Count NONE = new Count(0, 0, Stamp.NONE, null);
+
+    Count(int steps, long through, long last, @Nullable Doubt doubt) {
+      this(steps, through, last, doubt, null);
+    }
+
+    /** Why the window may have closed at {@code through}, or null. */
+    @Nullable Doubt mayClose(Check check) {
+      return steps == check.clause.withinSteps() ? undecided : null;
+    }
 
     boolean closes(Check check) {
       return steps > check.clause.withinSteps();
@@ -96,6 +109,16 @@ final class StepWindow {
     boolean onStrand = row.is(cell, Cell.ON_STRAND);
     // While a continuation runs, its actor may be taking steps on any node.
     Count count = onStrand ? count(trial, clock) : noted(trial);
+    if (count.undecided != null) {
+      Doubt mayClose = count.mayClose(trial.check);
+      if (onStrand) {
+        return mayClose == null || clock < count.through - trial.skew
+            ? Order.YES
+            : Order.unknown(mayClose);
+      }
+      // The records before the event show whether that step was one.
+      count = Count.NONE;
+    }
     if (count.closes(trial.check)) {
       boolean sameNode = Stamp.node(count.last) == Stamp.node(row.id(cell));
       if (!sameNode && Math.abs(count.through - clock) <= trial.skew) {
@@ -123,7 +146,11 @@ final class StepWindow {
 
   /** Counts on to a time, unless the window has closed or cannot be counted. */
   Count count(Trial trial, long until) {
-    Count count = noted(trial);
+    return withUndecided(trial, countSure(trial, until));
+  }
+
+  private Count countSure(Trial trial, long until) {
+    Count count = notedSure(trial);
     if (count.doubt != null || count.closes(trial.check) || count.through >= until) {
       return count;
     }
@@ -148,10 +175,55 @@ final class StepWindow {
       if (last != null) {
         row.notes.put(trial.record, actorsNote, last.actor);
       }
-      count =
-          new Count(count.steps + steps.size(), through, last == null ? count.last : last.id, null);
+      if (last != null) {
+        doubt = doubt != null ? doubt : followsUndecided(trial, steps);
+        if (last.type.isUndecided()) {
+          steps = steps.subList(0, steps.size() - 1);
+          noteUndecided(trial, last.id, last.clock);
+        }
+      }
+      long lastSure = steps.isEmpty() ? count.last : steps.get(steps.size() - 1).id;
+      count = new Count(count.steps + steps.size(), through, lastSure, null);
     }
-    count = doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt);
+    return note(trial, doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt));
+  }
+
+  /**
+   * An outcome comes before its actor's next step, so it is lost if one of these has come first.
+   */
+  private @Nullable Doubt followsUndecided(Trial trial, List<Vertex> steps) {
+    return undecidedStep(trial) != Notes.ABSENT
+            || steps.stream().limit(steps.size() - 1L).anyMatch(step -> step.type.isUndecided())
+        ? Doubt.NO_OUTCOME
+        : null;
+  }
+
+  private long undecidedStep(Trial trial) {
+    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.address()));
+  }
+
+  private long undecidedStepAt(Trial trial) {
+    return row.notes.get(trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.address()));
+  }
+
+  private void noteUndecided(Trial trial, long step, long clock) {
+    row.notes.put(trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP, trial.address()), step);
+    row.notes.put(
+        trial.record, trial.code(Trial.NoteKind.UNDECIDED_STEP_AT, trial.address()), clock);
+  }
+
+  private Count withUndecided(Trial trial, Count sure) {
+    long step = sure.through == 0 ? Notes.ABSENT : undecidedStep(trial);
+    if (step == Notes.ABSENT) {
+      return sure;
+    }
+    long clock = undecidedStepAt(trial);
+    return new Count(sure.steps, clock, sure.last, null, key.meetUndecided(step, clock));
+  }
+
+  private Count note(Trial trial, Count count) {
+    long address = trial.address();
+    Doubt doubt = count.doubt;
     long note =
         doubt == null
             ? Stamp.tick(count.through, count.steps)
@@ -193,6 +265,29 @@ final class StepWindow {
   }
 
   Count noted(Trial trial) {
+    return withUndecided(trial, notedSure(trial));
+  }
+
+  /**
+   * Takes the undecided step into the count, or leaves it out for good, once it has its outcome.
+   */
+  private Count notedSure(Trial trial) {
+    Count count = read(trial);
+    long step = count.through == 0 ? Notes.ABSENT : undecidedStep(trial);
+    Fate fate = step == Notes.ABSENT ? null : key.coverage.fates().of(step);
+    if (fate == null || fate.isOpen()) {
+      return count;
+    }
+    boolean closes = count.steps == trial.check.clause.withinSteps();
+    long through = closes ? undecidedStepAt(trial) : count.through;
+    noteUndecided(trial, Notes.ABSENT, Notes.ABSENT);
+    Role role = fate.role();
+    return role != null && role.kinds().contains(trial.check.steppedKind())
+        ? note(trial, new Count(count.steps + 1, through, step, null))
+        : count;
+  }
+
+  private Count read(Trial trial) {
     long address = trial.address();
     long note = row.notes.get(trial.code(Trial.NoteKind.STEPS_COUNTED, address));
     if (note == Notes.ABSENT) {

@@ -62,8 +62,8 @@ final class Trials {
         found.add(bare);
       }
     }
-    if (doubt == null && !unsure.isEmpty()) {
-      doubt = unsure.values().iterator().next();
+    for (Doubt more : unsure.values()) {
+      doubt = Doubt.first(doubt, more);
     }
     if (!check.earlier.isEmpty()
         && (found.isEmpty() || check.hasEarlierVariables || hasUnfound(ways))) {

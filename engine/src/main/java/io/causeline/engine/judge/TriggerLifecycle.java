@@ -14,6 +14,7 @@ import io.causeline.engine.state.Rows;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -34,6 +35,7 @@ final class TriggerLifecycle {
   private static final int WORK_PER_TRIAL = 4;
 
   final Judge judge;
+  final OutcomeWait outcomes;
 
   private final Key key;
   private final Row row;
@@ -55,6 +57,7 @@ final class TriggerLifecycle {
     this.limits = limits;
     row = key.row;
     postponements = new Postponements(key, limits);
+    outcomes = new OutcomeWait(key);
     Orders orders = new Orders(key);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
@@ -127,6 +130,7 @@ final class TriggerLifecycle {
       return clock + key.skewSince(clock);
     }
     long workBefore = trials.work + counter.work;
+    outcomes.begin(check, use);
     List<Trial> all = trials.of(check, use);
     Doubt mayHaveMore = trials.doubt;
 
@@ -155,20 +159,31 @@ final class TriggerLifecycle {
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
       watches |= ruling.steps != null;
+      if (ruling.steps != null && ruling.steps.undecided() == Doubt.UNDECIDED && next != DONE) {
+        outcomes.lookAgain();
+      }
     }
     if (asked != null) {
       throw asked;
     }
     settledAt = lastSettledAt;
     // An open trigger is passed over until there is news, so no question may interrupt after this.
-    if (!all.isEmpty()) {
+    if (!all.isEmpty() && outcomes.ofTrigger == null) {
       change(check, use, TriggerState.Change.CONFIRMED);
     }
-    if (mayHaveMore != null) {
+    // Without the undecided start or end, its history would hold more events.
+    if (outcomes.ofHistory != null
+        && (check.clause.negated() || !check.earlier.isEmpty())
+        && !isReportedInFull(check, use)) {
+      mayHaveMore = Doubt.first(mayHaveMore, outcomes.ofHistory);
+    }
+    if (mayHaveMore != null && !outcomes.putsOff(mayHaveMore)) {
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), mayHaveMore, null);
     }
+    due = outcomes.end(check, use, due);
     // Values that are found only in a later visit have been held against no event yet.
-    row.setUseFlag(use, Use.UNMATCHED, unmatched && mayHaveMore == null);
+    row.setUseFlag(
+        use, Use.UNMATCHED, unmatched && mayHaveMore == null && !outcomes.waits(check, use));
     row.setUseFlag(use, Use.WATCHING, watches);
     if (trials.work + counter.work > workBefore + 8) {
       budget.spend(trials.work + counter.work - workBefore, frontier);
@@ -181,6 +196,7 @@ final class TriggerLifecycle {
 
   /** Gives up on a trigger, under a gap. */
   long abandon(Check check, int use, Doubt doubt) {
+    outcomes.letGo(check, use);
     if (!isReportedInFull(check, use)) {
       settledAt = key.moment.frontier();
       flag(new Trial(row, check, use, Trial.NO_VALUES, List.of()), doubt, null);
@@ -228,9 +244,10 @@ final class TriggerLifecycle {
           : DONE;
     } else if (ruling.verdict == Ruling.Verdict.HELD) {
       clearSuspect(trial);
-    } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT && doubt != null) {
-      boolean suspect = ruling.closed && !check.clause.negated() && !ruling.looksMatched;
-      flag(trial, doubt, suspect && !awaitsLateCheck(trial, doubt) ? suspect(trial) : null);
+    } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT
+        && doubt != null
+        && !outcomes.putsOff(doubt)) {
+      flagInDoubt(trial, doubt);
     }
     if (ruling.closed || !check.hasSteps) {
       return ruling.closed ? DONE : ruling.closesAt;
@@ -239,6 +256,42 @@ final class TriggerLifecycle {
     }
     // With no count and no deadline nothing could ever close the window.
     return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER ? DONE : ruling.closesAt;
+  }
+
+  private void flagInDoubt(Trial trial, Doubt doubt) {
+    Clause clause = trial.check.clause;
+    boolean suspect =
+        !clause.negated() && (ruling.closed || mayBeClosedByStep(trial)) && !ruling.looksMatched;
+    if (clause.relation() == Relation.CONCURRENT_WITH) {
+      for (int partner : ruling.undecided.toIntArray()) {
+        flag(trial, doubt, suspect(trial, partner));
+      }
+    } else if (clause.negated() && doubt.isOfOutcome()) {
+      suspect = countUndecided(trial);
+    }
+    flag(
+        trial,
+        doubt,
+        suspect && !awaitsLateCheck(trial, doubt) ? suspect(trial, Row.NO_CELL) : null);
+  }
+
+  private boolean mayBeClosedByStep(Trial trial) {
+    return ruling.steps != null && ruling.steps.mayClose(trial.check) != null;
+  }
+
+  /**
+   * Counts the forbidden events that are undecided, for a suspect. Returns whether that is enough.
+   */
+  private boolean countUndecided(Trial trial) {
+    int lacking = trial.check.clause.count() - ruling.counted.size();
+    if (lacking > ruling.undecided.size()) {
+      return false;
+    }
+    ruling.counted.addAll(ruling.undecided.subList(0, lacking));
+    ruling.countedWith.addAll(ruling.undecidedWith.subList(0, lacking));
+    ruling.settledAt =
+        ruling.counted.intStream().mapToLong(row::clock).reduce(trial.clock, Math::max);
+    return true;
   }
 
   /** A later look may take another way and prove less, and the report must go on growing. */
@@ -306,9 +359,18 @@ final class TriggerLifecycle {
     Check check = trial.check;
     boolean pair = partner != Row.NO_CELL;
     String id = evidence.reportId(trial, partner);
-    IntArrayList matches = pair ? IntArrayList.of(partner) : evidence.matches(trial, ruling);
+    IntArrayList matches = matches(trial, partner);
     long code = Keys.code(id);
     long said = row.notes.get(code);
+    // An event that is forbidden in a history is so in a longer one too.
+    Doubt undecided =
+        Doubt.first(outcomes.ofTrigger, check.clause.negated() ? null : outcomes.ofHistory);
+    if (undecided != null && said == Notes.ABSENT) {
+      if (!outcomes.putsOff(undecided)) {
+        flag(trial, undecided, suspect(bare, partner));
+      }
+      return false;
+    }
     // A report gains only the matches that come after its verdict.
     IntPredicate isLate = cell -> !pair && row.clock(cell) > ruling.settledAt;
     long digest = matches.intStream().filter(isLate).mapToLong(row::id).map(Keys::code).sum();
@@ -317,15 +379,19 @@ final class TriggerLifecycle {
     }
     if (said != digest) {
       Limits.Chains chains = limits.of(check).reports();
-      settledAt = pair ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
+      settledAt = settledAt(trial, partner);
       boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
-      Report report = flood ? null : evidence.report(id, trial, ruling, matches, settledAt);
+      Report report = flood ? null : reportOrKeptSuspect(id, trial, matches);
       if (report != null
           && said == Notes.ABSENT
           && !report.complete()
           && key.graph().lacksAnswers()) {
         // A stored chain can never be completed, and late checking may yet fetch all of this one.
         flag(trial, Doubt.UNFETCHED, null);
+        return false;
+      } else if (report != null
+          && said == Notes.ABSENT
+          && outcomes.putsOffChain(evidence.undecidedAt)) {
         return false;
       } else if (report == null && said == Notes.ABSENT) {
         refused |= flood;
@@ -342,6 +408,29 @@ final class TriggerLifecycle {
       markBroken(trial, false);
     }
     return true;
+  }
+
+  private @Nullable Report reportOrKeptSuspect(String id, Trial trial, IntArrayList matches) {
+    Report made = evidence.report(id, trial, ruling, matches, settledAt);
+    Report kept =
+        made != null && made.complete()
+            ? null
+            : key.scope.keptSuspects.get(id, grounds(matches, settledAt));
+    return kept != null && (made == null || kept.events().size() > made.events().size())
+        ? kept
+        : made;
+  }
+
+  private long grounds(IntArrayList matches, long at) {
+    return matches.intStream().mapToLong(row::id).reduce(Keys.code(at), Keys::combine);
+  }
+
+  private IntArrayList matches(Trial trial, int partner) {
+    return partner != Row.NO_CELL ? IntArrayList.of(partner) : evidence.matches(trial, ruling);
+  }
+
+  private long settledAt(Trial trial, int partner) {
+    return partner != Row.NO_CELL ? Math.max(trial.clock, row.clock(partner)) : ruling.settledAt;
   }
 
   /** The ledger counts the trigger by itself too, since a later pass may be unable to decide it. */
@@ -387,28 +476,30 @@ final class TriggerLifecycle {
   }
 
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
-  private @Nullable Report suspect(Trial bare) {
+  private @Nullable Report suspect(Trial bare, int partner) {
     Trial trial = trials.withValues(bare);
     Limits.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
     if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
       return null;
     }
-    String id = evidence.reportId(trial, Row.NO_CELL);
+    String id = evidence.reportId(trial, partner);
     long code = trial.code(Trial.NoteKind.SUSPECT_SHOWN, Keys.code(id));
     if (row.notes.get(code) != Notes.ABSENT
         || row.notes.get(Keys.code(id)) != Notes.ABSENT
         || !admits(chains, trial, code)) {
       return null;
     }
-    Report suspect =
-        evidence.report(id, trial, ruling, evidence.matches(trial, ruling), ruling.settledAt);
+    long at = settledAt(trial, partner);
+    IntArrayList matches = matches(trial, partner);
+    Report suspect = evidence.report(id, trial, ruling, matches, at);
     row.notes.put(trial.record, code, 0);
     if (suspect == null) {
       return null;
     }
     charge(chains, suspect);
-    count(ruling.settledAt, trial.check, Counts.Kind.SUSPECTED);
+    count(at, trial.check, Counts.Kind.SUSPECTED);
+    outcomes.keepSuspect(trial, suspect, grounds(matches, at));
     key.scope.suspects.add(suspectCode(bare));
     return suspect;
   }

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One look at one key: judges its triggers, drops what none can need, and says when to return. */
@@ -51,6 +52,11 @@ public final class Visit {
   private long[] visitOf = new long[0];
   private long visit;
 
+  /** The earliest time to which a trigger of this row holds its partition back. */
+  private long heldBackTo;
+
+  private final IntConsumer clearsSuspects = this::clearSuspects;
+
   /** Whether the row has a trigger left. */
   public boolean hasTrigger;
 
@@ -79,11 +85,17 @@ public final class Visit {
     if (row.length > WORDS_PER_KEY) {
       thinOut();
     }
+    due = UndecidedCells.settle(key, clearsSuspects);
     if (noteNews() || row.useCount >= crowd) {
       key.noteCrowds(crowd);
     }
     hasTrigger = false;
-    due = Rows.NEVER;
+    heldBackTo = Rows.NEVER;
+    if (fetched != null && !fetched.findOutcomes()) {
+      keepAll();
+      row.compact();
+      return fetched;
+    }
     // A search can take hundreds of rounds. Triggers that asked nothing wait for the last one.
     LongSet asked = fetched == null ? LongSets.EMPTY_SET : fetched.takeAskers();
     boolean waits = !asked.isEmpty() && judgeAll(asked, true, reasons);
@@ -94,6 +106,7 @@ public final class Visit {
     }
     if (!waits) {
       try {
+        scope.heldBack.set(row.key, heldBackTo);
         tidy();
       } catch (NotYet question) {
         waits = true;
@@ -123,6 +136,13 @@ public final class Visit {
     return waits;
   }
 
+  private void clearSuspects(int use) {
+    Check check = triggerOf(use);
+    if (check != null) {
+      lifecycle.outcomes.clearSuspects(check, use);
+    }
+  }
+
   private void keepAll() {
     for (int use = 0; use < row.useCount; use++) {
       Check check = triggerOf(use);
@@ -146,6 +166,7 @@ public final class Visit {
   /** Puts every trigger of a loaded row under a gap, and keeps it. It asks no question. */
   public void flagAll(Scope scope, Moment moment) {
     key.begin(scope, moment, null);
+    scope.heldBack.set(row.key, Rows.NEVER);
     for (int use = 0; use < row.useCount; use++) {
       Check check = triggerOf(use);
       if (check != null) {
@@ -207,6 +228,7 @@ public final class Visit {
 
   /** Makes a loss of each event of a row that could not be stored. */
   public void forgetRow(Scope scope, String reason) {
+    scope.heldBack.set(row.key, Rows.NEVER);
     row.parse();
     for (int use = 0; use < row.useCount; use++) {
       if (row.slot(use) != 0) {
@@ -250,6 +272,7 @@ public final class Visit {
       } else if (slot.historyFrom != null) {
         Key.Lifetime history = key.lifetime(slot.historyFrom);
         history.hasNews |= news;
+        history.isUndecided |= key.undecided(cell, slot) != null;
         if (slot.part == Slot.Part.HISTORY_FROM) {
           history.starts++;
           history.startedAt = Math.min(history.startedAt, clock);
@@ -295,6 +318,7 @@ public final class Visit {
         (state == TriggerState.OPEN || state == TriggerState.UNCHECKED)
             && !row.is(row.cellOf(use), Cell.NEW)
             && !hasNews[touch(check)]
+            && !lifecycle.outcomes.waits(check, use)
             && (check.historyFrom == null || !key.lifetime(check.historyFrom).hasNews)
             && (!check.hasSteps || (row.useIs(use, Use.WATCHING) && !woken));
     long due = unchanged ? lifecycle.judge.closesAt(check, clock) : 0;
@@ -324,6 +348,7 @@ public final class Visit {
     }
     hasTrigger = true;
     due = Math.min(due, next);
+    heldBackTo = Math.min(heldBackTo, lifecycle.outcomes.holdsBackTo(check, use));
     row.notes.keepNotesOf(row.id(cell));
     oldestTrigger[touch(check)] = Math.min(oldestTrigger[check.index], row.clock(cell));
     if (check.historyFrom != null) {
@@ -403,6 +428,7 @@ public final class Visit {
     if (history != null
         && history.endedAt != Long.MAX_VALUE
         && history.starts <= 1
+        && !history.isUndecided
         && clock <= history.endedAt
         && history.endedAt + skew < history.oldestTrigger) {
       unneededAt = Math.min(unneededAt, history.endedAt + skew);

@@ -10,7 +10,6 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Pattern;
-import io.causeline.wire.RecordKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,6 +52,9 @@ final class Ways {
     if (count != null) {
       long from = trial.clock - key.skewSince(trial.clock);
       boolean known = count.doubt() == null;
+      if (count.undecided() != null) {
+        key.graph().noteUndecidedInChain(count.through());
+      }
       if (known) {
         steps = Steps.upTo(key.graph(), count.last(), from, count.steps()).steps();
       } else if (ruling.verdict == Ruling.Verdict.VIOLATED) {
@@ -163,15 +165,17 @@ final class Ways {
   /**
    * Where any of many actors would do, the way goes on to the first step that the trigger caused.
    */
-  private static boolean isOf(
-      Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
+  private boolean isOf(Vertex record, ActorPattern actor, Trial trial, boolean[] metUnknownId) {
     Object wanted = actor.id() == null ? null : Route.valueOf(actor.id(), trial.bindings);
     Answer among =
         record.onStrand
             ? Answer.NO
             : Route.isActor(record.type.role, record.actorId(), actor, wanted);
     metUnknownId[0] |= among == Answer.UNKNOWN;
+    if (among == Answer.UNKNOWN && record.type.role.provisional()) {
+      key.graph().noteUndecidedInChain(record.clock);
+    }
     return among == Answer.YES
-        && (actor.id() != null || (record.kind() == RecordKind.STEP && record.id != trial.record));
+        && (actor.id() != null || (record.type.mayBeStep() && record.id != trial.record));
   }
 }

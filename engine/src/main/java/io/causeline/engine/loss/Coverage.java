@@ -160,6 +160,10 @@ public final class Coverage {
     return known.lacking;
   }
 
+  public RecentFates fates() {
+    return known.fates;
+  }
+
   public Coverage seenFrom(int node) {
     return new Coverage(known, node);
   }

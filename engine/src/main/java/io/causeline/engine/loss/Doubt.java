@@ -1,5 +1,7 @@
 package io.causeline.engine.loss;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why something is not known. A gap gives the text as its reason. */
 public enum Doubt {
   LOSS("records that could change the verdict are missing"),
@@ -23,11 +25,22 @@ public enum Doubt {
   SLOW("a search for this key took too long, so its report may come late"),
   UNMONITORED_WRITER("a JVM that is not monitored may share a journal with those that are"),
   COSTLY("the rule takes more than its share of the work, and checking is late"),
-  UNSEEN_WRITE("a recovered event's write was put aside or lost, or made by a JVM with no agent");
+  UNSEEN_WRITE("a recovered event's write was put aside or lost, or made by a JVM with no agent"),
+  UNDECIDED("the verdict rests on a handler or a set-up that is still running"),
+  NO_OUTCOME("the verdict rests on a handler or a set-up whose end was not recorded");
 
   public final String text;
 
   Doubt(String text) {
     this.text = text;
+  }
+
+  /** The doubt to go by. One that an outcome will end comes first, since its trigger must stay. */
+  public static @Nullable Doubt first(@Nullable Doubt known, @Nullable Doubt more) {
+    return known == null || more == UNDECIDED ? more : known;
+  }
+
+  public boolean isOfOutcome() {
+    return this == UNDECIDED || this == NO_OUTCOME;
   }
 }

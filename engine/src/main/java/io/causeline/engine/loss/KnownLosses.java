@@ -17,6 +17,7 @@ final class KnownLosses {
   final Removals removals = new Removals(ties);
   final Clusters clusters = new Clusters();
   final JournalUse journals = new JournalUse();
+  final RecentFates fates = new RecentFates();
 
   /** The nodes that could use a journal, whatever they have done so far. */
   final IntSet ableToPersist = new IntOpenHashSet(0);
@@ -79,6 +80,7 @@ final class KnownLosses {
     removals.write(out);
     clusters.write(out);
     journals.write(out);
+    fates.write(out);
     for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       out.varint(nodes.size());
       nodes.forEach((int node) -> out.varint(node));
@@ -105,6 +107,7 @@ final class KnownLosses {
     removals.read(in);
     clusters.read(in);
     journals.read(in);
+    fates.read(in);
     for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.count());

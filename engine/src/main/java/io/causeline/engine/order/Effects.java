@@ -5,7 +5,6 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -74,7 +73,10 @@ public final class Effects {
         .map(visit -> visit.record)
         .filter(
             record ->
-                record.cause == send.id && record.receivesMessage() && record.causeIndex == 0);
+                record.cause == send.id
+                    && record.receivesMessage()
+                    && record.causeIndex == 0
+                    && !record.type.isTentative());
   }
 
   /** The path to the nearest effect that is a goal, among the first few. */
@@ -84,7 +86,10 @@ public final class Effects {
         cone ->
             cone.reached.inOrder.stream()
                 .limit(limit)
-                .filter(visit -> goal.test(visit.record))
+                .filter(
+                    visit ->
+                        goal.test(visit.record)
+                            && (visit.from == null || isSure(graph, visit.record)))
                 .findFirst();
     Cone cone =
         grow(
@@ -108,7 +113,9 @@ public final class Effects {
         cone ->
             cone.reached.inOrder.stream()
                 .map(visit -> visit.record)
-                .filter(record -> record.kind() == RecordKind.STEP)
+                .filter(
+                    record ->
+                        record.type.mayBeStep() && (record.id == first.id || isSure(graph, record)))
                 .limit(limit)
                 .toList();
     Cone cone =
@@ -128,6 +135,13 @@ public final class Effects {
                     first.node(), first.clock, Math.min(until, graph.moment.frontier())));
     boolean all = found.size() == limit || (!mayLackSome && cone.front() == Long.MAX_VALUE);
     return new Steps.Found(found, all ? null : Doubt.LOSS);
+  }
+
+  private static boolean isSure(Graph graph, Vertex record) {
+    if (record.type.isTentative()) {
+      graph.noteUndecidedInChain(record.clock);
+    }
+    return !record.type.isTentative();
   }
 
   private static Cone grow(

@@ -78,6 +78,8 @@ public final class Graph {
   private final List<Viewpoint> otherViewpoints = new ArrayList<>(0);
   private final List<Lookup> open = new ArrayList<>();
   private LongSet askers = new LongOpenHashSet(0);
+  private final FateFinder fates = new FateFinder(this);
+  private long undecidedInChain;
   private long work;
   private int rounds;
   private int archiveRounds;
@@ -163,6 +165,9 @@ public final class Graph {
       reply.partial |= !whole;
     }
     lookup.done = true;
+    if (question != null) {
+      fates.take(question, reply);
+    }
     reply.partial |= !allAnswered || lacksWhatCounts(lookup);
     if (question != null && question.kind() == Question.Kind.PAST) {
       LongStream.of(question.subjects()).filter(id -> !known.containsKey(id)).forEach(lost::add);
@@ -190,6 +195,25 @@ public final class Graph {
     first = roster.get(1) == null ? first : Math.max(first, firstSlice());
     return reply.holdings.cover(
         first, question.slices()[1], node -> coverage.counts(node, question.from()));
+  }
+
+  /** Call it before the replies are used. If it returns false, it has further questions. */
+  public boolean findOutcomes() {
+    return fates.findAll();
+  }
+
+  /**
+   * Notes that a chain cannot show a record of this time as it is, since that has no outcome yet.
+   */
+  public void noteUndecidedInChain(long clock) {
+    undecidedInChain = Math.max(undecidedInChain, clock);
+  }
+
+  /** The clock of the latest such record since the last call, or 0. */
+  public long takeUndecidedInChain() {
+    long clock = undecidedInChain;
+    undecidedInChain = 0;
+    return clock;
   }
 
   /** As {@link HandOffs#hasMovedSince}. */

@@ -85,7 +85,8 @@ record OwnActors(Map<Home, Answer> refused) {
     return record.step == 0
         && record.type.role.nature() == Role.Nature.PLAIN
         && isPersistent(persistent)
-        && record.type.role.kind().equals(persistent.type.role.kind());
+        && (record.type.role.provisional()
+            || record.type.role.kind().equals(persistent.type.role.kind()));
   }
 
   private static boolean isPersistent(Vertex record) {

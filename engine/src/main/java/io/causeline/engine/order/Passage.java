@@ -87,7 +87,13 @@ final class Passage {
     if (admitted == Answer.UNKNOWN) {
       boolean namesake =
           record.namesakes() == from.namesakes() || record.namesakes() == to.namesakes();
-      doubt = namesake && !isThreads(record) ? Doubt.HAND_OFF : Doubt.ID;
+      Doubt ofIdentity = namesake && !isThreads(record) ? Doubt.HAND_OFF : Doubt.ID;
+      doubt =
+          Doubt.first(
+              doubt,
+              record.type.role.provisional()
+                  ? graph.coverage.fates().doubtOf(record.id)
+                  : ofIdentity);
     }
     return admitted == Answer.YES;
   }

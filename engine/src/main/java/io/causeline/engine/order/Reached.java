@@ -51,11 +51,19 @@ final class Reached {
     Visit visit = new Visit(record, from);
     inOrder.add(visit);
     byRecord.put(record.id, visit);
-    Visit best = record.onStrand ? visit : byActor.get(record.namesakes());
+    Visit best = !isInActorsOrder(record) ? visit : byActor.get(record.namesakes());
     if (best == null || direction * Vertex.BY_CLOCK.compare(record, best.record) < 0) {
       byActor.put(record.namesakes(), visit);
     }
     return visit;
+  }
+
+  /**
+   * What an actor did before a tentative step leads to it. What it did afterwards may not follow
+   * it.
+   */
+  boolean isInActorsOrder(Vertex record) {
+    return !record.onStrand && !(direction > 0 && record.type.isTentative());
   }
 
   int size() {

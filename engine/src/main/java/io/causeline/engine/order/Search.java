@@ -217,7 +217,9 @@ public final class Search {
   private void meet(Reached.Visit visit, Reached other, boolean isForward) {
     Vertex record = visit.record;
     Reached.Visit same = other.of(record.id);
-    Reached.Visit opposite = same != null || record.onStrand ? same : other.bestOf(record);
+    Reached own = isForward ? forward.reached : backward;
+    Reached.Visit opposite =
+        same != null || !own.isInActorsOrder(record) ? same : other.bestOf(record);
     if (opposite != null) {
       Meeting meeting = isForward ? new Meeting(visit, opposite) : new Meeting(opposite, visit);
       if (same == null && !opposite.record.sharesHomeWith(record)) {

@@ -6,7 +6,7 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.wire.RecordKind;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class Steps {
 
   /**
    * The first steps, up to a time, that began after a trigger. Once one step is after the trigger
-   * all later ones are, so a binary search finds the first.
+   * all later ones are, so a binary search finds the first. Some may be undecided.
    *
    * @param trigger null if every step from {@code from} on is known to be after it
    */
@@ -39,7 +39,7 @@ public final class Steps {
       Graph graph, long address, @Nullable Vertex trigger, long from, long until, int wanted) {
     for (int limit = Math.max(FIRST_LIMIT, 2 * wanted); ; limit *= 8) {
       Reply reply = list(graph, address, from, until, limit);
-      List<Vertex> steps = inOrder(reply);
+      List<Vertex> steps = inOrder(reply, address);
       graph.spend(2L * reply.records.size());
       int first = 0;
       for (int after = steps.size(), probe = 0;
@@ -72,7 +72,9 @@ public final class Steps {
   public static List<Vertex> earliest(Graph graph, long address, long from, long until) {
     // A busy actor has steps in every old slice.
     long recent = Math.max(from, graph.moment.horizon() + 1);
-    return inOrder(list(graph, address, recent, until, FIRST_LIMIT));
+    return inOrder(list(graph, address, recent, until, FIRST_LIMIT), address).stream()
+        .filter(step -> !step.type.isUndecided())
+        .toList();
   }
 
   private static Reply list(Graph graph, long address, long from, long until, int limit) {
@@ -86,11 +88,17 @@ public final class Steps {
         .await();
   }
 
-  private static List<Vertex> inOrder(Reply reply) {
+  private static List<Vertex> inOrder(Reply reply, long address) {
     return reply.records.stream()
-        .filter(step -> step.clock < reply.cutAt)
+        .filter(step -> step.clock < reply.cutAt && hasAddress(step, address))
         .sorted(Vertex.BY_CLOCK)
         .toList();
+  }
+
+  /** A slice goes by all the kinds that a provisional role might have had. */
+  private static boolean hasAddress(Vertex step, long address) {
+    long id = Keys.code(step.actorId());
+    return step.type.hasAddress(id, address);
   }
 
   /**
@@ -146,7 +154,7 @@ public final class Steps {
       }
       reached = at.clock;
       until = id == record ? at.clock + graph.skewSince(from) : until;
-      if (at.kind() == RecordKind.STEP) {
+      if (at.type.mayBeStep()) {
         steps.add(at);
       }
       id = graph.previousSince(at, from);

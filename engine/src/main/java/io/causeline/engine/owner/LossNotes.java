@@ -4,12 +4,15 @@ import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,16 @@ final class LossNotes {
     Coverage coverage = scope.coverage;
     coverage.noteOutages(roster.outages());
     coverage.noteUnmonitoredWrite(delivery.unmonitoredUntil);
+    coverage.fates().add(delivery.outline.fates());
+  }
+
+  /** An outcome that may lie in a loss can also still be to come, so it is awaited for a while. */
+  boolean getsNoOutcome(Fate open, Moment moment) {
+    int node = Stamp.node(open.record());
+    return hasEnded(node, moment.frontier())
+        || (open.clock() <= moment.horizon()
+            && (scope.coverage.hasLost(node, open.clock(), moment.horizon())
+                || scope.coverage.wasSkipped(open.clock(), moment.horizon())));
   }
 
   void skip(long from, long to, String reason) {

@@ -117,7 +117,7 @@ final class Pass {
 
   /** Every violation that was settled by this time has been said, or is under a gap. */
   long vouchesThrough() {
-    return Math.max(0, through(true) - vouchingMargin());
+    return Math.max(0, Math.min(through(true), scope.heldBack.earliest()) - vouchingMargin());
   }
 
   /** A trigger waits out the worst error in all the time that it looks back over. */
@@ -280,6 +280,9 @@ final class Pass {
 
   void take(Delivery delivery, Worker worker) {
     Outline outline = delivery.outline;
+    if (!scope.coverage.fates().isEmpty()) {
+      scope.coverage.fates().tidy(judgedThrough(), open -> losses.getsNoOutcome(open, moment));
+    }
     losses.take(delivery);
     worker.visit.countKeyless(scope, outline);
     long end = Slices.lastMicro(outline.extent().lastSlice());

@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
 
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
 
   private final Plan plan;
   private final RecordTypes types;
@@ -76,6 +76,8 @@ final class Snapshots {
     pass.residences.write(out, whole, saves);
     pass.scope.ended.write(out, whole, saves);
     pass.scope.suspects.write(out);
+    pass.scope.heldBack.write(out);
+    pass.scope.keptSuspects.write(out);
     return out;
   }
 
@@ -106,6 +108,8 @@ final class Snapshots {
       pass.residences.read(in);
       pass.scope.ended.read(in);
       pass.scope.suspects.read(in);
+      pass.scope.heldBack.read(in);
+      pass.scope.keptSuspects.read(in);
     }
     if (!lost.isEmpty()) {
       lost.values().stream().flatMapToLong(Arrays::stream).forEach(use -> countLost(pass, use));

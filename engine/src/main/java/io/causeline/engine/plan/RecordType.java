@@ -27,7 +27,10 @@ public final class RecordType {
 
   final byte[] definition;
 
-  RecordType(int number, Role role, @Nullable Shape shape, RecordKind kind) {
+  private final RecordTypes all;
+
+  RecordType(RecordTypes all, int number, Role role, @Nullable Shape shape, RecordKind kind) {
+    this.all = all;
     this.number = number;
     this.role = role;
     this.shape = shape;
@@ -48,6 +51,28 @@ public final class RecordType {
   /** The event that rules and chains see in such a record. */
   public @Nullable EventKind event() {
     return shape != null && shape.standsFor() != null ? shape.standsFor() : kind.event();
+  }
+
+  /** Whether such a record is a step, or will be one if it is confirmed. */
+  public boolean mayBeStep() {
+    return kind == RecordKind.STEP || isTentative();
+  }
+
+  public boolean isTentative() {
+    return kind == RecordKind.TENTATIVE;
+  }
+
+  /** Whether only a later outcome tells what such a record is. */
+  public boolean isUndecided() {
+    return isTentative() || role.provisional();
+  }
+
+  /** What an undecided record is, once an outcome with this role has confirmed it. */
+  public RecordType confirmedAs(Role outcome) {
+    return all.of(
+        role.provisional() ? role.confirmedAs(outcome) : role,
+        shape,
+        isTentative() ? RecordKind.STEP : kind);
   }
 
   public List<String> fields() {
@@ -99,8 +124,7 @@ public final class RecordType {
    * is one too, since it takes the first elements there.
    */
   public boolean hidesCauses() {
-    return (kind == RecordKind.STEP || kind == RecordKind.START)
-        && role.nature() == Role.Nature.OPAQUE;
+    return (mayBeStep() || kind == RecordKind.START) && role.nature() == Role.Nature.OPAQUE;
   }
 
   /** Whether this is a send or a read within such a step. */
@@ -116,6 +140,11 @@ public final class RecordType {
   /** False for a record that later sends name only because it was the latest. */
   public boolean causesWhatFollows() {
     return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;
+  }
+
+  /** Whether the actor with this id has an address by any of its kinds. */
+  public boolean hasAddress(long idCode, long address) {
+    return role.kinds().stream().anyMatch(each -> address(each, idCode) == address);
   }
 
   /** The address of an actor by one of its kinds. An entity's identity is made from it. */

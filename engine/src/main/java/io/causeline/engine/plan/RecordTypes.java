@@ -29,7 +29,7 @@ public final class RecordTypes {
       if (number == 1 << BITS) {
         throw new WireException("there are too many kinds of actor or message");
       }
-      type = new RecordType(number, role, shape, kind);
+      type = new RecordType(this, number, role, shape, kind);
       RecordType[] all = number < byNumber.length ? byNumber : Arrays.copyOf(byNumber, 2 * number);
       all[number] = type;
       byNumber = all;

@@ -251,13 +251,16 @@ public final class Route {
   /** Whether an actor fits a pattern. {@code wanted} is the id that the pattern names, if any. */
   public static Answer isActor(
       Role role, @Nullable Object id, ActorPattern actor, @Nullable Object wanted) {
-    if (actor.kind() != null && !role.kinds().contains(actor.kind())) {
+    // A provisional role lacks the kinds that only a `through` names.
+    if (actor.kind() != null && !role.provisional() && !role.kinds().contains(actor.kind())) {
       return Answer.NO;
-    } else if (actor.id() == null) {
-      return actor.kind() != null && role.mayActForAnother() ? Answer.UNKNOWN : Answer.YES;
+    }
+    Answer ofKind = actor.kind() != null && role.provisional() ? Answer.UNKNOWN : Answer.YES;
+    if (actor.id() == null) {
+      return actor.kind() != null && role.mayActForAnother() ? Answer.UNKNOWN : ofKind;
     }
     boolean unknown = wanted == UNBOUND || id == Values.UNREADABLE || hidesId(role, actor);
-    return unknown ? Answer.UNKNOWN : Answer.of(Objects.equals(wanted, id));
+    return unknown ? Answer.UNKNOWN : ofKind.and(Answer.of(Objects.equals(wanted, id)));
   }
 
   private static boolean hidesId(Role role, ActorPattern actor) {

@@ -92,6 +92,11 @@ public final class Slot {
         selector.alternatives().stream().anyMatch(pattern -> pattern.type() == null);
   }
 
+  /** Whether an actor's kind can decide if its event matches. */
+  public boolean namesKind() {
+    return selector.alternatives().stream().anyMatch(pattern -> pattern.actor().kind() != null);
+  }
+
   /** Only a history's events are used by their time alone. */
   public boolean needsOrder() {
     return check != null;

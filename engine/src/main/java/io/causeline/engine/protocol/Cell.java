@@ -50,6 +50,9 @@ public final class Cell {
   /** A later effect stands in place of the first receive, so other actors may lie between. */
   public static final long RECEIVE_IS_INDIRECT = 1L << 54;
 
+  /** Its record is a tentative step or has a provisional role, and has had no outcome. */
+  public static final long UNDECIDED = 1L << 55;
+
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
   private static final int VALUES_SHIFT = 32;

@@ -12,6 +12,7 @@ import java.util.List;
  * @param retentionMicros how long its owner expects to keep it
  * @param stepped a {@link #print} of the address of each actor that took a step which a window
  *     could count, two to a word
+ * @param fates its undecided records, and its outcomes
  */
 public record Outline(
     Extent extent,
@@ -19,7 +20,8 @@ public record Outline(
     int clockError,
     long retentionMicros,
     List<Remark> remarks,
-    long[] stepped) {
+    long[] stepped,
+    List<Fate> fates) {
 
   /** Two addresses may share a print, which only wakes a trigger for nothing. */
   public static int print(long address) {
@@ -31,6 +33,7 @@ public record Outline(
     out.varint(rulesVersion).varint(clockError).varint(retentionMicros).varint(remarks.size());
     remarks.forEach(remark -> remark.write(out));
     out.varint(stepped.length).words(stepped, 0, stepped.length);
+    Fate.writeAll(fates, out);
   }
 
   public static Outline read(ByteReader in) {
@@ -40,6 +43,7 @@ public record Outline(
         in.count(),
         in.varint(),
         in.list(Remark::read),
-        Messages.words(in));
+        Messages.words(in),
+        Fate.readAll(in));
   }
 }

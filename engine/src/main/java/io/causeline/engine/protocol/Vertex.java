@@ -25,7 +25,10 @@ public final class Vertex {
 
   public final long id;
   public final long clock;
-  public final RecordType type;
+
+  /** That of an undecided record changes once, when it is confirmed. */
+  public RecordType type;
+
   public final boolean onStrand;
 
   /** Equal for all records of one actor and its continuations. {@link Identities} has more. */

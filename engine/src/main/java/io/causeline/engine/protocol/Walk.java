@@ -12,11 +12,13 @@ public enum Walk {
   /** One actor's, or one strand's, own order. */
   OWN,
   /** The same, where the records only illustrate a report. */
-  OWN_FOR_SHOW;
+  OWN_FOR_SHOW,
+  /** From an undecided record to its outcome, which no other walk reaches. */
+  OUTCOME;
 
   /** Whether the link from a record's cause is followed. */
   public boolean followsCause(int causeIndex) {
-    return this == CAUSES || (this == ORDER && causeIndex != Stamp.OWN);
+    return this == CAUSES || this == OUTCOME || (this == ORDER && causeIndex != Stamp.OWN);
   }
 
   /** Whether the link from a record's previous one is followed. */

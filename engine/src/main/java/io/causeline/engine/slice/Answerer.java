@@ -1,6 +1,5 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
@@ -8,7 +7,6 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
@@ -122,7 +120,9 @@ final class Answerer {
                 || slice.table.pieces[slice.table.pieceOf(position)].header().node()
                     == Stamp.node(id);
         records = may ? at(position) : null;
-        if (records != null && records.clock(position) <= question.to()) {
+        if (records != null
+            && records.clock(position) <= question.to()
+            && records.kind(position).isOutcome() == (walk == Walk.OUTCOME)) {
           int causeIndex = records.causeIndex(position);
           if ((records.cause(position) == id && walk.followsCause(causeIndex))
               || (records.previous(position) == id
@@ -155,7 +155,7 @@ final class Answerer {
       for (int last : found.toIntArray()) {
         Records records = at(last);
         if (records != null
-            && records.kind(last) == RecordKind.STEP
+            && records.type(last).mayBeStep()
             && hasAddress(records, last, address)) {
           addEarliestSteps(records, last);
         }
@@ -164,8 +164,7 @@ final class Answerer {
 
     private boolean hasAddress(Records records, int position, long address) {
       long idCode = Values.readCode(records.seekActorId(position, in));
-      return records.type(position).role.kinds().stream()
-          .anyMatch(kind -> RecordType.address(kind, idCode) == address);
+      return records.type(position).hasAddress(idCode, address);
     }
 
     private void addEarliestSteps(Records records, int last) {
@@ -173,7 +172,7 @@ final class Answerer {
       int start = slice.table.starts[records.piece(last)];
       int actor = records.actorNumber(last);
       for (int position = last; position >= start && records.clock(position) >= question.from(); ) {
-        if (records.kind(position) == RecordKind.STEP
+        if (records.type(position).mayBeStep()
             && records.clock(position) <= question.to()
             && records.actorNumber(position) == actor) {
           steps.add(position);

@@ -102,7 +102,8 @@ final class CellWriter {
   }
 
   void draft(Records records, int position, long key, long[] uses, int useCount) {
-    long needs = 0;
+    boolean undecided = records.type(position).isUndecided();
+    long needs = undecided ? NEEDS_VALUES : 0;
     for (int use = 0; use < useCount; use++) {
       needs |= needsOfSlots[Use.slot(uses[use])];
       needs |= (uses[use] & Use.UNSURE) != 0 ? NEEDS_VALUES : 0;
@@ -112,7 +113,10 @@ final class CellWriter {
       records.copyValues(position, in, values);
     }
     int valueWords = Cell.wordsFor(values.size());
-    long flags = Cell.NEW | (records.onStrand(position) ? Cell.ON_STRAND : 0);
+    long flags =
+        Cell.NEW
+            | (records.onStrand(position) ? Cell.ON_STRAND : 0)
+            | (undecided ? Cell.UNDECIDED : 0);
     long head = Cell.head(records.typeNumber(position), useCount, valueWords, 0, flags);
     int cell = draftsEnd + DRAFT_CELL;
     draftsEnd = cell + Cell.length(head);

@@ -25,6 +25,9 @@ final class Handling {
   /** Whether these are the starts of actors that later records may show to be entities. */
   final boolean hidesStart;
 
+  /** Whether these are undecided records, or outcomes. */
+  final boolean tellsFate;
+
   long firstClock = Long.MAX_VALUE;
   long lastClock;
 
@@ -37,6 +40,7 @@ final class Handling {
             .filter(route -> route.isPlain)
             .mapToLong(Route::placesRead)
             .reduce(0, (one, other) -> one | other);
+    tellsFate = type.isUndecided() || type.kind.isOutcome();
     boundsIncarnation = type.boundsIncarnation();
     outlivesIncarnations = type.role.outlivesIncarnations();
     hidesStart =
@@ -46,7 +50,7 @@ final class Handling {
             && type.role.nature() != Role.Nature.PERSISTENT;
     steppedKinds =
         type.role.kinds().stream()
-            .filter(kind -> type.kind == RecordKind.STEP && plan.steppedKinds().contains(kind))
+            .filter(kind -> type.mayBeStep() && plan.steppedKinds().contains(kind))
             .toArray(String[]::new);
   }
 

@@ -8,6 +8,7 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
@@ -16,7 +17,6 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -59,6 +59,7 @@ final class Linker {
   /** The journals' marks, as {@link Edges}. */
   private final LongArrayList marks = new LongArrayList();
 
+  private final List<Fate> fates = new ArrayList<>();
   private Remarks remarks = new Remarks();
   private long messages;
   private boolean archives;
@@ -180,6 +181,7 @@ final class Linker {
     lastStepSeen.clear();
     lastRecordSeen.clear();
     marks.clear();
+    fates.clear();
     Arrays.fill(handlings, null);
     remarks = new Remarks();
     messages = 0;
@@ -211,11 +213,15 @@ final class Linker {
           && Stamp.isRecord(cause)
           && records.causeIndex(position) == 0
           && !records.onStrand(position)
+          && !handling.type.isTentative()
           && records.clock(position) <= latestWitness) {
         cells.addReceive(records, position);
       }
-      if (handling.type.kind == RecordKind.STEP) {
+      if (handling.type.mayBeStep()) {
         messages++;
+      }
+      if (handling.tellsFate) {
+        fates.add(fateIn(records, position));
       }
       if (handling.steppedKinds.length > 0) {
         indexStep(records, position, handling);
@@ -240,6 +246,17 @@ final class Linker {
         events.match(records, position, handling, remarks);
       }
     }
+  }
+
+  private static Fate fateIn(Records records, int position) {
+    long clock = records.clock(position);
+    return switch (records.kind(position)) {
+      case CONFIRMED ->
+          new Fate(
+              records.cause(position), clock, Fate.State.CONFIRMED, records.type(position).role);
+      case WITHDRAWN -> new Fate(records.cause(position), clock, Fate.State.WITHDRAWN, null);
+      default -> new Fate(records.id(position), clock, Fate.State.OPEN, null);
+    };
   }
 
   private Handling handling(Records records, int position, Plan plan) {
@@ -344,7 +361,8 @@ final class Linker {
             remarks.clockError(),
             retentionMicros,
             remarks.all(),
-            prints)
+            prints,
+            fates)
         .write(out);
     ByteWriter legend = new ByteWriter();
     Legend.write(legend, routed, plan, retired -> false);

@@ -37,7 +37,9 @@ final class StepsBack {
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
       clock = records.clock(at);
       long previous = records.previous(at);
-      if (records.kind(at) == RecordKind.STEP && stepsLeft-- == 0) {
+      // A tentative step that a later record names was handled.
+      RecordKind kind = records.kind(at);
+      if ((kind == RecordKind.STEP || kind == RecordKind.TENTATIVE) && stepsLeft-- == 0) {
         clearOfParent = parent != PieceTable.ELSEWHERE && isSurelyNotAfter(records, at, parent);
         break;
       } else if (!Stamp.isRecord(previous)) {

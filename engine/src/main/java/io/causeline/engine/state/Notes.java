@@ -39,6 +39,10 @@ public final class Notes {
     }
   }
 
+  public boolean isEmpty() {
+    return byCode.isEmpty();
+  }
+
   public long get(long code) {
     Note note = byCode.isEmpty() ? null : byCode.get(code);
     return note == null ? ABSENT : note.value;

@@ -42,6 +42,6 @@ class GapBookTest {
 
   private static Outline outline(long slice, List<Remark> remarks) {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
-    return new Outline(extent, 1, 0, Long.MAX_VALUE, remarks, new long[0]);
+    return new Outline(extent, 1, 0, Long.MAX_VALUE, remarks, new long[0], List.of());
   }
 }

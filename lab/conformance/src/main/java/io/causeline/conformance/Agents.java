@@ -62,6 +62,7 @@ final class Agents {
   private final long[] oldPlanUntil;
 
   private final Map<Role, Role> oldRoles = new HashMap<>();
+  private final Map<Role, Role> provisionalRoles = new HashMap<>();
   private final Map<String, Shape> oldShapes = new HashMap<>();
 
   /** A batch, and when it reaches the engine. */
@@ -206,7 +207,7 @@ final class Agents {
 
   private static boolean plain(Entry entry) {
     return switch (entry.kind) {
-      case START, STOP, FAIL -> false;
+      case START, STOP, FAIL, CONFIRMED, WITHDRAWN -> false;
       default -> entry.shape == null || entry.shape.types().isEmpty();
     };
   }
@@ -261,11 +262,12 @@ final class Agents {
         edits != null
             ? edits.role(node, entry)
             : oldPlan ? oldRoles.computeIfAbsent(who.role(), Agents::underOldPlan) : who.role();
+    role = systems.role(entry, disguise.role(node, entry, role));
     writer.begin(
         entry.kind,
         entry.clock,
         who.actor(),
-        systems.role(entry, disguise.role(node, entry, role)),
+        entry.provisional ? provisionalRoles.computeIfAbsent(role, SlowSteps::provisional) : role,
         disguise.id(node, entry),
         entry.step,
         entry.onStrand,

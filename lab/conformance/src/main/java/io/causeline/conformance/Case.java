@@ -52,6 +52,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     twists.addAll(Twist.drawOfApplication(seed));
     Twist.addSituation(seed, twists);
     Twist.addUntidyLives(seed, twists);
+    Twist.addSlowSteps(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -94,6 +95,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var recording =
         new Recording(
             truth, edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll);
+    SlowSteps.addTo(recording, twists, seed);
     var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
     var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
     Claims claims;
@@ -131,6 +133,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .forEach(report -> faults.add("false report: no edition has the clause of " + report.id()));
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
+    }
+    if (Twist.HARMLESS.containsAll(without(Twist.STUCK_STEPS).twists)) {
+      monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()

@@ -13,10 +13,12 @@ import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,8 @@ final class Ledger {
   final long[] checkedThrough = new long[Keys.PARTITIONS];
   final CountBook counts = new CountBook();
 
+  private final Set<String> suspects = new TreeSet<>();
+  private final Set<String> cleared = new HashSet<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
 
   /** Tells the engine what has been stored. */
@@ -66,6 +70,7 @@ final class Ledger {
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
+    cleared.addAll(findings.cleared());
     counts.add(findings);
     openSince = openSince.mergedWith(findings.openSince());
   }
@@ -91,7 +96,15 @@ final class Ledger {
     }
   }
 
+  /** The ids of those that have been neither cleared nor reported. */
+  List<String> suspectsLeft() {
+    return suspects.stream()
+        .filter(id -> !cleared.contains(id) && !reports.containsKey(id))
+        .toList();
+  }
+
   void store(Gap gap, long now) {
+    gap.suspects().forEach(suspect -> suspects.add(suspect.id()));
     sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
   }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The records that faultless agents would make of a run, decoded so that faults can be added. */
@@ -35,26 +36,31 @@ final class Recording {
 
   /** One record. The mutable parts are what faults change. */
   static final class Entry {
-    final RecordKind kind;
+    RecordKind kind;
     final Who who;
     final long step;
     final boolean onStrand;
-    final long previous;
-    final long cause;
-    final int causeIndex;
+    long previous;
+    long cause;
+    int causeIndex;
     final @Nullable Shape shape;
     final List<@Nullable Object> values = new ArrayList<>();
     long clock;
+    boolean provisional;
 
     /** Its id as sent, or {@link Stamp#UNKNOWN} if it is dropped. */
     long sentAs;
 
-    Entry(BatchReader reader, Who who, long step, @Nullable Shape shape) {
+    Entry(RecordKind kind, Who who, long step, boolean onStrand, @Nullable Shape shape) {
       this.who = who;
       this.step = step;
       this.shape = shape;
-      kind = reader.kind();
-      onStrand = reader.onStrand();
+      this.kind = kind;
+      this.onStrand = onStrand;
+    }
+
+    Entry(BatchReader reader, Who who, long step, @Nullable Shape shape) {
+      this(reader.kind(), who, step, reader.onStrand(), shape);
       previous = reader.previous();
       cause = reader.cause();
       causeIndex = reader.causeIndex();
@@ -80,6 +86,24 @@ final class Recording {
 
   Entry entry(long record) {
     return nodes.get(Stamp.node(record) - 1).get((int) Stamp.seq(record));
+  }
+
+  /** Puts each node's entries in another order, which gives them other ids. */
+  void reorder(List<List<Entry>> byNode) {
+    Map<Entry, Long> ids = new HashMap<>();
+    for (int node = 0; node < byNode.size(); node++) {
+      for (int seq = 0; seq < byNode.get(node).size(); seq++) {
+        ids.put(byNode.get(node).get(seq), Stamp.record(node + 1, seq));
+      }
+    }
+    LongUnaryOperator renamed =
+        id -> Stamp.isRecord(id) ? Objects.requireNonNull(ids.get(entry(id))) : id;
+    for (Entry entry : ids.keySet()) {
+      entry.previous = renamed.applyAsLong(entry.previous);
+      entry.cause = renamed.applyAsLong(entry.cause);
+    }
+    nodes.clear();
+    nodes.addAll(byNode);
   }
 
   private void read(int node, byte[] batch) {

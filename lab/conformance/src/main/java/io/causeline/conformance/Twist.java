@@ -103,10 +103,21 @@ enum Twist {
   /** The last node is in another cluster, whose entities have the same type and ids. */
   OTHER_SERVICE(false),
   /** The last node is removed and silent, but runs on. It may join again. */
-  RUNS_ON(true);
+  RUNS_ON(true),
+  /**
+   * Steps and set-ups take up to 6 s, and are shipped before they end. Some steps are withdrawn.
+   */
+  SLOW_STEPS(false),
+  /** Some of those take up to 140 s. */
+  STUCK_STEPS(true),
+  /** Some of those never end. */
+  ENDLESS_STEPS(true);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
+
+  /** Seeds from here on may draw slow steps too. */
+  static final long FIRST_SLOW = 40_000_000_000L;
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -123,10 +134,12 @@ enum Twist {
           SHARDS,
           ENTITY_RULES,
           CROWDED,
+          SLOW_STEPS,
           CLUSTERS);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
-  static final Set<Twist> DELAYS = EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING);
+  static final Set<Twist> DELAYS =
+      EnumSet.of(SILENT_NODE, LONG_SILENCE, FROZEN_NODES, SHEDDING, STUCK_STEPS);
 
   /** Whether a chain may rightly lack events because of it. */
   final boolean cutsChains;
@@ -252,6 +265,17 @@ enum Twist {
     if (twists.contains(OTHER_SERVICE) || twists.contains(RUNS_ON)) {
       // These give the last node another part.
       twists.removeAll(Set.of(SPLIT_BRAIN, REMOVED_NODE, UNRELATED_DEATH));
+    }
+  }
+
+  static void addSlowSteps(long seed, Set<Twist> twists) {
+    var dice = new Dice(seed, "slow");
+    if (seed >= FIRST_SLOW && dice.percent(50)) {
+      if (dice.percent(35)) {
+        twists.retainAll(HARMLESS);
+      }
+      twists.add(SLOW_STEPS);
+      twists.add(dice.pick(List.of(SLOW_STEPS, SLOW_STEPS, STUCK_STEPS, ENDLESS_STEPS)));
     }
   }
 

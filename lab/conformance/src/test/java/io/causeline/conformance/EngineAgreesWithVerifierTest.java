@@ -26,6 +26,18 @@ class EngineAgreesWithVerifierTest {
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
   }
 
+  @Test
+  void onSlowSteps() {
+    Campaign campaign =
+        Campaign.run(
+            LongStream.iterate(Twist.FIRST_SLOW, seed -> seed + 1)
+                .filter(seed -> Case.twistsOf(seed).contains(Twist.SLOW_STEPS))
+                .limit(150));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
   /** A change to how cases are drawn gives these seeds other meanings. */
   @ParameterizedTest
   @ValueSource(

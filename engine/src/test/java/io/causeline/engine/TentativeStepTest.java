@@ -1,0 +1,276 @@
+package io.causeline.engine;
+
+import static io.causeline.wire.RecordKind.CONFIRMED;
+import static io.causeline.wire.RecordKind.SEND;
+import static io.causeline.wire.RecordKind.START;
+import static io.causeline.wire.RecordKind.STEP;
+import static io.causeline.wire.RecordKind.TENTATIVE;
+import static io.causeline.wire.RecordKind.WITHDRAWN;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Event;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Actor;
+import io.causeline.wire.BatchWriter;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shop sends Load to a dock, whose handler is slow. */
+class TentativeStepTest {
+  private static final String UNPAID =
+      "when Dock receives Load(shipment: s) must be preceded by any sends Paid(shipment: s)";
+
+  /** Each is broken if the dock handles its message, and not if it stashes it. */
+  static List<String> rulesThatRestOnTheStep() {
+    return List.of(
+        UNPAID,
+        "when Shop sends Load(shipment: s) must not be followed by Dock receives Load(shipment: s) within 1s",
+        "when Shop sends Bill(shipment: s) must not be concurrent with Dock receives Load(shipment: s) within 1s",
+        "when Shop sends Load(shipment: s) must be followed by Dock(s) sends Done(shipment: s) within 1 steps");
+  }
+
+  @ParameterizedTest
+  @MethodSource("rulesThatRestOnTheStep")
+  void aHandlerOfSixSecondsIsDecidedWithNoGap(String rule) throws RuleException {
+    for (RecordKind outcome : List.of(CONFIRMED, WITHDRAWN)) {
+      Run run = new Run(rule).beginsSlowStep();
+      Instant begun = run.scene.now();
+      run.scene.pass(ofSeconds(6));
+      assertThat(run.scene.reports()).isEmpty();
+      assertThat(run.scene.checkedThrough()).isBefore(begun);
+
+      run.ends(outcome);
+
+      assertThat(run.scene.reports())
+          .hasSize(outcome == CONFIRMED ? 1 : 0)
+          .allMatch(Report::complete);
+      assertThat(run.scene.gaps()).isEmpty();
+      assertThat(run.scene.checkedThrough()).isAfter(begun.plusSeconds(6));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("rulesThatRestOnTheStep")
+  void aHandlerThatHangsGivesASuspectThatTheNextOwnerReportsOrClears(String rule)
+      throws RuleException {
+    for (RecordKind outcome : List.of(CONFIRMED, WITHDRAWN)) {
+      Run run = new Run(rule).beginsSlowStep();
+      Instant begun = run.scene.now();
+      run.scene.pass(ofSeconds(3));
+      run.changeOwners();
+      assertThat(run.scene.checkedThrough()).isBefore(begun);
+      run.scene.pass(ofSeconds(4));
+
+      assertThat(run.scene.reports()).isEmpty();
+      assertThat(run.scene.gaps())
+          .singleElement()
+          .satisfies(gap -> assertThat(gap.keys()).containsExactly(Map.of("s", 7L)));
+      assertThat(run.scene.checkedThrough()).isAfter(begun.plusSeconds(6));
+      List<String> suspect = run.scene.suspects().stream().map(Report::id).toList();
+      assertThat(suspect).hasSize(1);
+
+      run.changeOwners();
+      run.ends(outcome);
+
+      assertThat(run.scene.suspects()).isEmpty();
+      assertThat(run.scene.reports())
+          .map(Report::id)
+          .isEqualTo(outcome == CONFIRMED ? suspect : List.of());
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("rulesThatRestOnTheStep")
+  void anOutcomeAfterHoursGivesAReportWithItsWholeChain(String rule) throws RuleException {
+    Run run = new Run(rule).beginsSlowStep();
+    run.scene.pass(ofHours(2));
+    run.changeOwners();
+
+    run.ends(CONFIRMED);
+
+    assertThat(run.scene.reports())
+        .as("%s", run.scene.gaps().stream().map(Gap::reason).toList())
+        .singleElement()
+        .matches(Report::complete);
+    assertThat(run.scene.reports().get(0).events())
+        .anyMatch(event -> event.id().equals("1-" + Stamp.seq(run.undecided)));
+  }
+
+  @Test
+  void aHandlerThatHangsCostsNoGapWhereTheRuleHoldsEitherWay() throws RuleException {
+    Run run = new Run(UNPAID);
+    run.shop.sends("Paid");
+    run.beginsSlowStep().scene.pass(ofSeconds(20));
+
+    run.ends(CONFIRMED);
+
+    assertThat(run.scene.gaps()).isEmpty();
+    assertThat(run.scene.counts("r").held()).isOne();
+  }
+
+  @Test
+  void aStepWhoseNodeDiesStaysASuspect() throws RuleException {
+    Run run = new Run(UNPAID).beginsSlowStep();
+    run.scene.pass(ofSeconds(1));
+
+    run.scene.east.becomes(NodeState.Status.GONE);
+    run.scene.pass(ofSeconds(3));
+
+    assertThat(run.scene.reports()).isEmpty();
+    assertThat(run.scene.suspects()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 600})
+  void nothingPassesThroughAWithdrawnStep(int secondsLater) throws RuleException {
+    Run run =
+        new Run(
+            "when Dock sends Done(shipment: s) must be preceded by Shop sends Load(shipment: s)");
+    run.beginsSlowStep(run.shop.sends("Load")).ends(WITHDRAWN);
+    run.scene.pass(ofSeconds(secondsLater));
+
+    run.dock.sends("Done");
+    run.scene.pass(ofSeconds(1));
+
+    assertThat(run.scene.reports()).hasSize(1);
+    assertThat(run.scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Bank, 0", "Fraud, 1"})
+  void aSlowSetUpGivesItsKindLater(String kind, int reports) throws RuleException {
+    Run run =
+        new Run(
+            "when Dock receives Paid(shipment: s) must be caused by Bank sends Paid(shipment: s)");
+    Run.Player payer = run.new Player(role("Factory").mayBecome(List.of("Bank", "Dock")));
+    long paid = payer.sends("Paid");
+    run.dock.receives(STEP, "Paid", paid);
+    run.scene.pass(ofSeconds(6));
+
+    payer.tells(CONFIRMED, paid - 1, role(kind));
+    payer.tells(CONFIRMED, paid, role(kind));
+    run.scene.pass(ofSeconds(1));
+    // By the next receive, only the archives have the outcome.
+    run.scene.pass(ofMinutes(10));
+    run.dock.receives(STEP, "Paid", paid);
+    run.scene.pass(ofSeconds(1));
+
+    assertThat(run.scene.gaps()).isEmpty();
+    assertThat(run.scene.reports())
+        .hasSize(2 * reports)
+        .allSatisfy(
+            report ->
+                assertThat(report.events()).map(Event::who).containsOnly("Fraud/7", "Dock/7"));
+  }
+
+  private static Role role(String kind) {
+    return new Role(kind, List.of(kind), kind, Role.Nature.PLAIN, 1);
+  }
+
+  /** One node's records, all of shipment 7. */
+  private static final class Run {
+    final Scene scene;
+    final BatchWriter writer;
+    final Player shop;
+    final Player dock;
+    long undecided;
+    long beforeUndecided;
+
+    Run(String rule) throws RuleException {
+      scene = new Scene("rule r { " + rule + " }");
+      writer = scene.east.recordsByHand();
+      scene.pass(ofSeconds(2));
+      shop = new Player(role("Shop"));
+      dock = new Player(role("Dock"));
+    }
+
+    /** It is the dock's second step after the send. */
+    Run beginsSlowStep() {
+      long load = shop.sends("Load");
+      dock.receives(STEP, "Hurry", shop.sends("Hurry"));
+      shop.sends("Bill");
+      return beginsSlowStep(load);
+    }
+
+    Run beginsSlowStep(long load) {
+      beforeUndecided = dock.last;
+      undecided = dock.receives(TENTATIVE, "Load", load);
+      return this;
+    }
+
+    void ends(RecordKind outcome) {
+      dock.tells(outcome, undecided, dock.role);
+      if (outcome == WITHDRAWN) {
+        dock.last = beforeUndecided;
+        dock.head = beforeUndecided;
+        dock.step--;
+      }
+      scene.pass(ofSeconds(2));
+    }
+
+    void changeOwners() {
+      scene.checkpoint(true);
+      scene.renewKeyOwners();
+      scene.pass(ofMillis(500));
+    }
+
+    final class Player extends Actor {
+      final Role role;
+      long step;
+      long last = Stamp.NONE;
+      long head;
+
+      Player(Role role) {
+        this.role = role;
+        head = begin(START);
+        writer.cause(Stamp.NONE, 0).message(null);
+      }
+
+      long sends(String type) {
+        return write(SEND, type, head, Stamp.OWN);
+      }
+
+      long receives(RecordKind kind, String type, long send) {
+        step++;
+        head = write(kind, type, send, 0);
+        return head;
+      }
+
+      void tells(RecordKind outcome, long record, Role as) {
+        writer.outcome(outcome, Times.micros(scene.now()), this, as, 7, record);
+      }
+
+      private long write(RecordKind kind, String type, long cause, int index) {
+        begin(kind);
+        writer
+            .cause(cause, index)
+            .message(new Shape(type, List.of(type), List.of("shipment"), 1))
+            .value(7);
+        return last;
+      }
+
+      private long begin(RecordKind kind) {
+        last = writer.begin(kind, Times.micros(scene.now()), this, role, 7, step, false, last);
+        return last;
+      }
+    }
+  }
+}
