@@ -23,6 +23,7 @@ object OrderApp {
     new StashScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
     new PoolScenes(shared).playAll()
+    new PeriodicScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }

@@ -24,6 +24,7 @@ public final class AllHooks {
           TaskHooks.class,
           ThreadHooks.class,
           PoolHooks.class,
+          PeriodicHooks.class,
           PublisherHooks.class,
           StreamHooks.class,
           TestKitHooks.class,

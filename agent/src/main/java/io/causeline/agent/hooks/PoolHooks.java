@@ -9,6 +9,7 @@ import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -257,8 +258,8 @@ public final class PoolHooks {
       method = {"removeMin", "rescheduleMin"})
   public static final class FireOnTimer {
     @OnMethodEnter
-    public static void enter(@FieldValue("queue") Object[] heap) {
-      JdkTasks.begin(heap[1]);
+    public static void enter(@FieldValue("queue") Object[] heap, @MethodName String method) {
+      JdkTasks.beginOnTimer(heap[1], method.equals("rescheduleMin"));
     }
   }
 

@@ -88,7 +88,7 @@ public final class TimerHooks {
     @OnMethodEnter(replacesArgument = 2)
     public static Object[] enter(@Argument(2) Runnable task) {
       // The scheduler's own timer for each round is not the application's.
-      return new Object[] {Firing.wrap(task), Frame.originate()};
+      return new Object[] {Firing.wrapPeriodic(task), Frame.originate()};
     }
 
     @OnMethodExit(onThrow = true)

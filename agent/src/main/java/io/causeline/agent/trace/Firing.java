@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A timer's task, wrapped so that each firing runs as a continuation. */
 public final class Firing implements Runnable {
@@ -19,10 +20,14 @@ public final class Firing implements Runnable {
   private static final ClassFacts<Optional<StandIns>> DISGUISES =
       ClassFacts.from(Firing::disguisesFor);
 
-  private final SetUp setUp;
-  private final Runnable task;
+  /** Null for a periodic task whose giver had no past. */
+  private final @Nullable SetUp setUp;
 
-  private Firing(SetUp setUp, Runnable task) {
+  private final Runnable task;
+  private final @Nullable PeriodicRuns runs;
+
+  private Firing(@Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs) {
+    this.runs = runs;
     this.setUp = setUp;
     this.task = task;
   }
@@ -33,17 +38,29 @@ public final class Firing implements Runnable {
     return setUp == null ? task : of(setUp, task);
   }
 
+  /** The same for a periodic task. */
+  public static Runnable wrapPeriodic(Runnable task) {
+    Frame frame = Frames.current().top();
+    SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TIMER);
+    return setUp == null && frame.isFrameworks()
+        ? task
+        : new Firing(setUp, task, new PeriodicRuns()).disguised();
+  }
+
   static Runnable of(SetUp setUp, Runnable task) {
-    Firing firing = new Firing(setUp, task);
+    return new Firing(setUp, task, null).disguised();
+  }
+
+  private Runnable disguised() {
     Optional<StandIns> disguises = DISGUISES.get(task.getClass());
-    return disguises.isEmpty() ? firing : (Runnable) disguises.get().make(new Disguise(firing));
+    return disguises.isEmpty() ? this : (Runnable) disguises.get().make(new Disguise(this));
   }
 
   @Override
   public void run() {
     Frame frame = null;
     try {
-      frame = Continuation.begin(setUp);
+      frame = begin();
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }
@@ -51,10 +68,34 @@ public final class Firing implements Runnable {
       task.run();
     } finally {
       try {
-        Continuation.end(frame);
+        end(frame);
       } catch (Throwable failure) {
         Node.hookFailed(failure);
       }
+    }
+  }
+
+  private @Nullable Frame begin() {
+    Frame frame = null;
+    if (setUp != null) {
+      frame = Continuation.begin(setUp);
+    } else if (!Frames.current().top().hasPast()) {
+      // The scheduler goes on to set up the next run, which this one must not cause.
+      frame = Frame.beginRoot(Thread.currentThread().getName());
+    }
+    if (runs != null) {
+      runs.begin();
+    }
+    return frame;
+  }
+
+  private void end(@Nullable Frame frame) {
+    try {
+      if (runs != null) {
+        runs.end();
+      }
+    } finally {
+      Continuation.end(frame);
     }
   }
 

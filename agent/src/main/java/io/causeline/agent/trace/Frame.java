@@ -56,6 +56,9 @@ public final class Frame extends Slot {
   /** What the message in hand has last passed, in case it is lost there; see {@link Misses}. */
   @Nullable Object via;
 
+  /** The end of a periodic task's earlier run, until this one's first record has named it. */
+  @Nullable Completion earlierRun;
+
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
 
@@ -195,7 +198,7 @@ public final class Frame extends Slot {
 
   /** False if nothing that the agent has seen comes before what is done now. */
   public boolean hasPast() {
-    return mode != Mode.THREAD || onOwnStrand;
+    return mode != Mode.THREAD || onOwnStrand || earlierRun != null;
   }
 
   /** Whether what is done now can have records. */
@@ -300,7 +303,8 @@ public final class Frame extends Slot {
 
   /** Sends that come after all that has been done here. It opens no strand for them. */
   @Nullable Completion pastSoFar() {
-    Completion inputs = mode == Mode.STRAND ? continuation.pastUnlessOpen() : null;
+    Completion inputs =
+        mode == Mode.STRAND && earlierRun == null ? continuation.pastUnlessOpen() : null;
     if (inputs != null || !isRecorded() || !hasPast()) {
       return inputs;
     }
@@ -463,12 +467,18 @@ public final class Frame extends Slot {
       Node.recorder().thread(context, name);
       onOwnStrand = true;
     }
+    Completion earlier = earlierRun;
+    if (earlier != null) {
+      earlierRun = null;
+      Node.recorder().waited(context, BuiltIn.COMPLETION, earlier.record, earlier.tick);
+    }
   }
 
   /** Makes the bare thread forget its past. */
   void startAfresh() {
     turn = 0;
     onOwnStrand = false;
+    earlierRun = null;
     lastSetUp = null;
   }
 

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tasks that the JDK runs with no executor: a {@code java.util.Timer}'s and a task scope's. */
 public final class JdkTasks {
+  private static final ThreadLocal<@Nullable PeriodicRuns> ON_TIMER = new ThreadLocal<>();
+
   private JdkTasks() {}
 
   public static void schedule(Object timerTask) {
@@ -29,8 +31,23 @@ public final class JdkTasks {
     return Outcomes.get(task) instanceof SetUp setUp ? Continuation.begin(setUp) : null;
   }
 
+  /** Tasks with no set-up are the thread's own: each follows the last, as runs of one task do. */
+  public static void beginOnTimer(Object task, boolean periodic) {
+    if (begin(task) == null) {
+      Frame.beginRoot(Thread.currentThread().getName());
+      ON_TIMER.set(PeriodicRuns.of(Thread.currentThread()).begin());
+    } else if (periodic) {
+      ON_TIMER.set(PeriodicRuns.of(task).begin());
+    }
+  }
+
   /** Ends the task that a timer's thread has run, if it had a frame. */
   public static void endOnTimer() {
+    PeriodicRuns runs = ON_TIMER.get();
+    if (runs != null) {
+      ON_TIMER.remove();
+      runs.end();
+    }
     Frame.leave(Frames.current().top());
   }
 }
