@@ -132,7 +132,7 @@ class BatchTest {
     byte[] batch = secondBatch();
     batch[0] = 1;
 
-    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 3");
+    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 4");
   }
 
   @Test
