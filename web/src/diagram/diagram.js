@@ -228,8 +228,9 @@ class Drawing {
       return undefined;
     }
     const inPast = this.layout.triggerPast.has(link.to) ? "past" : "other";
-    if (link.kind === "same-actor") {
-      return svg("path", { class: `order ${inPast}`, d: `M${from.x} ${from.y}L${to.x} ${to.y}` });
+    if (link.kind !== "message") {
+      const d = `M${from.x} ${from.y}L${to.x} ${to.y}`;
+      return svg("path", { class: `order ${link.kind} ${inPast}`, d });
     }
     // A message that was overtaken, or sent to self, runs down beside its lane before it arrives.
     const side = to.x > from.x ? -1 : 1;

@@ -30,7 +30,10 @@ final class ChainShape {
       Event to = events.get(link.to());
       if (link.kind() == Link.Kind.MESSAGE && from != null) {
         causes.put(link.to(), from);
-      } else if (from != null && to != null && Objects.equals(from.step(), to.step())) {
+      } else if (link.kind() == Link.Kind.SAME_ACTOR
+          && from != null
+          && to != null
+          && Objects.equals(from.step(), to.step())) {
         causes.putIfAbsent(link.to(), from);
       }
     }

@@ -6,6 +6,7 @@ import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -13,8 +14,10 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +68,18 @@ final class ScriptedRun {
     Cause head() {
       return new Cause(head, Stamp.OWN);
     }
+
+    /** Of an actor that has stopped: what those name who find it gone. */
+    Cause end() {
+      return new Cause(last, 1);
+    }
   }
 
   /** An entity's incarnation that has not stopped. */
   private record Running(int node, String kind, Object id, int home) {}
 
   private final Set<Running> running = new HashSet<>();
+  private final Map<Mark, Shape> marks = new EnumMap<>(Mark.class);
   private final PlanReader reader;
   private final int planVersion;
   private final BatchSink sink;
@@ -204,8 +213,18 @@ final class ScriptedRun {
     write(RecordKind.STOP, lane, lane.head(), null);
   }
 
-  void deadLetter(int node, Cause send, Message message) {
-    write(RecordKind.DEAD_LETTER, threadLane(node), send, message);
+  /** Ends a thread's strand. Returns what a listener receives. */
+  Cause deadLetter(Lane thread, Cause send, Message message) {
+    return new Cause(write(RecordKind.DEAD_LETTER, thread, send, message), 0);
+  }
+
+  /** Writes a built-in record, with a value for each of its mark's fields. */
+  void mark(RecordKind kind, Lane lane, Cause cause, Mark mark, Object... values) {
+    BatchWriter writer = open(kind, lane, cause);
+    writer.message(marks.computeIfAbsent(mark, Mark::newShape));
+    for (Object value : values) {
+      writer.value(value);
+    }
   }
 
   private Lane threadLane(int node) {
@@ -228,11 +247,7 @@ final class ScriptedRun {
       Cause cause,
       @Nullable Message message) {
     Owner owner = lane.owner;
-    BatchWriter writer = writers.get(owner.node - 1);
-    lane.last =
-        writer.begin(kind, now, owner, owner.role, owner.id, owner.step, lane.strand, lane.last);
-    lane.sendsSinceLast = 0;
-    writer.cause(cause.record(), cause.index());
+    BatchWriter writer = open(kind, lane, cause);
     if (message == null) {
       writer.message(null);
     } else {
@@ -247,6 +262,15 @@ final class ScriptedRun {
       flush(now - 1, false);
     }
     return lane.last;
+  }
+
+  private BatchWriter open(RecordKind kind, Lane lane, Cause cause) {
+    Owner owner = lane.owner;
+    BatchWriter writer = writers.get(owner.node - 1);
+    lane.last =
+        writer.begin(kind, now, owner, owner.role, owner.id, owner.step, lane.strand, lane.last);
+    lane.sendsSinceLast = 0;
+    return writer.cause(cause.record(), cause.index());
   }
 
   private void flush(long through, boolean last) {

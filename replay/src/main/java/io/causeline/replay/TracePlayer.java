@@ -89,7 +89,7 @@ final class TracePlayer {
       }
       case "dead" -> {
         InFlight next = take(line.message());
-        run.deadLetter(NODE, next.send(), next.message());
+        run.deadLetter(run.thread(NODE), next.send(), next.message());
       }
       case "persists" -> run.note(lane(line.actor(0)), EventKind.PERSIST, message(line));
       case "leaves" -> {

@@ -13,6 +13,8 @@ import io.causeline.truth.TruthEvent;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -101,12 +103,24 @@ public final class TruthPlayer {
       }
       case RECEIVE -> run.receive(lane(event), cause(event, Cause.UNKNOWN), message);
       case JOIN -> run.join(lane(event), cause(event, Cause.UNKNOWN), message);
-      case WAIT -> run.waited(lane(event), cause(event, Cause.UNKNOWN), message);
+      case WAIT -> {
+        if (event.findsGone()) {
+          run.mark(RecordKind.WAIT, lane(event), cause(event, Cause.UNKNOWN), Mark.FOUND_GONE);
+        } else {
+          run.waited(lane(event), cause(event, Cause.UNKNOWN), message);
+        }
+      }
       case THREAD -> node.lanes.add(run.thread(node.id));
       case ASIDE -> run.aside(lane(event), cause(event, Cause.NONE));
       case FAIL -> run.fail(lane(event));
-      case STOP -> run.stop(lane(event));
-      case DEAD_LETTER -> run.deadLetter(node.id, cause(event, Cause.UNKNOWN), message);
+      case STOP -> {
+        run.stop(lane(event));
+        return lane(event).end();
+      }
+      case DEAD_LETTER -> {
+        Lane lane = event.lane() == TruthLog.NO_LANE ? run.thread(node.id) : lane(event);
+        return run.deadLetter(lane, cause(event, Cause.UNKNOWN), message);
+      }
     }
     return event.lane() == TruthLog.NO_LANE ? Cause.NONE : lane(event).head();
   }

@@ -11,6 +11,9 @@ public record Link(String from, String to, Kind kind) {
     MESSAGE,
     /** Earlier in one actor's or one continuation's own order; other events may lie between. */
     @JsonProperty("same-actor")
-    SAME_ACTOR
+    SAME_ACTOR,
+    /** From an actor's end to the next event of whoever found it gone. It is never a cause. */
+    @JsonProperty("found-gone")
+    FOUND_GONE
   }
 }

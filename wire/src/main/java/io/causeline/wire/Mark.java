@@ -50,7 +50,27 @@ public enum Mark {
   READ_UNTRACED("read", READ.fields.toArray(String[]::new)),
 
   /** A wait for something that may bring order from outside, by no crossing. */
-  OUTSIDE("outside");
+  OUTSIDE("outside"),
+
+  /** A wait for the end of an actor that was found gone. That actor has sent the finder nothing. */
+  FOUND_GONE("found gone"),
+
+  /** A record of the strand on which the framework answers that an actor is gone. */
+  LOOK_UP("look-up"),
+
+  /**
+   * A strand of its own, whose cause is an actor's end, that says which name this has freed. The
+   * path and the parent are codes that hold within one JVM. They and the name are hashed while any
+   * id is. A bucket is a few bits of such a code, and is the same however that is hashed.
+   */
+  NAME_FREED("name freed", "pathBucket", "parentBucket", "path", "parent", "name", "uid"),
+
+  /**
+   * A wait for each {@link #NAME_FREED} that fits, where the agent cannot name the ends. It gives a
+   * path, or a parent and a pattern for the name, in which null fits all. No such end has a later
+   * clock than its last field.
+   */
+  FOUND_FREE("found free", "pathBucket", "parentBucket", "path", "parent", "name", "uid", "until");
 
   private final String shapeName;
 

@@ -98,14 +98,14 @@ final class CausalMerge {
     if (at.kind() == EventKind.RECEIVE) {
       life.steps++;
     }
-    Cursor send = at.kind() == EventKind.SEND || at.kind() == EventKind.ROOT ? at : null;
+    Cursor send = at;
     if (sender != null && at.kind() != EventKind.ASIDE) {
       send = sender.sends;
       send.reread(sender.positions[(int) EventIds.index(at.cause()) - 1]);
     }
     MessageType message = null;
     List<Object> values = new ArrayList<>();
-    if (send != null) {
+    if (send.kind() == EventKind.SEND || send.kind() == EventKind.ROOT) {
       message = schema.messages().get(send.type());
       for (Field field : message.fields()) {
         values.add(field.value(send.value(values.size())));

@@ -19,6 +19,7 @@ public final class Cursor {
   private int lanes;
   private int lane = TruthLog.NO_LANE;
   private EventKind kind = EventKind.START;
+  private boolean lone;
   private int type;
   private long cause;
   private int owner;
@@ -54,8 +55,8 @@ public final class Cursor {
   }
 
   /**
-   * Reads the send or start at a {@link #position} seen before. Only {@link #type} and {@link
-   * #value} are then meaningful, and this cursor can no longer be used with {@link #next}.
+   * Reads the event at a {@link #position} seen before. Only {@link #kind}, {@link #type} and
+   * {@link #value} are then meaningful, and this cursor can no longer be used with {@link #next}.
    */
   public void reread(long recordPosition) {
     int tag = tagAt(recordPosition);
@@ -83,9 +84,12 @@ public final class Cursor {
     return errorMicros;
   }
 
-  /** Lanes are numbered from 0 as they begin. Roots and dead letters have none. */
+  /**
+   * Lanes are numbered from 0 as they begin. Roots have none, nor do dead letters that missed no
+   * actor.
+   */
   public int lane() {
-    return kind == EventKind.ROOT || kind == EventKind.DEAD_LETTER ? TruthLog.NO_LANE : lane;
+    return lone ? TruthLog.NO_LANE : lane;
   }
 
   /** The index of a send's message type, a start's actor kind, or a thread's surroundings. */
@@ -117,6 +121,8 @@ public final class Cursor {
   private void readBody(int tag) {
     kind = KINDS[(tag & Format.KIND_MASK) - 1];
     cause = EventIds.NONE;
+    lone =
+        kind == EventKind.ROOT || (kind == EventKind.DEAD_LETTER && (tag & Format.SAME_LANE) == 0);
     switch (kind) {
       case START -> {
         lane = lanes++;

@@ -17,9 +17,13 @@ public enum EventKind {
   JOIN,
   FAIL,
   STOP,
+  /** A listener's step may have it as its cause. */
   DEAD_LETTER,
   /** A thread's strand begins: it is new, or takes a pool's task or an HTTP request. */
   THREAD,
-  /** A lane reads a result that orders what follows but does not cause it, as a cached one does. */
+  /**
+   * A lane reads a result that orders what follows but does not cause it, as a cached one does. If
+   * its cause is a stop, it finds that actor gone.
+   */
   WAIT
 }

@@ -14,7 +14,7 @@ package io.causeline.truth;
  * SEND              lane, type, fields
  * ROOT              type, fields
  * FAIL STOP         lane
- * DEAD_LETTER       cause
+ * DEAD_LETTER       cause; with SAME_LANE it ends the last lane, and otherwise it has none
  * CLOCK             the clock's error so far; not an event
  * cause  = 0 for none | 1, events back on this node | 2 + node number, index
  * </pre>

@@ -29,6 +29,11 @@ public record TruthEvent(
   /** One life of an actor, on the event's node. */
   public record Incarnation(int lane, ActorKind kind, Object id) {}
 
+  /** True if its cause is the stop of an actor that it finds gone. */
+  public boolean findsGone() {
+    return kind == EventKind.WAIT && cause != EventIds.NONE && message == null;
+  }
+
   /** True if the event lies in a continuation's order rather than its actor's. */
   public boolean continuation() {
     return lane != TruthLog.NO_LANE && (actor == null || actor.lane != lane);

@@ -106,7 +106,10 @@ public final class TruthLog implements AutoCloseable {
     return newLane();
   }
 
-  /** A step begins. {@code send} is {@link EventIds#NONE} if no log holds the message's send. */
+  /**
+   * A step begins. {@code send} is {@link EventIds#NONE} if no log holds the message's send. A
+   * listener for dead letters gives the dead letter.
+   */
   public synchronized long receive(int lane, long send) {
     return caused(EventKind.RECEIVE, lane, send);
   }
@@ -182,6 +185,18 @@ public final class TruthLog implements AutoCloseable {
     begin();
     putCause(send);
     return commit(EventKind.DEAD_LETTER);
+  }
+
+  /** A message is lost because its recipient has made this stop. It takes up a lane's number. */
+  public synchronized long deadLetter(long send, long stop) {
+    int lane = thread(Surroundings.NONE);
+    foundGone(lane, stop);
+    return caused(EventKind.DEAD_LETTER, lane, send);
+  }
+
+  /** A lane learns, with no message, that an actor of this node has made this stop. */
+  public synchronized long foundGone(int lane, long stop) {
+    return waited(lane, stop);
   }
 
   /** Marks the time up to which the node ran. Call it only after its last actor has stopped. */

@@ -253,6 +253,7 @@ final class Inquiry {
       int life = run.laneOwner[lane];
       if (lane == eventLane
           || lane == triggerLane
+          || run.isDeadLetters(lane)
           || run.sameActor(life, run.laneOwner[eventLane])
           || run.sameActor(life, run.laneOwner[triggerLane])) {
         return true;

@@ -263,16 +263,23 @@ final class Placement {
 
   private void forEachNeighbour(int event, Link.Kind kind, boolean forward, IntConsumer offer) {
     if (kind == Link.Kind.SAME_ACTOR) {
-      int lane = run.lane(event);
-      for (int each = run.laneFirst[lane];
-          run.onStrand(event) && each < run.laneEnd(lane);
-          each++) {
-        offer.accept(each);
+      forEachOnStrand(event, offer);
+    } else if (kind == Link.Kind.FOUND_GONE) {
+      // Its first event is a stop, which needs no link to be found.
+      if (forward) {
+        run.forEachLinkedFrom(event, finding -> forEachOnStrand(finding, offer));
       }
     } else if (forward) {
       run.forEachLinkedFrom(event, offer);
-    } else if (run.message(event) != Run.NONE) {
-      offer.accept(run.message(event));
+    } else if (run.received(event) != Run.NONE) {
+      offer.accept(run.received(event));
+    }
+  }
+
+  private void forEachOnStrand(int event, IntConsumer offer) {
+    int lane = run.lane(event);
+    for (int each = run.laneFirst[lane]; run.onStrand(event) && each < run.laneEnd(lane); each++) {
+      offer.accept(each);
     }
   }
 
@@ -319,8 +326,17 @@ final class Placement {
 
   private boolean holds(Link link, int from, int to) {
     if (link.kind() == Link.Kind.MESSAGE) {
-      return from != to && run.message(to) == from;
+      return run.received(to) == from;
+    } else if (link.kind() == Link.Kind.SAME_ACTOR) {
+      return isInOwnOrder(from, to);
     }
+    var findings = new IntArrayList();
+    run.forEachLinkedFrom(from, findings::add);
+    return run.kind(from) == EventKind.STOP
+        && findings.intStream().anyMatch(finding -> finding == to || isInOwnOrder(finding, to));
+  }
+
+  private boolean isInOwnOrder(int from, int to) {
     if (run.lane(from) == run.lane(to)) {
       return from < to;
     }

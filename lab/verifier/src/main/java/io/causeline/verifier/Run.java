@@ -203,10 +203,24 @@ final class Run {
 
   /** The send of the message that the event sends or receives, or {@link #NONE}. */
   int message(int event) {
-    return isSend(event) ? event : kind(event) == EventKind.ASIDE ? NONE : link[event];
+    return isSend(event) ? event : link[event] != NONE && isSend(link[event]) ? link[event] : NONE;
   }
 
-  /** A send's receives, or the asides that resume a receive. */
+  /** The send or the dead letter that the event receives, or {@link #NONE}. */
+  int received(int event) {
+    int cause = opens(event) ? link[event] : NONE;
+    return cause != NONE && (isSend(cause) || kind(cause) == EventKind.DEAD_LETTER) ? cause : NONE;
+  }
+
+  /** Whether the lane only carries a message to dead letters. */
+  boolean isDeadLetters(int lane) {
+    return kind(laneEnd(lane) - 1) == EventKind.DEAD_LETTER;
+  }
+
+  /**
+   * The receives of a send or a dead letter, the asides that resume a receive, or the waits that
+   * find a stop.
+   */
   void forEachLinkedFrom(int event, IntConsumer consumer) {
     if (isSend(event) && link[event] != NONE) {
       consumer.accept(link[event]);

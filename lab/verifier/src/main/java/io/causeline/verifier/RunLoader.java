@@ -210,7 +210,8 @@ final class RunLoader {
 
   private boolean beginsLane(int event) {
     return switch (run.kind(event)) {
-      case START, STRAND, THREAD, ROOT, DEAD_LETTER -> true;
+      case START, STRAND, THREAD, ROOT -> true;
+      case DEAD_LETTER -> event >= run.nodeFirstLone[run.node(event)];
       default -> false;
     };
   }
@@ -224,14 +225,21 @@ final class RunLoader {
         continue;
       }
       EventKind kind = run.kind(event);
-      if (run.isSend(cause) == (kind == EventKind.ASIDE)) {
+      boolean possible =
+          switch (run.kind(cause)) {
+            case SEND, ROOT -> kind != EventKind.ASIDE;
+            case STOP -> kind == EventKind.WAIT;
+            case DEAD_LETTER -> kind == EventKind.RECEIVE;
+            default -> kind == EventKind.ASIDE;
+          };
+      if (!possible) {
         throw new CannotVerify(
             "The log of " + run.nodeName(event) + " has a " + kind + " of a " + run.kind(cause));
       }
-      if (kind != EventKind.ASIDE && kind != EventKind.START) {
+      if (run.isSend(cause) && kind != EventKind.START) {
         run.traits[event] = (char) (kind.ordinal() << Run.KIND_SHIFT | run.type(cause));
       }
-      if (kind == EventKind.ASIDE || !INTS.compareAndSet(run.link, cause, Run.NONE, event)) {
+      if (!run.isSend(cause) || !INTS.compareAndSet(run.link, cause, Run.NONE, event)) {
         more.add(Pairs.pack(cause, event));
       }
     }
