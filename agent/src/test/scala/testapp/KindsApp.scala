@@ -22,7 +22,7 @@ object KindsApp {
       Nested.Buyer.partial(),
       Nested.Buyer.anonymous(),
       Behaviors.setup[String](context => spring.newInstance(context).asInstanceOf[Typed.Buyer]),
-      failsAtFirst(new Typed.Buyer(_)),
+      failsAtFirst[String](new Typed.Buyer(_)),
       Functional.Buyer())
     val classic = Seq(
       Nested.Buyer.classic(),
@@ -30,7 +30,7 @@ object KindsApp {
       Props(guice.newInstance().asInstanceOf[Classic.Buyer]))
     for ((behavior, at) <- typed.zipWithIndex) system.spawn(behavior, s"secret-typed-$at") ! "step"
     for ((props, at) <- classic.zipWithIndex) system.actorOf(props, s"secret-classic-$at") ! "step"
-    system.spawn(failsAtFirst(_ => Behaviors.receiveMessage(_ => step())), "open") ! "step"
+    system.spawn(failsAtFirst[String](_ => Behaviors.receiveMessage(_ => step())), "open") ! "step"
     system.actorOf(Props(new Throwing.Buyer), "secret-throwing")
     for (behavior <- Seq(greetsFirst(system), greetsInNestedSetUp(system), hidesItsBehavior(system),
         new BuyersShop().open(system), reflects(system))) {
@@ -131,17 +131,17 @@ object KindsApp {
     Behaviors.same
   }
 
-  def failsAtFirst(make: ActorContext[String] => Behavior[String]): Behavior[String] = {
+  def failsAtFirst[T](make: ActorContext[T] => Behavior[T]): Behavior[T] = {
     val tries = new AtomicInteger
-    val supervise = javadsl.Behaviors.supervise(Behaviors.setup[String] { context =>
+    val supervise = javadsl.Behaviors.supervise(Behaviors.setup[T] { context =>
       require(tries.incrementAndGet() > 1)
       make(context)
     })
     // What this method returns differs between the frameworks' versions.
     supervise.getClass
       .getMethod("onFailure", classOf[SupervisorStrategy])
-      .invoke(supervise, SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0))
-      .asInstanceOf[Behavior[String]]
+      .invoke(supervise, SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0).withStashCapacity(FullStash.Capacity))
+      .asInstanceOf[Behavior[T]]
   }
 
   def local(): Props = {

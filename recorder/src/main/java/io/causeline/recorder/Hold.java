@@ -27,7 +27,7 @@ public final class Hold {
   /**
    * All of the node's records wait this long. Each that is shipped undecided costs the monitors.
    */
-  private static final long WAIT_MICROS = 2_000_000;
+  private static final long WAIT_MICROS = 100_000;
 
   private static final long IDENTITY_WAIT_MICROS = 2_000_000;
 

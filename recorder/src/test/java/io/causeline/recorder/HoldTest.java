@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Records that have their slot and their time before it is known what they say. */
 class HoldTest {
-  private static final int SLOW_MILLIS = 2_300;
+  private static final int SLOW_MILLIS = 100;
 
   private record Audit(long id) {}
 
@@ -189,6 +189,41 @@ class HoldTest {
         .extracting(Entry::kind, Entry::cause)
         .containsExactly(tuple(CONFIRMED, id(0)), tuple(WITHDRAWN, id(1)));
     assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void aNewSenderMakesNoOutcomeForItsPredecessorsStepAndNothingNamesThat() {
+    Scribe scribe = new Scribe();
+    Segment segment = Segment.onHeap(1 << 8);
+    Application application = new Application(scribe, segment, () -> micros.get() * 1000);
+    Activity activity = context.current();
+    activity.actor = actor;
+    Encoder first = sender(segment, application, 1, new Transcript());
+    scribe.record(context, activity, STEP, "message", Stamp.UNKNOWN, 0, hold);
+    first.drain(new Courtesy());
+    micros.addAndGet(SLOW_MILLIS * 1000L);
+    first.drain(new Courtesy());
+    assertThat(first.isDrained()).isTrue();
+
+    Transcript later = new Transcript();
+    Encoder second = sender(segment, application, 2, later);
+    hold.settle(activity, actor, true);
+    scribe.send(context, activity, actor, new Audit(1));
+    second.drain(new Courtesy());
+    second.finishNow(true);
+    assertThat(later.entries())
+        .extracting(Entry::kind, Entry::cause)
+        .containsExactly(
+            tuple(ASIDE, Stamp.NONE), tuple(ASIDE, Stamp.UNKNOWN), tuple(SEND, Stamp.record(2, 1)));
+  }
+
+  private Encoder sender(Segment segment, Application application, int id, Transcript out) {
+    ClusterClock clock = new ClusterClock(() -> micros.get() * 1000, 0);
+    clock.sample(clock.localNanos(), clock.localNanos(), micros.get(), 0);
+    Identity identity = new Identity("", 0, 1, id, 0);
+    Encoder encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, out::add);
+    encoder.use(plan(1), KeyedHash.NONE, false);
+    return encoder;
   }
 
   @Test
