@@ -14,7 +14,7 @@ import org.apache.pekko.persistence.typed.state.{scaladsl => state}
  * Makes one actor of a random program, whose stash overflows. It starts only when all its messages are in its mailbox,
  * so they come while it recovers or restarts.
  */
-final class FullStash(system: ActorSystem) {
+final class FullStash(system: ActorSystem, name: String) {
   import FullStash._
 
   private val allSent = new CountDownLatch(1)
@@ -36,7 +36,7 @@ final class FullStash(system: ActorSystem) {
     "supervisedWithin" -> (() => system.spawnAnonymous(restarting[Some[Any]](_.get).transformMessages[Any] { case it => Some(it) }).toClassic))
 
   /** An actor that stashes by itself, and handles the message that finds no room. */
-  def ofHandler(): ActorRef = system.actorOf(Props(new Hoarder).withDispatcher("small-stash"))
+  def ofHandler(): ActorRef = system.actorOf(Props(new Hoarder).withDispatcher("small-stash"), name)
 
   def overflow(actor: ActorRef, first: Note, last: Note): Unit = {
     (first :: List.fill(Capacity - 1)("filler") ::: List(last)).foreach(actor ! _)
@@ -47,7 +47,7 @@ final class FullStash(system: ActorSystem) {
     val used = new AtomicBoolean
     // After a restart, the journal's replies to the earlier instance overflow the stash too.
     def once() = if (used.getAndSet(true)) DiscardToDeadLetterStrategy else strategy
-    system.actorOf(Props { allSent.await(); new Recovering(() => once()) }.withDispatcher("small-stash"))
+    system.actorOf(Props { allSent.await(); new Recovering(() => once()) }.withDispatcher("small-stash"), name)
   }
 
   private def restarting[T](unwrap: T => Any) = Behaviors.setup[T] { _ =>

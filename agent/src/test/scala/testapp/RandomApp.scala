@@ -11,10 +11,12 @@ import scala.jdk.CollectionConverters._
 
 /** Runs the random programs of some seeds. Its arguments are the first seed, their number, and the moves to leave out. */
 object RandomApp {
-  private val AtOnce = 8
+  val AtOnce = 8
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
-    val config = "pekko.actor.default-dispatcher.fork-join-executor { parallelism-min = 16, parallelism-max = 16 }"
+    // An actor that restarts during its recovery keeps a permit for good.
+    val config = """pekko.actor.default-dispatcher.fork-join-executor { parallelism-min = 16, parallelism-max = 16 }
+      pekko.persistence.max-concurrent-recoveries = 1000000"""
     val world = new World(ActorSystem("random", Scene.config(config)), arguments.drop(2).toSet)
     val first = arguments(0).toInt
     for (seeds <- (first until first + arguments(1).toInt).grouped(AtOnce)) {
@@ -37,6 +39,7 @@ final class World(val system: ActorSystem, val without: Set[String]) {
 /** One seed's program: its actors, its listing, and what it claims of each note that it sends. */
 final class Program(val world: World, seed: Int) {
   private val names = new AtomicInteger
+  private val slowSteps = Map(true -> new AtomicInteger, false -> new AtomicInteger)
   private val running = new AtomicInteger
   private val ended = new CountDownLatch(1)
   private val lines = new ConcurrentLinkedQueue[String]
@@ -44,7 +47,7 @@ final class Program(val world: World, seed: Int) {
   @volatile private var failure: Option[Throwable] = None
 
   val workers: Vector[Worker] = Vector(
-    new Worker("classic", keep(world.system.actorOf(Props(new ClassicWorker)))),
+    new Worker("classic", keep(world.system.actorOf(Props(new ClassicWorker), actorName()))),
     new Worker("typed", keep(world.system.spawnAnonymous(TypedWorker()).toClassic)))
 
   def start(): Unit = {
@@ -74,7 +77,14 @@ final class Program(val world: World, seed: Int) {
 
   def list(line: String): Unit = lines.add(s"LINE\t$seed\t$line")
 
-  def actorName(): String = s"$seed-${name("a")}"
+  /** The plan names the receives of half of these actors, since the agent records those differently. */
+  def actorName(): String = s"$seed-${name("a")}${if (seed % 2 == 0) "" else "-named"}"
+
+  /** How long a handler waits before it sends or stashes. The slow programs run together, which saves time. */
+  def hesitation(stashes: Boolean): Int =
+    if (seed / RandomApp.AtOnce % 4 == 0 && slowSteps(stashes).getAndIncrement() == 0) 250 else 0
+
+  def claimSteps(note: Note, steps: Int): Unit = lines.add(s"STEPS\t$seed\t${note.id}\t$steps")
 
   def claim(past: Past, id: String = s"$seed/${name("n")}"): String = {
     val sets = List(past.before.must, past.before.may, past.causes.must, past.causes.may).map(_.mkString(","))
@@ -98,11 +108,14 @@ final class Worker(val name: String, val ref: ActorRef) {
 }
 
 /** A step that a note asks of a worker, which stashes it for as long as it is held. */
-final class Job(var held: Boolean, val releases: Option[Job], val run: ActorRef => Unit)
+final class Job(var held: Boolean, val releases: Option[Job], val run: ActorRef => Unit, private var slowMillis: Int = 0) {
+  def hesitate(): Unit = if (slowMillis > 0) { Thread.sleep(slowMillis); slowMillis = 0 }
+}
 
 final class ClassicWorker extends AbstractActorWithStash {
   def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny { message =>
     val job = message.asInstanceOf[Note].`with`.asInstanceOf[Job]
+    job.hesitate()
     if (job.held) stash()
     else {
       job.run(getSender())
@@ -115,6 +128,7 @@ object TypedWorker {
   def apply(): Behavior[Note] = Behaviors.withStash(10000) { stash =>
     lazy val working: Behavior[Note] = Behaviors.receiveMessage { note =>
       val job = note.`with`.asInstanceOf[Job]
+      job.hesitate()
       if (job.held) stash.stash(note) else job.run(ActorRef.noSender)
       job.releases.fold(Behaviors.same[Note]) { other => other.held = false; stash.unstashAll(working) }
     }

@@ -76,6 +76,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     "promise" -> (() => promise()),
     "tell" -> (() => tell(pick(program.workers), held = false, None)),
     "stash" -> (() => stash()),
+    "overflow" -> (() => overflow()),
     "pipe" -> (() => pipe()),
     "crash" -> (() => crash()),
     "scalaCallback" -> (() => scalaCallback()),
@@ -127,8 +128,10 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     say(s"${worker.name} will run ${step.name}")
     var sent = Past.none
     val job = new Job(held, releases, sender =>
-      step.inStep(worker.past.withoutCauses ++ sent) { strand => body(strand, sender); worker.past = strand.past })
+      step.inStep(worker.past.withoutCauses ++ sent) { strand => body(strand, sender); worker.past = strand.past },
+      program.hesitation(held))
     val (message, itsPast) = note(job)
+    program.claimSteps(message, 1)
     sent = itsPast
     (message, job)
   }
@@ -145,6 +148,24 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     val release = new Later(mayBlock = false)
     say(s"${release.name} will release it")
     world.cached.execute(() => release(Past.none)(_.tell(worker, held = false, Some(job))))
+  }
+
+  /** Sends a new actor one note more than its stash holds. Its handler takes a step for only the first or the last. */
+  private def overflow(): Unit = {
+    val (full, step) = (new FullStash(system, program.actorName()), new Later(mayBlock = false))
+    val byHandler = random.nextInt(8) == 0
+    val actor = program.keep(if (byHandler) full.ofHandler() else choose(full.ofFramework: _*))
+    say(s"it will run ${step.name}")
+    var received = Past.none
+    val handled = new Job(held = false, None, _ => step.inStep(received)(_.mark()))
+    val unhandled = new Job(held = false, None, _ => program.expect(sys.error("the wrong note was handled"))())
+    val (first, firstSent) = note(if (byHandler) unhandled else handled)
+    val (last, lastSent) = note(if (byHandler) handled else unhandled)
+    // The actor comes after the last note if the framework answers it, or fails for it.
+    received = if (byHandler) lastSent else firstSent ++ lastSent.withoutCauses.optional
+    program.claimSteps(first, if (byHandler) 0 else 1)
+    program.claimSteps(last, if (byHandler) 1 else 0)
+    full.overflow(actor, first, last)
   }
 
   private def ask(): Pending = {

@@ -20,9 +20,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs random programs of futures, asks, pipes, tasks, threads, waits, stashes and fatal errors,
- * and compares the recorded past of each send and failure with the one that the program has worked
- * out for itself.
+ * Runs random programs of futures, asks, pipes, tasks, threads, waits, slow steps, stashes that may
+ * be full, and fatal errors, and compares the recorded past of each send and failure with the one
+ * that the program has worked out for itself.
  *
  * <p>The system properties {@code programs} and {@code programs.from} choose the seeds, and {@code
  * programs.without} names the moves to leave out. A seed fixes the moves, but not their timing.
@@ -34,15 +34,16 @@ class RandomOrderIT {
   private static final int PROGRAMS_PER_JVM = 1000;
   private static final int FAILURES_SHOWN = Integer.getInteger("programs.shown", 3);
 
-  /** A named receive would be a loss whenever a crowded machine holds up a handler that stashes. */
-  private static final CapturePlan SENDS =
+  private static final CapturePlan PLAN =
       new CapturePlan(
           1,
           List.of("id"),
           List.of(),
           List.of(),
-          List.of(),
-          List.of(new CapturePlan.Capture(EventKind.SEND, null, "Note", List.of("id"))));
+          List.of(new CapturePlan.Kind("Named", CapturePlan.By.NAME, "*-named")),
+          List.of(
+              new CapturePlan.Capture(EventKind.SEND, null, "Note", List.of("id")),
+              new CapturePlan.Capture(EventKind.RECEIVE, "Named", "Note", List.of("id"))));
 
   /** The notes that the records lead back to, and whether they also lead to something unknown. */
   private record Found(Set<String> notes, boolean unknown, boolean overrun) {
@@ -76,7 +77,7 @@ class RandomOrderIT {
   }
 
   private static List<Failure> run(int first, int count) throws Exception {
-    try (FakeMonitor monitor = new FakeMonitor(SENDS, FakeMonitor.Manner.KEEPS)) {
+    try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {
       String[] arguments = (first + "," + count + "," + WITHOUT).split(",");
       App.Result result = App.run(List.of(App.agent(monitor, "random")), "RandomApp", arguments);
       Records records = monitor.records();
@@ -84,7 +85,7 @@ class RandomOrderIT {
       assertThat(records.losses()).isEmpty();
       Map<String, List<String[]>> bySeed =
           result.output().stream()
-              .filter(line -> line.startsWith("PAST\t") || line.startsWith("LINE\t"))
+              .filter(line -> line.matches("(PAST|STEPS|LINE)\t.*"))
               .map(line -> line.split("\t", -1))
               .collect(Collectors.groupingBy(line -> line[1]));
       assertThat(bySeed).hasSize(count);
@@ -94,7 +95,10 @@ class RandomOrderIT {
               program ->
                   new Failure(
                       program.getKey(),
-                      only("PAST", program.getValue()).flatMap(pasts::faults).toList(),
+                      Stream.concat(
+                              only("PAST", program.getValue()).flatMap(pasts::faults),
+                              only("STEPS", program.getValue()).flatMap(pasts::wrongSteps))
+                          .toList(),
                       only("LINE", program.getValue()).map(line -> line[2]).toList()))
           .filter(failure -> !failure.faults().isEmpty())
           .toList();
@@ -108,6 +112,7 @@ class RandomOrderIT {
   /** The recorded past of every record. A record's id is above those of the records it names. */
   private static final class Pasts {
     private final Map<String, Long> sends = new HashMap<>();
+    private final Map<String, Integer> steps = new HashMap<>();
     private final Map<Long, Found> own = new HashMap<>();
     private final Map<Long, Found> before = new HashMap<>();
     private final Map<Long, Found> causes = new HashMap<>();
@@ -130,6 +135,8 @@ class RandomOrderIT {
       }
       if (kind == RecordKind.FAIL) {
         sends.put(entry.actorId(), entry.id());
+      } else if (kind == RecordKind.STEP) {
+        steps.merge(Records.idOf(entry), 1, Integer::sum);
       }
       before.put(entry.id(), upTo(entry.previous()).and(upTo(entry.cause())));
 
@@ -153,6 +160,14 @@ class RandomOrderIT {
       return id == Stamp.NONE
           ? Found.NOTHING
           : pasts.getOrDefault(id, new Found(Set.of(), true, false));
+    }
+
+    /** A claim has the note, and in how many steps it is received. */
+    Stream<String> wrongSteps(String[] claim) {
+      int found = steps.getOrDefault(claim[2], 0);
+      return found == Integer.parseInt(claim[3])
+          ? Stream.of()
+          : Stream.of(claim[2] + " must not be received in " + found + " steps");
     }
 
     /** A claim has the note, whether it follows a race, and the bounds of its past and causes. */
