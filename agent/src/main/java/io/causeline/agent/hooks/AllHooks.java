@@ -28,7 +28,12 @@ public final class AllHooks {
           PublisherHooks.class,
           StreamHooks.class,
           TestKitHooks.class,
+          SourceHooks.class,
           HttpHooks.class,
+          JdkClientHooks.class,
+          JdkServerHooks.class,
+          GrpcHooks.class,
+          PlayHooks.class,
           ArteryHooks.class);
 
   private AllHooks() {}

@@ -1,18 +1,34 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.Call;
+import io.causeline.agent.trace.Calls;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Handling;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.HttpConnection;
+import io.causeline.agent.trace.Interpreter;
+import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.ScalaFunctions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Each request begins a strand with no past, whichever connection it came by. */
+/**
+ * Pekko HTTP's servers and clients. Each request to a function begins a strand of its own,
+ * whichever connection it came by, and so does each response from a pool.
+ */
 public final class HttpHooks {
-  private static final String THREAD = "(http)";
+  private static final String ENGINE = "http.impl.engine.";
+  private static final String OUTLET = "stream.stage.GraphStageLogic$SubSourceOutlet";
+  private static final String INLET = "stream.stage.GraphStageLogic$SubSinkInlet";
 
   private HttpHooks() {}
 
@@ -27,37 +43,16 @@ public final class HttpHooks {
     }
 
     @Hook(in = "scala.Function1", method = "apply")
-    public static final class Request extends Leaves {
+    public static final class Request extends Handles {
       @OnMethodEnter
-      public static Frame enter() {
-        return Frame.beginRoot(THREAD);
+      public static Handling enter(@Argument(0) Object request)
+          throws ReflectiveOperationException {
+        HttpConnection connection = Interpreter.knownConnection(request);
+        if (connection != null) {
+          connection.noteHandler();
+        }
+        return new Handling();
       }
-    }
-  }
-
-  @Hook(in = "http.impl.engine.parsing.ParserOutput$RequestStart", method = Hook.CONSTRUCTOR)
-  public static final class Parse {
-    @OnMethodExit
-    public static void exit() {
-      Frames.current().top().noteRequest();
-    }
-  }
-
-  /**
-   * A body that is not all there with its headers comes through the connection's stream, which is
-   * after every earlier request. Each of its parts comes from outside too.
-   */
-  @Hook(
-      in = "stream.stage.GraphStageLogic$SubSourceOutlet",
-      method = {"push", "complete", "fail"})
-  public static final class Body extends Leaves {
-    @OnMethodEnter
-    public static @Nullable Frame enter(@FieldValue("name") @Nullable String outlet) {
-      // These are the names that HTTP/1.1 and HTTP/2 give to the source of a body.
-      return outlet != null
-              && (outlet.equals("EntitySource") || outlet.startsWith("substream-out-"))
-          ? Frame.beginRoot(THREAD)
-          : null;
     }
   }
 
@@ -69,10 +64,157 @@ public final class HttpHooks {
       in = "http.scaladsl.server.Route$",
       method = "$anonfun$createAsyncHandler$1",
       optional = true)
-  public static final class Route extends Leaves {
+  public static final class Route extends Handles {
     @OnMethodEnter
-    public static @Nullable Frame enter() {
-      return Frames.current().top().takeUntouchedRequest() ? Frame.beginRoot(THREAD) : null;
+    public static @Nullable Handling enter() {
+      return Frames.current().top().takeUntouchedRequest() ? new Handling() : null;
+    }
+  }
+
+  @Hook(in = ENGINE + "parsing.ParserOutput$RequestStart", method = Hook.CONSTRUCTOR)
+  public static final class ParseRequest {
+    @OnMethodExit
+    public static void exit(@This Object request) throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.runningConnection(request);
+      if (connection != null) {
+        connection.readRequest();
+      }
+      Frames.current().top().noteRequest();
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "rendering.ResponseRenderingContext",
+      method = Hook.CONSTRUCTOR,
+      library = Library.FRAMEWORK_HTTP)
+  public static final class RenderResponse {
+    @OnMethodExit
+    public static void exit(@This Object response) throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.knownConnection(response);
+      if (connection != null) {
+        connection.writeResponse();
+      }
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "client.PoolInterface$Logic",
+      method = "preStart",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class StartPool {
+    @OnMethodEnter
+    public static void enter() {
+      HttpConnection.startPool();
+    }
+  }
+
+  /** The caller's own thread makes this, for {@code singleRequest} and for a pool's flow. */
+  @Hook(
+      in = ENGINE + "client.PoolMasterActor$SendRequest",
+      method = Hook.CONSTRUCTOR,
+      arity = 4,
+      first = "PoolId",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class SendToPool {
+    @OnMethodEnter(replacesArgument = 2)
+    public static Object enter(@Argument(0) Object pool, @Argument(2) Object promise) {
+      return HttpConnection.sendToPool(pool, promise);
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "rendering.RequestRenderingContext",
+      method = Hook.CONSTRUCTOR,
+      library = Library.FRAMEWORK_HTTP)
+  public static final class RenderRequest {
+    @OnMethodExit
+    public static void exit(@This Object request, @FieldValue("hostHeader") Object header)
+        throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.runningConnection(request);
+      if (connection != null) {
+        connection.writeRequest((String) Reflect.call(header, "host", "address"));
+      }
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "parsing.ParserOutput$ResponseStart",
+      method = Hook.CONSTRUCTOR,
+      library = Library.FRAMEWORK_HTTP)
+  public static final class ParseResponse {
+    @OnMethodExit
+    public static void exit(@This Object response) throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.runningConnection(response);
+      if (connection != null) {
+        connection.readResponse();
+      }
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "http2.Http2StreamHandling",
+      method = "handleOutgoingCreated",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class WriteHttp2 {
+    @OnMethodEnter
+    public static void enter(@This Object stage, @Argument(0) Object stream)
+        throws ReflectiveOperationException {
+      Objects.requireNonNull(Interpreter.runningConnection(stream))
+          .writeHeaders(stage, (Integer) Reflect.call(stream, "streamId"));
+    }
+  }
+
+  @Hook(
+      in = ENGINE + "http2.Http2StreamHandling",
+      method = "handleStreamEvent",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class ReadHttp2 {
+    @OnMethodEnter
+    public static void enter(@This Object stage, @Argument(0) Object event)
+        throws ReflectiveOperationException {
+      if (Framework.nameOf(event.getClass()).endsWith("$ParsedHeadersFrame")) {
+        Objects.requireNonNull(Interpreter.runningConnection(event))
+            .readHeaders(stage, (Integer) Reflect.call(event, "streamId"));
+      }
+    }
+  }
+
+  /** A body that is not all there with its headers is a substream of the connection. */
+  @Hook(
+      in = {OUTLET, INLET},
+      method = Hook.CONSTRUCTOR)
+  public static final class BeginBody {
+    @OnMethodExit
+    public static void exit(
+        @This Holder port, @Argument(0) Object stage, @Argument(1) @Nullable String name)
+        throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.knownConnection(port);
+      if (connection != null && name != null) {
+        port.causelineHold(
+            Framework.isA(port.getClass(), OUTLET)
+                ? connection.incomingBody(stage, name)
+                : connection.outgoingBody(stage, name));
+      }
+    }
+  }
+
+  /** The connection's stream is after every earlier call, so each part begins a strand. */
+  @Hook(
+      in = OUTLET,
+      method = {"push", "complete", "fail"})
+  public static final class ReadBody extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@This Holder outlet) {
+      return outlet.causelineHeld() instanceof Call call ? call.beginRead() : null;
+    }
+  }
+
+  /** The body of the function that takes an inlet's elements and its end. It is static. */
+  @Hook(in = INLET, method = "$anonfun$_sink$1", library = Library.FRAMEWORK_HTTP)
+  public static final class WriteBody {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Holder inlet) {
+      Calls.write(inlet);
     }
   }
 }

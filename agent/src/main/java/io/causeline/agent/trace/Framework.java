@@ -7,7 +7,8 @@ public final class Framework {
   private static final List<String> ROOTS = List.of("org.apache.pekko.", "akka.");
 
   /** Hooks name the classes of other libraries in full. No package of the framework begins so. */
-  private static final List<String> LIBRARIES = List.of("org.", "jdk.", "io.grpc.", "play.");
+  private static final List<String> LIBRARIES =
+      List.of("org.", "jdk.", "io.grpc.", "play.", "sun.", "com.google.");
 
   /** The probe's actors and messages count as the framework's, so they leave no record. */
   private static final String PROBE = "io.causeline.probe.";

@@ -8,7 +8,11 @@ import java.util.regex.Pattern;
  */
 @SuppressWarnings("ImmutableEnumChecker") // There is one state for each library and JVM.
 public enum Library {
-  KAFKA("kafka-clients", "(2\\.[78]|3\\.\\d|4\\.[0-4])\\..*", true);
+  KAFKA("kafka-clients", "(2\\.[78]|3\\.\\d|4\\.[0-4])\\..*", true),
+  FRAMEWORK_HTTP("the framework's HTTP"),
+  JDK_HTTP("the JDK's HTTP"),
+  GRPC("grpc-java"),
+  PLAY("Play or AsyncHttpClient");
 
   private final String artifact;
   private final String knownVersions;
@@ -23,6 +27,11 @@ public enum Library {
     this.artifact = artifact;
     this.knownVersions = knownVersions;
     this.hasPublicHooks = hasPublicHooks;
+  }
+
+  /** A library of calls. Without its hooks, what it brings in comes from outside. */
+  Library(String name) {
+    this(name, ".*", true);
   }
 
   /** False once the hooks on its private code must not be believed. */

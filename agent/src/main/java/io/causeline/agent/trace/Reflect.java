@@ -29,7 +29,7 @@ public final class Reflect {
     return Objects.requireNonNull(callNullable(target, getter), getter);
   }
 
-  static @Nullable Object callNullable(Object target, String getter) {
+  public static @Nullable Object callNullable(Object target, String getter) {
     Map<String, Method> known = GETTERS.get(target.getClass());
     Method method = known.get(getter);
     if (method == null) {

@@ -27,7 +27,11 @@ public final class Tasks {
           "akka.dispatch.",
           "io.causeline.agent.",
           "io.aeron.",
+          "io.grpc.internal.",
+          "io.grpc.netty.",
+          "io.grpc.okhttp.",
           "io.netty.",
+          "play.shaded.ahc.",
           "org.agrona.",
           "org.apache.kafka.",
           "org.eclipse.jetty.");

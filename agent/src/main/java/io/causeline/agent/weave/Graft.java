@@ -73,6 +73,28 @@ enum Graft {
       "org.apache.kafka.clients.consumer.ConsumerRecord",
       "org.apache.kafka.clients.consumer.internals.CompletedFetch",
       "org.apache.kafka.clients.consumer.internals.Fetcher$CompletedFetch"),
+  CALL(
+      Holder.class,
+      "stream.impl.fusing.GraphInterpreter",
+      "stream.stage.GraphStageLogic$SubSinkInlet",
+      "stream.stage.GraphStageLogic$SubSourceOutlet",
+      "jdk.internal.net.http.Exchange",
+      "jdk.internal.net.http.Http1Request",
+      "jdk.internal.net.http.MultiExchange",
+      "jdk.internal.net.http.ResponseSubscribers$HttpResponseInputStream",
+      "jdk.internal.net.http.ResponseSubscribers$MappingSubscriber",
+      "jdk.internal.net.http.Stream",
+      "sun.net.httpserver.ExchangeImpl",
+      "sun.net.httpserver.PlaceholderOutputStream",
+      "sun.net.www.protocol.http.HttpURLConnection",
+      "sun.net.www.protocol.http.HttpURLConnection$StreamingOutputStream",
+      "io.grpc.internal.ClientCallImpl",
+      "io.grpc.internal.ClientCallImpl$ClientStreamListenerImpl",
+      "io.grpc.internal.DelayedClientCall$DelayedListener",
+      "io.grpc.internal.ServerCallImpl",
+      "io.grpc.internal.ServerImpl$ServerTransportListenerImpl$ServerCallParameters",
+      "org.asynchttpclient.netty.NettyResponseFuture",
+      "play.shaded.ahc.org.asynchttpclient.netty.NettyResponseFuture"),
   ENVELOPE(
       Holder.class, "persistence.query.EventEnvelope", "persistence.query.typed.EventEnvelope"),
   CALLBACK(Callback.class, "scala.concurrent.impl.Promise$Transformation"),
@@ -81,6 +103,7 @@ enum Graft {
       "scala.concurrent.impl.Promise$DefaultPromise",
       "java.util.concurrent.ForkJoinTask",
       "java.util.concurrent.FutureTask",
+      "io.grpc.stub.ClientCalls$GrpcFuture",
       "java.util.concurrent.CompletableFuture"),
   STAMPED_DEQUE(
       null,
@@ -114,7 +137,7 @@ enum Graft {
         PARCEL.addTo(type);
         type.variable("causelineSeen", boolean.class);
       }
-      case HOLDER, KAFKA, ENVELOPE -> holder(type);
+      case HOLDER, KAFKA, CALL, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
         type.variable("causelineQuiet", boolean.class);

@@ -61,6 +61,14 @@ public final class Weaver implements ClassFileTransformer {
         Map.of("java.util.concurrent", Set.of(Weaver.class.getModule())),
         Set.of(),
         Map.of());
+    // The JVM lets a module read the agent only once a woven class of it has been defined.
+    for (String name : List.of("java.net.http", "jdk.httpserver")) {
+      Module module = ModuleLayer.boot().findModule(name).orElse(null);
+      if (module != null) {
+        instrumentation.redefineModule(
+            module, Set.of(Weaver.class.getModule()), Map.of(), Map.of(), Set.of(), Map.of());
+      }
+    }
     // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.
     Set<Class<?>> loaded = new HashSet<>();
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {

@@ -1,0 +1,16 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Calls.Running;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import org.jspecify.annotations.Nullable;
+
+/** The base of hooks whose entry begins a call's callback, which ends with the hooked method. */
+public abstract class CallsBack {
+  @OnMethodExit(onThrow = true)
+  public static void exit(@Enter @Nullable Running callback) {
+    if (callback != null) {
+      callback.end();
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Call;
+import io.causeline.agent.trace.Call.Protocol;
+import io.causeline.agent.trace.Calls;
+import io.causeline.agent.trace.Calls.Running;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.Noted;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Tasks;
+import io.causeline.agent.trace.Waits;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
+import io.causeline.agent.weave.Hook;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** grpc-java's clients and servers, over any of its transports. */
+public final class GrpcHooks {
+  private static final String CLIENT = "io.grpc.internal.ClientCallImpl";
+  private static final String CLIENTS_LISTENER = CLIENT + "$ClientStreamListenerImpl";
+  private static final String DELAYED = "io.grpc.internal.DelayedClientCall";
+  private static final String DELAYED_LISTENER = DELAYED + "$DelayedListener";
+  private static final String FUTURE = "io.grpc.stub.ClientCalls$GrpcFuture";
+  private static final String SERVER = "io.grpc.internal.ServerCallImpl";
+  private static final String SERVERS_LISTENER = SERVER + "$ServerStreamListenerImpl";
+  private static final String TRANSPORT = "io.grpc.internal.ServerImpl$ServerTransportListenerImpl";
+
+  /** A blocking stub's executors, which the caller drains while it waits. */
+  private static final String THREADLESS = "io.grpc.stub.ClientCalls$Thread";
+
+  private GrpcHooks() {}
+
+  /** A call that waits for its channel's addresses is started later, by another thread. */
+  @Hook(in = DELAYED_LISTENER, method = Hook.CONSTRUCTOR, library = Library.GRPC)
+  public static final class StartDelayed {
+    @OnMethodExit
+    public static void exit(@This Holder listener) {
+      listener.causelineHold(Call.make(Protocol.GRPC, null));
+    }
+  }
+
+  @Hook(in = CLIENT, method = "start", library = Library.GRPC)
+  public static final class StartCall {
+    @OnMethodEnter
+    public static void enter(
+        @This Holder client,
+        @Argument(0) @Nullable Object listener,
+        @FieldValue("callOptions") Object options) {
+      Call delayed = Calls.heldBy(listener);
+      Call call = delayed == null ? Call.make(Protocol.GRPC, null) : delayed;
+      Object executor = Reflect.callNullable(options, "getExecutor");
+      if (executor != null && executor.getClass().getName().startsWith(THREADLESS)) {
+        call.markBlocking();
+      }
+      client.causelineHold(call);
+    }
+  }
+
+  @Hook(
+      in = {CLIENT, SERVER},
+      method = {"sendHeaders", "sendMessage", "halfClose", "close", "cancel"},
+      library = Library.GRPC)
+  public static final class WriteCall {
+    @OnMethodEnter
+    public static void enter(@This Object call) {
+      Calls.write(call);
+    }
+  }
+
+  @Hook(
+      in = DELAYED,
+      method = {"sendMessage", "halfClose", "cancel"},
+      library = Library.GRPC)
+  public static final class WriteDelayed {
+    @OnMethodEnter
+    public static void enter(@FieldValue("delayedListener") @Nullable Object listener) {
+      Calls.write(listener);
+    }
+  }
+
+  @Hook(in = CLIENTS_LISTENER, method = Hook.CONSTRUCTOR, library = Library.GRPC)
+  public static final class Listen {
+    @OnMethodExit
+    public static void exit(@This Holder listener, @FieldValue("this$0") Holder client) {
+      listener.causelineHold(client.causelineHeld());
+    }
+  }
+
+  @Hook(
+      in = {
+        CLIENTS_LISTENER + "$1HeadersRead",
+        CLIENTS_LISTENER + "$1MessagesAvailable",
+        CLIENTS_LISTENER + "$1StreamClosed"
+      },
+      method = "runInContext",
+      library = Library.GRPC)
+  public static final class TellClient extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@FieldValue("this$1") Object listener) {
+      return Calls.beginCallback(listener, true);
+    }
+  }
+
+  @Hook(in = CLIENTS_LISTENER + "$1StreamOnReady", method = "runInContext", library = Library.GRPC)
+  public static final class WakeClient extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@FieldValue("this$1") Object listener) {
+      return Calls.beginCallback(listener, false);
+    }
+  }
+
+  /** These repeat the callbacks that came while a delayed call was catching up. */
+  @Hook(
+      in = {DELAYED_LISTENER + "$1", DELAYED_LISTENER + "$2", DELAYED_LISTENER + "$3"},
+      method = "run",
+      library = Library.GRPC)
+  public static final class TellDelayed extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@FieldValue("this$0") Object listener) {
+      return Calls.beginCallback(listener, true);
+    }
+  }
+
+  @Hook(in = FUTURE, method = Hook.CONSTRUCTOR, library = Library.GRPC)
+  public static final class MakeAnswer {
+    @OnMethodExit
+    public static void exit(@This Object future) {
+      Waits.made(future);
+    }
+  }
+
+  @Hook(
+      in = FUTURE,
+      method = {"set", "setException"},
+      library = Library.GRPC)
+  public static final class SetAnswer {
+    @OnMethodEnter
+    public static void enter(@This Object future) {
+      Tasks.complete(future, null);
+    }
+  }
+
+  /** A stub's future is the only one of Guava's that has a note. */
+  @Hook(
+      in = "com.google.common.util.concurrent.AbstractFuture",
+      method = "get",
+      library = Library.GRPC)
+  public static final class GetAnswer {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
+      if (future instanceof Noted && (thrown == null || thrown instanceof ExecutionException)) {
+        Waits.read(future);
+      }
+    }
+  }
+
+  @Hook(in = TRANSPORT + "$ServerCallParameters", method = Hook.CONSTRUCTOR, library = Library.GRPC)
+  public static final class AcceptCall {
+    @OnMethodExit
+    public static void exit(@This Holder parameters, @FieldValue("call") Holder server) {
+      server.causelineHold(Call.serve(Protocol.GRPC));
+      parameters.causelineHold(server.causelineHeld());
+    }
+  }
+
+  @Hook(in = TRANSPORT, method = "startWrappedCall", arity = 3, library = Library.GRPC)
+  public static final class ServeCall extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@Argument(1) Object parameters) {
+      return Calls.beginCallback(parameters, true);
+    }
+  }
+
+  @Hook(
+      in = SERVERS_LISTENER,
+      method = {"messagesAvailable", "halfClosed", "onReady"},
+      library = Library.GRPC)
+  public static final class TellServer extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(
+        @FieldValue("call") Object server, @MethodName String method) {
+      return Calls.beginCallback(server, !method.equals("onReady"));
+    }
+  }
+
+  /** Only a cancellation comes from the client. */
+  @Hook(in = SERVERS_LISTENER, method = "closed", library = Library.GRPC)
+  public static final class EndCall extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(
+        @FieldValue("call") Object server, @Argument(0) Object status) {
+      return Calls.beginCallback(server, !(Boolean) Reflect.call(status, "isOk"));
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Call;
+import io.causeline.agent.trace.Call.Protocol;
+import io.causeline.agent.trace.Calls;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.JdkHttp;
+import io.causeline.agent.trace.Library;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import java.net.URLConnection;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's HTTP clients: {@code java.net.http} and {@code HttpURLConnection}. */
+public final class JdkClientHooks {
+  private static final String HTTP = "jdk.internal.net.http.";
+  private static final String CONNECTION = "sun.net.www.protocol.http.HttpURLConnection";
+
+  private JdkClientHooks() {}
+
+  /** The caller's own thread makes a call's first exchange. */
+  @Hook(in = HTTP + "Exchange", method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
+  public static final class SendRequest {
+    @OnMethodExit
+    public static void exit(
+        @This Holder exchange,
+        @FieldValue("multi") Holder exchanges,
+        @FieldValue("request") Object request)
+        throws ReflectiveOperationException {
+      exchange.causelineHold(JdkHttp.send(exchanges, request));
+    }
+  }
+
+  @Hook(
+      in = {HTTP + "Http1Request", HTTP + "Stream"},
+      method = Hook.CONSTRUCTOR,
+      library = Library.JDK_HTTP)
+  public static final class BeginRequestBody {
+    @OnMethodExit
+    public static void exit(
+        @This Holder request, @FieldValue("requestPublisher") @Nullable Object publisher) {
+      request.causelineHold(JdkHttp.laterParts(publisher));
+    }
+  }
+
+  @Hook(
+      in = {
+        HTTP + "Http1Request$StreamSubscriber",
+        HTTP + "Http1Request$FixedContentSubscriber",
+        HTTP + "Stream$RequestSubscriber"
+      },
+      method = {"onNext", "onComplete", "onError"},
+      library = Library.JDK_HTTP)
+  public static final class SendRequestBody {
+    @OnMethodEnter
+    public static void enter(@FieldValue("this$0") Object request) {
+      Calls.write(request);
+    }
+  }
+
+  /** This runs in a callback on the way to the caller's future, before any body is read. */
+  @Hook(in = HTTP + "MultiExchange", method = "responseFilters", library = Library.JDK_HTTP)
+  public static final class ReadHeaders {
+    @OnMethodEnter
+    public static void enter(@This Object exchanges) {
+      Calls.read(exchanges);
+    }
+  }
+
+  /** So does this, when as much of the body is there as its subscriber waits for. */
+  @Hook(in = HTTP + "HttpResponseImpl", method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
+  public static final class ReadResponse {
+    @OnMethodExit
+    public static void exit(@Argument(4) @Nullable Object exchange) {
+      Calls.read(exchange);
+    }
+  }
+
+  @Hook(in = HTTP + "Exchange", method = "readBodyAsync", library = Library.JDK_HTTP)
+  public static final class SubscribeToBody {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Object enter(@This Object exchange, @Argument(0) Object handler) {
+      Call call = Calls.heldBy(exchange);
+      return call == null ? null : JdkHttp.watch(exchange, handler, call);
+    }
+  }
+
+  @Hook(
+      in = HTTP + "ResponseSubscribers$MappingSubscriber",
+      method = Hook.CONSTRUCTOR,
+      library = Library.JDK_HTTP)
+  public static final class MapBody {
+    @OnMethodExit
+    public static void exit(@This Holder mapping, @FieldValue("upstream") Object mapped) {
+      mapping.causelineHold(mapped);
+    }
+  }
+
+  /** Inside a subscriber of the application's own, the stream does not know its call. */
+  @Hook(
+      in = HTTP + "ResponseSubscribers$HttpResponseInputStream",
+      method = "current",
+      library = Library.JDK_HTTP)
+  public static final class ReadBuffer {
+    @OnMethodEnter
+    public static @Nullable Object enter(@FieldValue("currentBuffer") @Nullable Object last) {
+      return last;
+    }
+
+    @OnMethodExit
+    public static void exit(
+        @This Object stream, @Enter @Nullable Object last, @Return @Nullable Object buffer) {
+      if (buffer != last) {
+        Call call = Calls.heldBy(stream);
+        (call == null ? Call.madeSince(Protocol.HTTP, null, 0) : call).read();
+      }
+    }
+  }
+
+  @Hook(in = CONNECTION, method = "writeRequests", library = Library.JDK_HTTP)
+  public static final class WriteToUrl {
+    @OnMethodEnter
+    public static void enter(@This Holder connection) {
+      // A redirect or a challenge has led to this request, if it is not the first.
+      Calls.read(connection);
+      String host = ((URLConnection) connection).getURL().getHost();
+      connection.causelineHold(Call.make(Protocol.HTTP, host));
+    }
+  }
+
+  @Hook(
+      in = CONNECTION + "$StreamingOutputStream",
+      method = Hook.CONSTRUCTOR,
+      library = Library.JDK_HTTP)
+  public static final class BeginUrlBody {
+    @OnMethodExit
+    public static void exit(@This Holder body) {
+      body.causelineHold(Call.madeSince(Protocol.HTTP, null, 0));
+    }
+  }
+
+  @Hook(
+      in = CONNECTION + "$StreamingOutputStream",
+      method = {"write", "close"},
+      library = Library.JDK_HTTP)
+  public static final class WriteUrlBody {
+    @OnMethodEnter
+    public static void enter(@This Object body) {
+      Calls.write(body);
+    }
+  }
+
+  /** Every look at the response calls this, and the first waits for it. */
+  @Hook(in = CONNECTION, method = "getInputStream0", library = Library.JDK_HTTP)
+  public static final class ReadFromUrl {
+    @OnMethodEnter
+    public static boolean enter(
+        @FieldValue("inputStream") @Nullable Object body,
+        @FieldValue("rememberedException") @Nullable Object failure) {
+      return body == null && failure == null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Object connection, @Enter boolean first) {
+      if (first) {
+        Calls.read(connection);
+      }
+    }
+  }
+
+  @Hook(
+      in = CONNECTION + "$HttpInputStream",
+      method = "read",
+      arity = 3,
+      library = Library.JDK_HTTP)
+  public static final class ReadUrlBody {
+    /** Code that reads byte by byte gets one entrance, at the end, and not one for each byte. */
+    @OnMethodExit
+    public static void exit(
+        @FieldValue("this$0") Object connection, @Argument(2) int wanted, @Return int read) {
+      if (wanted > 1 || read < 0) {
+        Calls.read(connection);
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Call;
+import io.causeline.agent.trace.Call.Protocol;
+import io.causeline.agent.trace.Calls;
+import io.causeline.agent.trace.Calls.Running;
+import io.causeline.agent.trace.Handling;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import org.jspecify.annotations.Nullable;
+
+/** Play's server on Netty, and AsyncHttpClient, of which Play's WS client has a copy. */
+public final class PlayHooks {
+  private static final String CLIENT = "org.asynchttpclient.netty.";
+  private static final String PLAYS_CLIENT = "play.shaded.ahc." + CLIENT;
+
+  private PlayHooks() {}
+
+  @Hook(in = "play.core.server.netty.PlayRequestHandler", method = "handle", library = Library.PLAY)
+  public static final class ServeOnNetty extends Handles {
+    @OnMethodEnter
+    public static Handling enter() {
+      return new Handling();
+    }
+  }
+
+  /** The caller's own thread makes this, and redirects and retries keep it. */
+  @Hook(
+      in = {CLIENT + "NettyResponseFuture", PLAYS_CLIENT + "NettyResponseFuture"},
+      method = Hook.CONSTRUCTOR,
+      first = "Request",
+      library = Library.PLAY)
+  public static final class Execute {
+    @OnMethodExit
+    public static void exit(@This Holder future, @Argument(0) Object request) {
+      String host = (String) Reflect.call(request, "getUri", "getHost");
+      future.causelineHold(Call.make(Protocol.HTTP, host));
+    }
+  }
+
+  /** This is called for a redirect or a retry, whose request follows the response before it. */
+  @Hook(
+      in = {CLIENT + "NettyResponseFuture", PLAYS_CLIENT + "NettyResponseFuture"},
+      method = "setCurrentRequest",
+      library = Library.PLAY)
+  public static final class ExecuteAgain {
+    @OnMethodEnter
+    public static void enter(@This Object future) {
+      Calls.write(future);
+    }
+  }
+
+  @Hook(
+      in = {CLIENT + "handler.HttpHandler", PLAYS_CLIENT + "handler.HttpHandler"},
+      method = "handleRead",
+      library = Library.PLAY)
+  public static final class HandleRead extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@Argument(1) Object future) {
+      return Calls.beginCallback(future, true);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Interpreter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+
+/** Marks the steps of a stream that has a source which may bring order from outside. */
+public final class SourceHooks {
+  private static final String INTERPRETER = "stream.impl.fusing.GraphInterpreter";
+
+  private SourceHooks() {}
+
+  @Hook(in = INTERPRETER, method = "init")
+  public static final class StartStream {
+    @OnMethodEnter
+    public static void enter(@This Holder interpreter, @FieldValue("logics") Object[] stages) {
+      Interpreter.start(interpreter, stages);
+    }
+  }
+
+  @Hook(in = INTERPRETER, method = "execute")
+  public static final class RunStream {
+    @OnMethodEnter
+    public static void enter(@This Holder interpreter) {
+      if (interpreter.causelineHeld() instanceof Interpreter known) {
+        known.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.causeline.agent.trace;
+
+import org.jspecify.annotations.Nullable;
+
+/** What hooks do with a library's object that may hold a {@link Call}. */
+public final class Calls {
+  /** A callback that is running. */
+  public record Running(Call call, @Nullable Frame frame) {
+    public void end() {
+      call.endCallback(frame);
+    }
+  }
+
+  private Calls() {}
+
+  public static @Nullable Call heldBy(@Nullable Object holder) {
+    return holder instanceof Holder some && some.causelineHeld() instanceof Call call ? call : null;
+  }
+
+  public static void write(@Nullable Object holder) {
+    Call call = heldBy(holder);
+    if (call != null) {
+      call.write();
+    }
+  }
+
+  public static void read(@Nullable Object holder) {
+    Call call = heldBy(holder);
+    if (call != null) {
+      call.read();
+    }
+  }
+
+  /** See {@link Call#beginCallback}. */
+  public static @Nullable Running beginCallback(Object holder, boolean reads) {
+    Call call = heldBy(holder);
+    return call == null ? null : new Running(call, call.beginCallback(reads));
+  }
+}

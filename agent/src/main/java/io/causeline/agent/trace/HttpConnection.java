@@ -1,0 +1,184 @@
+package io.causeline.agent.trace;
+
+import io.causeline.agent.trace.Call.Protocol;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that pass through one of Pekko HTTP's streams. Where the application's own stages share
+ * that stream, its interpreter makes the exits and entrances. Only that interpreter uses this.
+ */
+public final class HttpConnection {
+  /** The most HTTP/2 streams that the framework's settings allow at once by default. */
+  private static final int STREAMS_KEPT = 256;
+
+  private static final String HTTP2_INCOMING = "substream-out-";
+  private static final String HTTP2_OUTGOING = "substream-in-";
+
+  private static final IdentityTable<Boolean> POOLS = new IdentityTable<>();
+  private static final Listeners PROMISES = new Listeners("scala.concurrent.Promise", "complete");
+
+  private static final ClassFacts<MethodHandle> IS_SERVER =
+      ClassFacts.from(HttpConnection::findIsServer);
+
+  private record Http2Stream(Object stage, int id, Call call) {}
+
+  /** A pool's callers have recorded their requests, and its promises record the responses. */
+  private final boolean pooled = isInPool();
+
+  /** Whether a {@link Handling} records each request and its response. */
+  private boolean hasHandler;
+
+  private @Nullable Call served;
+  private @Nullable Call answered;
+  private @Nullable Call oldestUnanswered;
+  private int unanswered;
+  private @Nullable Http2Stream @Nullable [] streams;
+
+  /** Notes that the running actor interprets a pool of connections. */
+  public static void startPool() {
+    Cell pool = Frames.current().top().cell;
+    if (pool != null) {
+      POOLS.update(pool, unused -> true);
+    }
+  }
+
+  private static boolean isInPool() {
+    Cell running = Frames.current().top().cell;
+    return running != null && POOLS.get(running) != null;
+  }
+
+  /**
+   * Records a request to a pool, and returns the promise for the pool to complete. The response
+   * then follows its own request, and not all others that the pool has seen.
+   */
+  public static Object sendToPool(Object pool, Object promise) {
+    Call call = Call.make(Protocol.HTTP, (String) Reflect.call(pool, "hcps", "host"));
+    return PROMISES.wrap(promise.getClass(), promise, call);
+  }
+
+  public void noteHandler() {
+    hasHandler = true;
+  }
+
+  /** A server has parsed a request's headers. */
+  public void readRequest() {
+    served = Call.serve(Protocol.HTTP);
+    if (!hasHandler) {
+      served.read();
+    }
+  }
+
+  /** With pipelining the latest request stands for this one, which can only add doubt. */
+  public void writeResponse() {
+    if (served != null && !hasHandler) {
+      served.write();
+    }
+  }
+
+  /** A client is about to render a request. */
+  public void writeRequest(String host) {
+    Call call = Call.madeSince(Protocol.HTTP, host, Node.recorder().now());
+    if (!pooled) {
+      call.write();
+    }
+    if (unanswered++ == 0) {
+      oldestUnanswered = call;
+    }
+  }
+
+  /** A stream may hold several connections, so the oldest open request stands for this one. */
+  public void readResponse() {
+    answered = orUnknown(oldestUnanswered);
+    unanswered = Math.max(0, unanswered - 1);
+    if (!pooled) {
+      answered.read();
+    }
+  }
+
+  /** Either end of HTTP/2 is about to send a stream's headers. A server always has a handler. */
+  public void writeHeaders(Object stage, int id) {
+    if (!isServer(stage)) {
+      Call call = Call.madeSince(Protocol.HTTP, null, Node.recorder().now());
+      call.write();
+      keep(new Http2Stream(stage, id, call));
+    }
+  }
+
+  /** Either end of HTTP/2 has parsed a stream's headers or trailers. */
+  public void readHeaders(Object stage, int id) {
+    Call call = callOf(stage, id);
+    if (isServer(stage)) {
+      keep(new Http2Stream(stage, id, call));
+    } else {
+      call.read();
+    }
+  }
+
+  /** The call whose body comes out of a stage's new outlet, by the framework's name for that. */
+  public @Nullable Call incomingBody(Object stage, String outlet) {
+    if (outlet.equals("EntitySource")) {
+      return Framework.nameOf(stage.getClass()).contains(".client.") ? answered : served;
+    }
+    return callOf(stage, outlet, HTTP2_INCOMING);
+  }
+
+  /** The same for a body that goes into a new inlet. A client concatenates its requests. */
+  public @Nullable Call outgoingBody(Object stage, String inlet) {
+    if (inlet.equals("RenderingSink")) {
+      return served;
+    }
+    return inlet.startsWith("Flatten") ? oldestUnanswered : callOf(stage, inlet, HTTP2_OUTGOING);
+  }
+
+  private @Nullable Call callOf(Object stage, String port, String prefix) {
+    return port.startsWith(prefix) && Framework.nameOf(stage.getClass()).contains(".http2.")
+        ? callOf(stage, Integer.parseInt(port.substring(prefix.length())))
+        : null;
+  }
+
+  private Call callOf(Object stage, int id) {
+    Http2Stream kept = streams == null ? null : streams[placeOf(id)];
+    if (kept != null && kept.stage == stage && kept.id == id) {
+      return kept.call;
+    }
+    return isServer(stage) ? Call.serve(Protocol.HTTP) : orUnknown(null);
+  }
+
+  private void keep(Http2Stream stream) {
+    if (streams == null) {
+      streams = new Http2Stream[STREAMS_KEPT];
+    }
+    streams[placeOf(stream.id)] = stream;
+  }
+
+  /** A client's streams have odd numbers. */
+  private static int placeOf(int id) {
+    return id / 2 % STREAMS_KEPT;
+  }
+
+  private static Call orUnknown(@Nullable Call call) {
+    return Objects.requireNonNullElseGet(call, () -> Call.madeSince(Protocol.HTTP, null, 0));
+  }
+
+  private static boolean isServer(Object stage) {
+    try {
+      return (boolean) IS_SERVER.get(stage.getClass()).invoke(stage);
+    } catch (Throwable e) {
+      throw new LinkageError("isServer", e);
+    }
+  }
+
+  /** Listing this stage's methods would fail, since some name the classes of Scala's macros. */
+  private static MethodHandle findIsServer(Class<?> stage) {
+    try {
+      return MethodHandles.publicLookup()
+          .findVirtual(stage, "isServer", MethodType.methodType(boolean.class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("isServer", e);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.causeline.agent.trace;
+
+/**
+ * Finds a library's classes, which the agent's own loader cannot see, by way of another of them.
+ */
+final class Loaders {
+  private Loaders() {}
+
+  static Class<?> classBeside(Class<?> other, String name) {
+    try {
+      return Class.forName(name, false, other.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      throw new LinkageError(name, e);
+    }
+  }
+
+  /** The Scala object of this name. */
+  static Object objectBeside(Class<?> other, String name) {
+    try {
+      return classBeside(other, name + "$").getField("MODULE$").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(name, e);
+    }
+  }
+}

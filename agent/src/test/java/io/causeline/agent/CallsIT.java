@@ -1,0 +1,112 @@
+package io.causeline.agent;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Transport;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Checks what an application says of its calls and its streams' sources against the records. */
+class CallsIT {
+  private final Map<Long, Entry> byId = new HashMap<>();
+  private final Map<String, Entry> sends = new HashMap<>();
+  private List<Entry> exits = List.of();
+
+  @TestFactory
+  Stream<DynamicTest> everyClaimHolds() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "calls")), "CallsApp");
+      Records records = monitor.records();
+      assertThat(result.errors()).doesNotContain("causeline");
+      assertThat(records.losses()).isEmpty();
+      assertThat(records.withUnknownPast()).isEmpty();
+      for (Entry entry : records.all()) {
+        byId.put(entry.id(), entry);
+        if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
+          sends.put(Records.idOf(entry), entry);
+        }
+      }
+      exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
+      assertThat(records.all().stream().map(entry -> entry.fields().get("place")).distinct())
+          .isSubsetOf(null, "127.0.0.1");
+      Map<String, List<String[]>> byScenario =
+          result.output().stream()
+              .filter(line -> line.startsWith("CLAIM\t"))
+              .map(line -> line.split("\t"))
+              .collect(
+                  Collectors.groupingBy(
+                      claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
+      assertThat(byScenario)
+          .containsKeys("jdk2-calls-http2", "grpc-streams-later-direct", "source-hub");
+      return byScenario.entrySet().stream()
+          .map(
+              claims ->
+                  DynamicTest.dynamicTest(
+                      claims.getKey(), () -> claims.getValue().forEach(this::check)));
+    }
+  }
+
+  private void check(String[] claim) {
+    Entry first = requireNonNull(sends.get(claim[1]), claim[1]);
+    String found;
+    if (claim[2].equals("has an outside source:")) {
+      boolean outside = pastOf(first, false).stream().anyMatch(it -> markOf(it) == Mark.OUTSIDE);
+      found = claim[2] + " " + outside;
+    } else {
+      found = relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
+    }
+    assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + claim[2] + " " + claim[3]);
+  }
+
+  private String relation(Entry first, String claimed, Entry second) {
+    if (pastOf(second, false).contains(first)) {
+      return "is before";
+    } else if (claimed.equals("is not before")) {
+      return claimed;
+    }
+    return pastOf(second, true).contains(first) ? "crosses to" : "is apart from";
+  }
+
+  /** With {@code crossing}, each entrance counts as being after every exit that fits it. */
+  private Collection<Entry> pastOf(Entry last, boolean crossing) {
+    Map<Long, Entry> past = new HashMap<>();
+    ArrayDeque<Long> next = new ArrayDeque<>(List.of(last.id()));
+    while (!next.isEmpty()) {
+      Entry at = byId.get(next.pop());
+      if (at != null && past.put(at.id(), at) == null) {
+        next.addAll(List.of(at.previous(), at.cause()));
+        if (crossing && (markOf(at) == Mark.READ || markOf(at) == Mark.READ_UNTRACED)) {
+          exits.stream().filter(exit -> fits(exit, at)).forEach(exit -> next.add(exit.id()));
+        }
+      }
+    }
+    return past.values();
+  }
+
+  private static boolean fits(Entry exit, Entry entrance) {
+    Transport written = Transport.values()[(int) number(exit, "transport")];
+    return written.mayArriveAs(Transport.values()[(int) number(entrance, "transport")])
+        && exit.clock() <= entrance.clock()
+        && number(exit, "requestClock") >= number(entrance, "requestClock");
+  }
+
+  private static long number(Entry entry, String field) {
+    return ((Number) requireNonNull(entry.fields().get(field))).longValue();
+  }
+
+  private static Mark markOf(Entry entry) {
+    return entry.shape() == null ? Mark.NONE : entry.shape().mark();
+  }
+}

@@ -1,0 +1,96 @@
+package testapp
+
+import io.grpc._
+import io.grpc.MethodDescriptor.MethodType
+import io.grpc.netty.shaded.io.grpc.netty.{NettyChannelBuilder, NettyServerBuilder}
+import io.grpc.stub.{ClientCalls, ServerCalls, StreamObserver}
+import java.io.{ByteArrayInputStream, InputStream}
+import java.net.InetSocketAddress
+import java.util.concurrent.LinkedBlockingQueue
+import testapp.CallClaims._
+
+/** Unary and streamed calls, with callbacks on a pool and on the connection's own thread. */
+final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
+  import shared._
+
+  private val responses = new LinkedBlockingQueue[StreamObserver[String]]
+
+  private object Text extends MethodDescriptor.Marshaller[String] {
+    def stream(text: String): InputStream = new ByteArrayInputStream(text.getBytes)
+    def parse(in: InputStream): String = new String(in.readAllBytes())
+  }
+
+  private def method(kind: MethodType) =
+    MethodDescriptor.newBuilder(Text, Text).setType(kind).setFullMethodName(s"Test/$kind").build()
+  private val unary = method(MethodType.UNARY)
+  private val streamed = method(MethodType.BIDI_STREAMING)
+
+  private val service = ServerServiceDefinition.builder("Test")
+    .addMethod(unary, ServerCalls.asyncUnaryCall[String, String] { (text, response) =>
+      atServer.add()
+      response.onNext(text)
+      response.onCompleted()
+    })
+    .addMethod(streamed, ServerCalls.asyncBidiStreamingCall[String, String] { response =>
+      responses.add(response)
+      marking(atServer)
+    })
+    .build()
+
+  /** Sends a note for each message, and for the end. */
+  private def marking(marks: Marks) = new StreamObserver[String] {
+    def onNext(text: String): Unit = marks.add()
+    def onError(failure: Throwable): Unit = marks.add()
+    def onCompleted(): Unit = marks.add()
+  }
+
+  def playAll(): Unit = for (direct <- List(false, true)) {
+    val builder = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(service)
+    val server = (if (direct) builder.directExecutor() else builder).build().start()
+    def connect(): Channel = {
+      val channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort).usePlaintext()
+      (if (direct) channel.directExecutor() else channel).build()
+    }
+    // A channel's first call waits for its addresses.
+    for ((name, scene) <- List[(String, Channel => Unit)]("async" -> async, "blocking" -> blocking, "future" -> future, "streams" -> streams)) {
+      val channel = connect()
+      for (round <- List("first", "later")) play(s"grpc-$name-$round-${if (direct) "direct" else "pooled"}")(scene(channel))
+    }
+  }
+
+  private def call(channel: Channel) = channel.newCall(unary, CallOptions.DEFAULT)
+
+  private def async(channel: Channel): Unit = {
+    def once() = (markAnd(ClientCalls.asyncUnaryCall(call(channel), "x", marking(atClient))), atServer.next(), atClient.next(), atClient.next())
+    val (asked, served, heard, ended) = once()
+    crosses(asked, served)
+    crosses(served, heard)
+    Claims.before(asked, heard)
+    Claims.before(heard, ended)
+    val (_, servedNext, heardNext, _) = once()
+    apart(served, servedNext)
+    apart(served, heardNext)
+  }
+
+  private def blocking(channel: Channel): Unit = waits(ClientCalls.blockingUnaryCall(channel, unary, CallOptions.DEFAULT, "x"))
+
+  private def future(channel: Channel): Unit = waits(ClientCalls.futureUnaryCall(call(channel), "x").get())
+
+  private def waits(answer: => String): Unit = {
+    val (asked, _, heard) = step((mark(), answer, mark()))
+    val served = atServer.next()
+    crosses(asked, served)
+    crosses(served, heard)
+  }
+
+  private def streams(channel: Channel): Unit = {
+    val requests = ClientCalls.asyncBidiStreamingCall(channel.newCall(streamed, CallOptions.DEFAULT), marking(atClient))
+    crosses(markAnd(requests.onNext("x")), atServer.next())
+    val response = take(responses)
+    crosses(markAnd(response.onNext("x")), atClient.next())
+    crosses(markAnd(response.onNext("y")), atClient.next())
+    crosses(markAnd(requests.onNext("y")), atServer.next())
+    crosses(markAnd(requests.onCompleted()), atServer.next())
+    crosses(markAnd(response.onError(Status.ABORTED.asException)), atClient.next())
+  }
+}
