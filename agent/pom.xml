@@ -4,6 +4,7 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.5.0</version></parent>
   <artifactId>causeline-agent</artifactId>
   <description>The Java agent: hooks for Pekko and Akka.</description>
+  <properties><agent.forks>2</agent.forks></properties>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-recorder</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-commons</artifactId><version>9.11.1</version></dependency>
@@ -85,7 +86,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <!-- The cluster tests mostly wait, so two at once suit even two cores. -->
-        <configuration><forkCount>2</forkCount></configuration>
+        <configuration><forkCount>${agent.forks}</forkCount></configuration>
       </plugin>
     </plugins>
   </build>
