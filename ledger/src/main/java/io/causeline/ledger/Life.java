@@ -9,7 +9,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
@@ -51,7 +53,7 @@ final class Life implements AutoCloseable {
   }
 
   private static final Set<String> FREQUENT_CALLS =
-      Set.of("appendEntries", Call.GATHER.name(), Call.PROGRESS.name());
+      Set.of(Call.GATHER.name(), Call.PROGRESS.name());
   private static final Executor BLOCKING_CALLS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("ledger-call", true));
 
@@ -60,6 +62,18 @@ final class Life implements AutoCloseable {
 
   /** For calls that come in. Ratis would take two seconds to stop a thread of its own making. */
   private final EventLoopGroup network = NettyUtils.newEventLoopGroup("ledger-network", 1, true);
+
+  /**
+   * An append waits for Ratis's lock, and in a new term for the disk. The thread ends when idle.
+   */
+  private final Executor appends =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("ledger-append", true));
 
   private final Stall stall = new Stall();
   private final Senders senders = new Senders();
@@ -88,7 +102,7 @@ final class Life implements AutoCloseable {
                 .bossEventLoopGroup(network)
                 .workerEventLoopGroup(network)
                 .executor(Runnable::run)
-                .callExecutor(Life::executorFor)
+                .callExecutor(this::executorFor)
                 .addService(service)
                 .intercept(new AddresseeCheck(self.id())));
     if (tls != null) {
@@ -249,11 +263,13 @@ final class Life implements AutoCloseable {
     }
   }
 
-  /** The calls that come with each entry do not block, so they stay on the network's thread. */
-  private static @Nullable Executor executorFor(ServerCall<?, ?> call, Metadata headers) {
-    return FREQUENT_CALLS.contains(call.getMethodDescriptor().getBareMethodName())
-        ? null
-        : BLOCKING_CALLS;
+  /** The frequent calls only queue a write, so they stay on the network's thread. */
+  private @Nullable Executor executorFor(ServerCall<?, ?> call, Metadata headers) {
+    String method = call.getMethodDescriptor().getBareMethodName();
+    if (method.equals("appendEntries")) {
+      return appends;
+    }
+    return FREQUENT_CALLS.contains(method) ? null : BLOCKING_CALLS;
   }
 
   private RaftGroupId groupId() {

@@ -41,6 +41,8 @@ final class RaftSettings {
     Log.Appender.setRetryPolicy(p, "20ms,10, 200ms," + Integer.MAX_VALUE);
     // By default a leader that lost its majority sits out the next 10 s of elections, a pause of
     // a minute closes the server, and no change may add as many voters as it keeps.
+    // The first is also the pause of its JVM after which a leader resigns. By then the others have
+    // begun an election.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(p, millis(1500));
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(p, true);

@@ -78,6 +78,43 @@ class SlowFollowerTest {
 
   @Test
   @Timeout(60)
+  void answersOtherCallsWhileAnAppendWaits(@TempDir Path dir) throws Exception {
+    Member self = TestCluster.member(0, TestCluster.freePort());
+    LedgerConfig config = new LedgerConfig(dir, self, List.of(self), null, () -> 0);
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
+    Map<Peers.Call, Peers.Handler> echo = Map.of(Peers.Call.OFFER, asked -> asked);
+    try (DataFolder folder = new DataFolder(dir);
+        Replica replica = new Replica(folder, stored -> {});
+        Life life = new Life(config, folder, null, Peers.service(echo), 4096);
+        Peers others = new Peers(null, Format.CURRENT)) {
+      new Store(Files.createDirectories(folder.store()), true).close();
+      replica.reopen();
+      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
+      CompletableFuture<Boolean> waits = new CompletableFuture<>();
+      CodeInjectionForTesting.put(
+          "RaftServerImpl.appendEntries",
+          (local, remote, arguments) ->
+              life.self().id().equals(local) && waits.complete(true) && diskWakes.join());
+      CompletableFuture<Long> appended = append(channel, life.self(), 1);
+      try {
+        waits.get();
+        assertThat(
+                others
+                    .call(self.ledgerAddress(), Peers.Call.OFFER, new byte[] {7})
+                    .get(20, TimeUnit.SECONDS))
+            .containsExactly(7);
+      } finally {
+        diskWakes.complete(true);
+      }
+      assertThat(appended.get()).isZero();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  @Timeout(60)
   void takesEntriesAfterACopyThoughNoLeaderAsksAboutItAgain(@TempDir Path dir) throws Exception {
     Member self = TestCluster.member(0, TestCluster.freePort());
     LedgerConfig config = new LedgerConfig(dir, self, List.of(self), null, () -> 0);
