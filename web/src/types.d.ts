@@ -82,6 +82,7 @@ interface Gap {
   to: string | null;
   reason: string;
   nodes?: string[];
+  beforeJoining?: boolean;
   keys?: Values[];
   keyRanges?: number[];
   checkedLate?: Record<string, number>;

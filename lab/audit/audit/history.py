@@ -41,6 +41,7 @@ class Coverage:
         return (
             self.start <= trigger_time <= self.end
             and report["rule"] in self.gap["rules"]
+            and not self.gap.get("beforeJoining")  # A report's node had joined.
             and (not self.gap.get("nodes") or report["triggerNode"] in self.gap["nodes"])
             and any(
                 all(str(report["bindings"].get(name)) == str(value) for name, value in key.items())

@@ -46,6 +46,7 @@ def covers(gap, report):
         if (
             seconds(gap["from"]) <= at
             and (gap["to"] is None or at <= seconds(gap["to"]))
+            and not gap.get("beforeJoining")
             and (gap.get("nodes") is None or event["node"] in gap["nodes"])
             and (
                 gap.get("keyRanges") is None

@@ -212,6 +212,7 @@ def covers(gap, rule, e):
     return (
         rule in gap["rules"]
         and gap["_from"] - 0.01 <= e.t <= gap["_to"] + 0.01
+        and not gap.get("beforeJoining")
         and (gap.get("nodes") is None or e.node in gap["nodes"])
         and (gap.get("keyRanges") is None or next(key_ranges({"k": e.k})) in gap["keyRanges"])
         and (gap.get("keys") is None or str(e.k) in gap["_keys"] or "None" in gap["_keys"])

@@ -19,18 +19,14 @@ with Rig() as rig:
     rig.require_ready()
     rig.apply(PAID)
     time.sleep(3)
-    rig.stop(how=signal.SIGKILL)
-    app = rig.app("shop", 1000)
-    if CONTROL:
-        app.exit()
-    else:
-        app.signal(signal.SIGKILL)
-    rig.start()
-    rig.require_ready()
+    with rig.short_outage():
+        app = rig.app("shop", 1000)
+        if CONTROL:
+            app.exit()
+        else:
+            app.signal(signal.SIGKILL)
     time.sleep(15)
     rig.show_gaps()
-    if any("were down" in gap["reason"] for gap in rig.listed("gaps")):
-        sys.exit(print("the outage took over 10 s, so the run shows nothing") or 2)
     result = rig.check(app)
 print(f"{result['silent']} of {result['violations']} violations have no report and no gap")
 sys.exit(1 if result["silent"] else 0 if result["violations"] else 2)

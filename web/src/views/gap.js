@@ -75,7 +75,7 @@ function draw({ gap, others }) {
       others.length > 0 ? "Triggers left unchecked by this part" : "Triggers left unchecked",
       facts({
         ...extent(gap),
-        Nodes: gap.nodes?.join(", ") ?? "all",
+        Nodes: gap.nodes?.join(", ") ?? (gap.beforeJoining ? "those that had not joined" : "all"),
         Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),
         "Checked late":

@@ -104,7 +104,8 @@ final class ReportText {
     page.fact("from", gap.from());
     page.fact("to", gap.to());
     page.fact("rules", listed(gap.rules()));
-    page.fact("nodes", listed(gap.nodes()));
+    page.fact(
+        "nodes", gap.beforeJoining() ? "only those that had not joined" : listed(gap.nodes()));
     page.fact(
         "keys",
         gap.keys() == null

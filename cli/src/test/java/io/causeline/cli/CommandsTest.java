@@ -147,7 +147,9 @@ class CommandsTest {
     for (long key = 0; key < 3; key++) {
       List<Map<String, Object>> keys = List.of(Map.of("s", key), Map.of("s", 9L));
       parts.add(
-          new Gap("p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g", Map.of()));
+          new Gap(
+              "p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g", Map.of(),
+              false));
     }
     parts.add(node);
 

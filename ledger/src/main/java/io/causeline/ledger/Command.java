@@ -128,8 +128,10 @@ sealed interface Command {
    * One Raft entry, stamped with the leader's cluster time.
    *
    * @param format 0 in entries of format 1, which name no release either
+   * @param listeningSince as in {@link LedgerConfig}; 0 before format 6
    */
-  record Entry(int format, @Nullable String release, long time, List<Batch> batches) {
+  record Entry(
+      int format, @Nullable String release, long time, long listeningSince, List<Batch> batches) {
     public Entry {
       batches = List.copyOf(batches);
     }

@@ -58,8 +58,9 @@ final class Entries {
   }
 
   /** Joins batches that are already JSON into a {@link Command.Entry}. */
-  static byte[] entry(long time, List<byte[]> batches) {
-    return join(ENTRY_START + time + ",\"batches\":", batches);
+  static byte[] entry(long time, long listeningSince, List<byte[]> batches) {
+    return join(
+        ENTRY_START + time + ",\"listeningSince\":" + listeningSince + ",\"batches\":", batches);
   }
 
   static Command.Entry read(byte[] json) {
@@ -79,7 +80,7 @@ final class Entries {
       entry = Codec.read(json, JsonNode.class);
     } catch (UncheckedIOException e) {
       List<Command> lost = List.of(new Command.Lost(true, e.toString()));
-      return new Command.Entry(0, null, timeOf(json), List.of(new Command.Batch(0, 0, lost)));
+      return new Command.Entry(0, null, timeOf(json), 0, List.of(new Command.Batch(0, 0, lost)));
     }
     List<Command.Batch> batches = new ArrayList<>();
     for (JsonNode batch : entry.path("batches")) {
@@ -93,6 +94,7 @@ final class Entries {
         entry.path("format").asInt(),
         entry.path("release").textValue(),
         entry.path("time").asLong(),
+        entry.path("listeningSince").asLong(),
         batches);
   }
 

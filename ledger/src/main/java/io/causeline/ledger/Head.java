@@ -29,6 +29,9 @@ final class Head implements Cloneable {
   /** The time that a recovery lost ends only when the ledger next learns the time. */
   boolean losingTime;
 
+  /** Until a monitor first takes agents. The time before that is no outage. */
+  boolean founding;
+
   List<Outage> outages = List.of();
   Position applied = Position.NONE;
   long time;

@@ -45,6 +45,7 @@ final class Leadership {
   final LateGaps lateGaps = new LateGaps();
   private final Supplier<@Nullable Life> life;
   private final LongSupplier clock;
+  private final LongSupplier listeningSince;
   private final Timers timers;
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private boolean routineDue;
@@ -55,9 +56,10 @@ final class Leadership {
   private long loggedAtNanos = System.nanoTime();
   private volatile long restNanos;
 
-  Leadership(Supplier<@Nullable Life> life, LongSupplier clock, Timers timers) {
+  Leadership(Supplier<@Nullable Life> life, LedgerConfig config, Timers timers) {
     this.life = life;
-    this.clock = clock;
+    clock = config.clock();
+    listeningSince = config.listeningSince();
     this.timers = timers;
   }
 
@@ -138,7 +140,7 @@ final class Leadership {
         loggedAtNanos = began;
         var unused =
             current
-                .append(Entries.entry(clock.getAsLong(), batches))
+                .append(Entries.entry(clock.getAsLong(), listeningSince.getAsLong(), batches))
                 .thenRun(() -> committed(System.nanoTime() - began));
       }
     } catch (IOException e) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     added later is not among them.
  * @param credentials a monitor's credentials folder; needed off loopback
  * @param clock microseconds of cluster time; the leader's stamps each entry
+ * @param listeningSince the cluster time since which some monitor has always taken agents, or
+ *     {@code Long.MAX_VALUE} if none does; the leader's goes in each entry
  * @param bind the host to listen on, if not that of its own address
  */
 public record LedgerConfig(
@@ -25,6 +27,7 @@ public record LedgerConfig(
     List<Member> founders,
     @Nullable Path credentials,
     LongSupplier clock,
+    LongSupplier listeningSince,
     @Nullable String bind) {
 
   /** Listens on the host of its own address. */
@@ -34,7 +37,7 @@ public record LedgerConfig(
       List<Member> founders,
       @Nullable Path credentials,
       LongSupplier clock) {
-    this(dir, self, founders, credentials, clock, null);
+    this(dir, self, founders, credentials, clock, () -> 0, null);
   }
 
   InetSocketAddress listenAddress() {

@@ -41,7 +41,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
-  private static final long WRITE_MILLIS = 10_000;
+  static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */
   private static final long READ_MILLIS = 3_000;

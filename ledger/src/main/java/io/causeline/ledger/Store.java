@@ -84,6 +84,7 @@ final class Store implements AutoCloseable {
     if (head.clusterId == 0) {
       head.clusterId = proposal.clusterId();
       head.time = now;
+      head.founding = true;
       head.checkedThrough = Collections.nCopies(Keys.PARTITIONS, now);
       head.membership = new Membership(founders, Map.of(), List.of());
     }

@@ -96,7 +96,7 @@ final class Supervisor implements AutoCloseable {
     this.limits = limits;
     room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers);
-    leadership = new Leadership(() -> life, config.clock(), timers);
+    leadership = new Leadership(() -> life, config, timers);
     seats = new Seats(() -> life, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
   }

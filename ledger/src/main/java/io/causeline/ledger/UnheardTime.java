@@ -12,16 +12,24 @@ import java.util.stream.Stream;
  * Flags the time of which the ledger knows nothing: an outage, or what a recovery lost. Nodes may
  * have run in it that no roster lists, so no engine could. The gap goes in the entry that moves the
  * ledger's time past it, and so comes before any {@code checkedThrough} does.
+ *
+ * <p>An election is no outage: monitors take agents meanwhile, and register them once it is over.
  */
 final class UnheardTime {
-  /** An agent whose application has exited outwaits a shorter outage, and then tells of its run. */
-  static final long OUTAGE_MICROS = 10_000_000;
+  /** A registration waits this long for the ledger, so a longer standstill is always an outage. */
+  static final long OUTAGE_MICROS = RaftLedger.WRITE_MILLIS * 1_000;
+
+  /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
+  private static final long STANDSTILL_MICROS = 1_500_000;
+
+  /** An agent that has been trying in vain finds a monitor that is back within this time. */
+  private static final long AGENT_ARRIVES_MICROS = 3_000_000;
 
   /** An earlier release has applied entries of its formats without this, and copies must agree. */
   private static final int SINCE_FORMAT = 3;
 
-  /** As much as a node's clock may be off. */
-  private static final long MARGIN_MICROS = 500_000;
+  /** From this one, short outages count, and an outage's gap spares the nodes that had joined. */
+  private static final int NARROW_SINCE_FORMAT = 6;
 
   /** A leader reads each at once, unless the next outage comes first. */
   private static final int OUTAGES_KEPT = 4;
@@ -37,11 +45,17 @@ final class UnheardTime {
   /** Call it before a command of the entry moves the ledger's time. */
   static void flagUpTo(Command.Entry entry, State state, Database.Writing writing) {
     Head head = state.head;
-    long passed = entry.time() - head.time;
-    if (entry.format() < SINCE_FORMAT || passed <= (head.losingTime ? 0 : OUTAGE_MICROS)) {
+    head.founding &= entry.listeningSince() > head.time;
+    boolean narrow = entry.format() >= NARROW_SINCE_FORMAT && !head.losingTime;
+    long from = head.time - Outage.MARGIN_MICROS;
+    if (prolongsOutage(entry, head)) {
+      from = head.outages.get(0).from();
+      head.outages = head.outages.subList(1, head.outages.size());
+    } else if (!showsOutage(entry, head)) {
       return;
     }
-    var outage = new Outage(head.time - MARGIN_MICROS, entry.time() + MARGIN_MICROS);
+    var outage =
+        new Outage(from, entry.time() + (narrow ? AGENT_ARRIVES_MICROS : Outage.MARGIN_MICROS));
     keep(outage, head);
     List<String> rules =
         state.rules.current().rules().stream()
@@ -49,25 +63,40 @@ final class UnheardTime {
             .map(RuleSet.Installed::name)
             .toList();
     if (!rules.isEmpty()) {
-      new GapWriter(head, writing)
-          .add(
-              new Gap(
-                  "unheard-" + head.time,
-                  rules,
-                  Times.instant(outage.from()),
-                  Times.instant(outage.to()),
-                  head.losingTime
-                      ? "the monitors were recovered from older data, which lacks this time"
-                      : "the monitors were down, so a JVM may have run and exited unheard",
-                  null,
-                  null,
-                  null,
-                  List.of()));
+      Gap gap =
+          new Gap(
+              outage.gapId(),
+              rules,
+              Times.instant(outage.from()),
+              Times.instant(outage.to()),
+              head.losingTime
+                  ? "the monitors were recovered from older data, which lacks this time"
+                  : "the monitors were down, so a JVM may have run and exited unheard",
+              null,
+              null,
+              null,
+              List.of());
+      new GapWriter(head, writing).add(narrow ? gap.onlyBeforeJoining() : gap);
     }
     if (head.losingTime) {
       head.lineage = new Lineage(head.lineage.generation(), entry.time());
       head.losingTime = false;
     }
+  }
+
+  private static boolean showsOutage(Command.Entry entry, Head head) {
+    boolean noneListened = entry.listeningSince() > head.time && !head.founding;
+    long harmless = noneListened ? STANDSTILL_MICROS : OUTAGE_MICROS;
+    return entry.format() >= SINCE_FORMAT
+        && entry.time() - head.time > (head.losingTime ? 0 : harmless);
+  }
+
+  /** The ledger can work for a while before any monitor takes agents. */
+  private static boolean prolongsOutage(Command.Entry entry, Head head) {
+    return Math.min(entry.time(), entry.listeningSince()) > head.time
+        && !head.outages.isEmpty()
+        && !head.outages.get(0).endsPeer()
+        && head.outages.get(0).to() >= head.time;
   }
 
   /** Later triggers may have raced with a peer that no node saw. Call it before the gaps close. */

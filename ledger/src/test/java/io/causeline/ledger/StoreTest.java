@@ -128,7 +128,7 @@ class StoreTest {
   }
 
   private void apply(long time, byte[]... commands) {
-    applyEntry(Entries.entry(time, List.of(Entries.batch(7, index + 1, List.of(commands)))));
+    applyEntry(Entries.entry(time, 0, List.of(Entries.batch(7, index + 1, List.of(commands)))));
   }
 
   private void applyEntry(byte[] json) {

@@ -34,7 +34,8 @@ class StoredFormatTest {
   @TempDir Path dir;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-2.zip", "format-3.zip", "format-4.zip"})
+  @ValueSource(
+      strings = {"format-1.zip", "format-2.zip", "format-3.zip", "format-4.zip", "format-5.zip"})
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
         var zip = FileSystems.newFileSystem(KEPT.resolveSibling(kept))) {
@@ -82,7 +83,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-5")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-6")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -98,16 +99,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 5"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 6"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-6"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-7"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 6, from release 9.9");
+          .hasMessageContaining("has stored format 7, from release 9.9");
     }
   }
 

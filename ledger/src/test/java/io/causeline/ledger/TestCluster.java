@@ -115,6 +115,7 @@ final class TestCluster implements AutoCloseable {
               listed,
               credentials,
               clock,
+              () -> 0,
               gates.containsKey(i) ? Gate.BEHIND : null);
       running.put(
           i,

@@ -25,6 +25,7 @@ class UnheardTimeTest {
   private DataFolder folder;
   private Store store;
   private long batches;
+  private long listeningSince;
 
   @BeforeEach
   void open() throws Exception {
@@ -32,7 +33,9 @@ class UnheardTimeTest {
     store = new Store(folder.store(), true);
     found(1, false);
     var rules = List.of(new RuleSet.Definition("on", ""), new RuleSet.Definition("also", ""));
+    listeningSince = Long.MAX_VALUE;
     apply(START, new Command.ApplyRules("", rules));
+    listeningSince = 0;
   }
 
   @AfterEach
@@ -44,11 +47,44 @@ class UnheardTimeTest {
   @Test
   void anOutageIsAGapThoughNoNodeIsKnown() {
     apply(START + 9 * SECOND, progress(START));
-    assertThat(gaps()).as("after a break that an exiting agent outwaits").isEmpty();
+    assertThat(gaps()).as("after an election, in which the monitors took agents").isEmpty();
 
     apply(START + 20 * SECOND, progress(START + 19 * SECOND));
-    assertOneGapOver(START + 9 * SECOND, START + 20 * SECOND);
+    assertOneGapOver(START + 9 * SECOND, START + 23 * SECOND, true);
     assertThat(view().lineageId()).isEqualTo(view().clusterId());
+  }
+
+  @Test
+  void aShortOneIsAGapUntilAMonitorTakesAgentsAgain() {
+    apply(START, progress(START));
+    listeningSince = Long.MAX_VALUE;
+    apply(START + 2 * SECOND, progress(START));
+    assertOneGapOver(START, START + 5 * SECOND, true);
+
+    apply(START + 3 * SECOND, progress(START));
+    listeningSince = START + 4 * SECOND;
+    for (int second = 4; second < 9; second++) {
+      apply(START + second * SECOND, progress(START));
+    }
+    assertOneGapOver(START, START + 7 * SECOND, true);
+    assertThat(view().storage().outages()).hasSize(1);
+  }
+
+  @Test
+  void aSlowFirstStartIsNoOutage() {
+    listeningSince = START + 3 * SECOND;
+    apply(START + 3 * SECOND, progress(START));
+    assertThat(gaps()).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatAloneIsOutOfTouchIsNoOutage() {
+    apply(START, progress(START));
+    listeningSince = Long.MAX_VALUE;
+    for (int second = 1; second < 9; second++) {
+      apply(START + second * SECOND, progress(START));
+    }
+    assertThat(gaps()).isEmpty();
   }
 
   @Test
@@ -61,7 +97,7 @@ class UnheardTimeTest {
     apply(START, new Command.Assign(List.of()));
     apply(START + 4 * SECOND, new Command.Assign(List.of()));
     apply(START + 5 * SECOND, new Command.Assign(List.of()));
-    assertOneGapOver(START, START + 4 * SECOND);
+    assertOneGapOver(START, START + 4 * SECOND, false);
     assertThat(view().lineage()).isEqualTo(new Lineage(2, START + 4 * SECOND));
   }
 
@@ -75,11 +111,12 @@ class UnheardTimeTest {
     assertThat(view().checkedThrough().get(0)).isEqualTo(START + 5 * SECOND);
   }
 
-  private void assertOneGapOver(long from, long to) {
+  private void assertOneGapOver(long from, long to, boolean beforeJoining) {
     assertThat(gaps()).hasSize(1);
     Gap gap = gaps().get(0);
     assertThat(gap.rules()).containsExactly("on", "also");
     assertThat(gap.nodes()).isNull();
+    assertThat(gap.beforeJoining()).isEqualTo(beforeJoining);
     assertThat(gap.from()).isBetween(Times.instant(from - SECOND), Times.instant(from));
     assertThat(gap.to()).isBetween(Times.instant(to), Times.instant(to + SECOND));
   }
@@ -111,7 +148,7 @@ class UnheardTimeTest {
     byte[] batch = Entries.batch(7, ++batches, List.of(Codec.write(command)));
     var data =
         StateMachineLogEntryProto.newBuilder()
-            .setLogData(ByteString.copyFrom(Entries.entry(time, List.of(batch))));
+            .setLogData(ByteString.copyFrom(Entries.entry(time, listeningSince, List.of(batch))));
     long index = store.summary().applied().index() + 1;
     store.apply(LogEntryProto.newBuilder().setIndex(index).setStateMachineLogEntry(data).build());
   }

@@ -203,7 +203,7 @@ class ViolatedMarksTest {
   }
 
   private void apply(List<byte[]> commands) {
-    byte[] entry = Entries.entry(now, List.of(Entries.batch(7, index + 1, commands)));
+    byte[] entry = Entries.entry(now, 0, List.of(Entries.batch(7, index + 1, commands)));
     String json = new String(entry, UTF_8).replaceFirst("\\d+", Integer.toString(format));
     store.apply(
         LogEntryProto.newBuilder()

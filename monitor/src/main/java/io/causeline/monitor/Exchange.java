@@ -14,6 +14,7 @@ import io.causeline.monitor.leader.WholeCopies;
 import io.causeline.monitor.peer.Absences;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.Listening;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
@@ -59,6 +60,7 @@ public final class Exchange {
   private boolean answerWasSlow;
   private boolean storing;
   private volatile Standing standing = Standing.STARTING;
+  private volatile Listening listening = Listening.NEVER;
   private volatile Map<Integer, String> agents = Map.of();
 
   Exchange(Stages stages, Machine machine) {
@@ -67,8 +69,9 @@ public final class Exchange {
     around = stages.around;
     peers = around.peers();
     clock = around.clock();
-    silence = new Silence(around.ledger(), stages.marks, peers);
     unheardRaces = new UnheardRaces(around.ledger());
+    silence =
+        new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     watchdog = new Watchdog(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
@@ -79,6 +82,11 @@ public final class Exchange {
   /** Any thread may ask, as for the details. */
   Standing standing() {
     return standing;
+  }
+
+  /** Any thread may ask. */
+  long listeningSince() {
+    return listening.sinceAsOf(clock.now());
   }
 
   Heartbeat.Details details() {
@@ -126,6 +134,10 @@ public final class Exchange {
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.
     stages.intake.tick(view, storing && majorityStores(live));
+    if (stages.intake.takesAgents(view)) {
+      long now = clock.now();
+      listening = listening.with(new Listening(now, now));
+    }
     lead(view, live, leads && view.health().ready() && clock.known());
     resignation.tick(leads, peers.inTouchFor(0), peers.justPaused(), machine.monotonic());
     sendHeartbeats(view);
@@ -160,6 +172,7 @@ public final class Exchange {
     if (echoes && times.time() != 0 && toFollow) {
       clock.measure(times.time(), times.error(), times.echo());
     }
+    listening = listening.with(heartbeat.listening());
     heartbeat.marks().forEach(stages.marks::merge);
   }
 
@@ -268,7 +281,12 @@ public final class Exchange {
             : agents.keySet().stream().map(stages.marks::of).toList();
     ByteWriter common =
         Heartbeat.common(
-            peers.lineage(), view.rosterTime(), standing, marks, detailed ? details() : null);
+            peers.lineage(),
+            view.rosterTime(),
+            listening,
+            standing,
+            marks,
+            detailed ? details() : null);
     for (String member : peers.members()) {
       if (!member.equals(peers.self())) {
         Heartbeat.Times times = peers.timesFor(member, clock, machine.wallClock());

@@ -174,6 +174,7 @@ public final class Monitor implements AutoCloseable {
                     config.members().stream().map(MonitorAddress::member).toList(),
                     config.credentials(),
                     () -> clock.known() ? clock.now() : timeBeforeClock.getAsLong(),
+                    () -> stages == null ? Long.MAX_VALUE : stages().listeningSince(),
                     config.bindHost())));
     // A leader that has not yet learnt the cluster's time must not bring in its own wall clock.
     timeBeforeClock =

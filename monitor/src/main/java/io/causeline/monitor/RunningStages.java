@@ -96,6 +96,10 @@ final class RunningStages implements AutoCloseable {
     return stages.areSuperseded();
   }
 
+  long listeningSince() {
+    return stages.listeningSince();
+  }
+
   Status status() {
     return statusPage.status();
   }

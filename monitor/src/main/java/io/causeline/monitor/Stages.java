@@ -165,6 +165,11 @@ public final class Stages {
     return exchange.standing();
   }
 
+  /** For the ledger, which may ask on any thread. */
+  public long listeningSince() {
+    return exchange.listeningSince();
+  }
+
   /** It is fresher than the standing. Any thread may ask. */
   public Standing.Judging judging() {
     return keys.judging();

@@ -32,6 +32,9 @@ public final class SimStore implements AutoCloseable {
   private long generation;
   private long entries;
 
+  /** What the leader puts in its entries. */
+  public long listeningSince;
+
   public SimStore(List<Member> members) {
     this.members = members;
     try {
@@ -140,7 +143,8 @@ public final class SimStore implements AutoCloseable {
   }
 
   private void apply(List<byte[]> commands, long time) {
-    byte[] json = Entries.entry(time, List.of(Entries.batch(1, ++entries, commands)));
+    byte[] json =
+        Entries.entry(time, listeningSince, List.of(Entries.batch(1, ++entries, commands)));
     var data =
         StateMachineLogEntryProto.newBuilder().setLogData(UnsafeByteOperations.unsafeWrap(json));
     store.apply(LogEntryProto.newBuilder().setIndex(entries).setStateMachineLogEntry(data).build());

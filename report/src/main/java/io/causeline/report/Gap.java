@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param incident the id of the gap that this one is a further part of, or its own
  * @param checkedLate the key ranges in which its time has since been checked with all records, each
  *     with the number of triggers that this second pass, too, left unchecked
+ * @param beforeJoining whether it is only for triggers on a node that had not joined at their time
  */
 public record Gap(
     String id,
@@ -35,7 +36,8 @@ public record Gap(
     @Nullable List<Integer> keyRanges,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects,
     @Nullable String incident,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> checkedLate) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> checkedLate,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeJoining) {
 
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
@@ -62,7 +64,7 @@ public record Gap(
       @Nullable List<Map<String, Object>> keys,
       @Nullable List<Integer> keyRanges,
       List<Report> suspects) {
-    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of());
+    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false);
   }
 
   /** What all the parts of one {@link Incident} share. */
@@ -88,7 +90,8 @@ public record Gap(
         widen(keyRanges, later.keyRanges),
         List.copyOf(allSuspects.values()),
         incident,
-        allChecked);
+        allChecked,
+        beforeJoining && later.beforeJoining);
   }
 
   @JsonIgnore
@@ -98,28 +101,88 @@ public record Gap(
 
   public Gap withSuspects(List<Report> remaining) {
     return new Gap(
-        id, rules, from, to, reason, nodes, keys, keyRanges, remaining, incident, checkedLate);
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        remaining,
+        incident,
+        checkedLate,
+        beforeJoining);
   }
 
   public Gap withKeys(@Nullable List<Map<String, Object>> others) {
     return new Gap(
-        id, rules, from, to, reason, nodes, others, keyRanges, suspects, incident, checkedLate);
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        others,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        beforeJoining);
   }
 
   public Gap startingAt(Instant start) {
     return new Gap(
-        id, rules, start, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate);
+        id,
+        rules,
+        start,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        beforeJoining);
   }
 
   public Gap checkedLateIn(int keyRange, long stillUnchecked) {
     var checked = Map.of(keyRange, stillUnchecked);
     return new Gap(
-        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checked);
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checked,
+        beforeJoining);
   }
 
   public Gap partOf(String other) {
     return new Gap(
-        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, other, checkedLate);
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        other,
+        checkedLate,
+        beforeJoining);
+  }
+
+  public Gap onlyBeforeJoining() {
+    return new Gap(
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate, true);
   }
 
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {

@@ -5,9 +5,17 @@ package io.causeline.report;
  * microseconds of cluster time, widened by the clocks' error.
  */
 public record Outage(long from, long to) {
+  /** As much as a node's clock may be off. */
+  public static final long MARGIN_MICROS = 500_000;
+
   /** The end of a peer's unseen run. The peer's own gap covers all that came before. */
   public static Outage endOfPeer(long at) {
     return new Outage(at, at);
+  }
+
+  /** That of its own gap, of which those for its races are further parts. */
+  public String gapId() {
+    return "unheard-" + (from + MARGIN_MICROS);
   }
 
   public boolean endsPeer() {

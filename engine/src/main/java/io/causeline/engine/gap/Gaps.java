@@ -74,7 +74,8 @@ final class Gaps {
             extent.keyRanges,
             suspects,
             incident,
-            Map.of());
+            Map.of(),
+            false);
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
@@ -93,7 +94,8 @@ final class Gaps {
             null,
             List.of(),
             open.incident(),
-            Map.of());
+            Map.of(),
+            false);
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

@@ -5,7 +5,6 @@ import io.causeline.engine.host.Timing;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
-import io.causeline.rules.Clause;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,16 +52,9 @@ public final class UnheardRun {
   static Map<String, Long> startsOnAllNodes(List<InstalledRule> installed, long from, long to) {
     Map<String, Long> starts = new LinkedHashMap<>();
     for (InstalledRule rule : installed) {
-      long reach =
-          rule.rule().clauses().stream()
-              .filter(Clause::needsNoOrder)
-              .mapToLong(Clause::reachMicros)
-              .max()
-              .orElse(-1);
-      long start = Math.max(rule.installedAt(), from - reach);
-      if (reach >= 0 && start <= to) {
-        starts.put(rule.rule().name(), start);
-      }
+      new UnseenRun(from, to)
+          .couldDecide(rule, 0)
+          .ifPresent(triggers -> starts.put(rule.rule().name(), triggers.from()));
     }
     return starts;
   }

@@ -88,6 +88,18 @@ class CoverageTest {
     assertThat(List.of(covered, unaffected)).allMatch(count -> count > 5_000);
   }
 
+  @Test
+  void anOutagesGapExcusesNoNodeThatRanBeforeIt() {
+    Gap outage =
+        new Gap("g", List.of("paid"), Times.instant(START), null, "", null, null, null, List.of())
+            .onlyBeforeJoining();
+    var last = new Trigger(run.size - 1, new Object[] {value(), value()}, Answer.YES);
+    for (long from : List.of(START, START + MICROS / 2)) {
+      var coverage = new Coverage(run, rule, Hashes.NONE, List.of(new Span(outage, from, now, 1)));
+      assertThat(coverage.seenAt(clause, last, 0)).isEqualTo(from == START ? 1 : Window.NEVER);
+    }
+  }
+
   private boolean covers(Span span, Trigger trigger, long tolerance) {
     Gap gap = span.gap();
     long time = run.time(trigger.event());

@@ -145,6 +145,15 @@ public final class Intake implements FetchServer.Spools {
     return started;
   }
 
+  /** Whether an agent that says hello now is registered, as soon as the ledger can do so. */
+  public boolean takesAgents(View view) {
+    return started
+        && around.peers().inTouchFor(0)
+        && !lags(view)
+        && !onlyOthersCanWrite(view)
+        && view.lineageId() == around.peers().lineage();
+  }
+
   private boolean hasCompiled(View view) {
     return rulebook.current().version() >= view.rules().version();
   }
@@ -250,11 +259,7 @@ public final class Intake implements FetchServer.Spools {
     if (!around.clock().known() && resumesARun(hello, around.ledger().unconfirmed())) {
       startingTime.agentSays(hello.time());
     }
-    if (!started
-        || !around.peers().inTouchFor(0)
-        || lags(view)
-        || onlyOthersCanWrite(view)
-        || view.lineageId() != around.peers().lineage()) {
+    if (!takesAgents(view)) {
       refuse(link, Reason.UNAVAILABLE, "this monitor is starting, or hears too few others");
       return;
     }
@@ -411,6 +416,14 @@ public final class Intake implements FetchServer.Spools {
       session.paused = true;
       session.link.setPaused(true);
     }
+  }
+
+  /** For a node that fell silent before its first batch, which would have said what it missed. */
+  public void flagTimeBeforeJoining(NodeState node) {
+    flagUnheardRun(
+        node.id(),
+        new Notice.Loss(
+            node.begunAt(), node.joinedAt(), Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD));
   }
 
   private void flagUnheardRun(int id, Notice.Loss loss) {

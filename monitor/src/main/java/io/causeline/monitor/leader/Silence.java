@@ -1,5 +1,6 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.engine.gap.Joins;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Says which nodes are silent, back or exited. A wrong "silent" costs a gap, so a node is blamed
@@ -25,6 +27,7 @@ public final class Silence {
   private final Ledger ledger;
   private final NodeMarks marks;
   private final Peers peers;
+  private final Consumer<NodeState> neverHeard;
   private final Set<Integer> beingWritten = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Advance> advances = new HashMap<>();
   private long deafUntil;
@@ -32,10 +35,12 @@ public final class Silence {
   /** How far a node has been heard, and since when. */
   private record Advance(long watermark, long at) {}
 
-  public Silence(Ledger ledger, NodeMarks marks, Peers peers) {
+  /** {@code neverHeard} is told of a node that falls silent before its first batch. */
+  public Silence(Ledger ledger, NodeMarks marks, Peers peers, Consumer<NodeState> neverHeard) {
     this.ledger = ledger;
     this.marks = marks;
     this.peers = peers;
+    this.neverHeard = neverHeard;
   }
 
   /** Says that no node can be blamed for the time up to now, on the monotonic clock. */
@@ -84,6 +89,9 @@ public final class Silence {
           && !(arriving && afterOutage)) {
         // The node was waited for until now, so it was heard through what has been checked.
         long since = mark.watermark() > 0 ? heard : Math.max(heard, checked);
+        if (mark.watermark() == 0 && Joins.mayBeUnread(node, checked)) {
+          neverHeard.accept(node);
+        }
         declare(node, NodeState.Status.SILENT, since);
       }
     }

@@ -2,6 +2,7 @@ package io.causeline.monitor.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.engine.gap.UnseenRun;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.Ledger;
@@ -9,11 +10,9 @@ import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
-import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -47,46 +46,31 @@ public final class UnheardRaces {
     List<Gap> gaps = new ArrayList<>();
     for (Outage outage : view.storage().outages()) {
       for (InstalledRule rule : rules.rules()) {
-        gap(outage, rule, view).ifPresent(gaps::add);
+        new UnseenRun(outage.from(), outage.to())
+            .couldDecide(rule, openSince(rule.rule().name(), view))
+            .filter(triggers -> triggers.to() > view.storage().deletedThrough())
+            .filter(triggers -> !outage.endsPeer() || triggers.to() > outage.to())
+            .ifPresent(triggers -> gaps.add(gap(outage, rule.rule().name(), triggers)));
       }
     }
     return gaps;
   }
 
-  private static Optional<Gap> gap(Outage outage, InstalledRule rule, View view) {
-    String name = rule.rule().name();
-    List<Long> reaches = reaches(rule, outage);
-    boolean waitsForEnd = reaches.contains(Clause.FOREVER) && !outage.endsPeer();
-    long window = reaches.stream().filter(it -> it != Clause.FOREVER).reduce(-1L, Math::max);
-    long to = outage.to() + Math.max(0, window);
-    if ((window < 0 && !waitsForEnd) || to <= view.storage().deletedThrough()) {
-      return Optional.empty();
-    }
-    long from = outage.from() - (outage.endsPeer() ? 0 : Math.max(0, window));
-    from = waitsForEnd ? Math.min(from, openSince(name, view)) : from;
-    return Optional.of(
+  private static Gap gap(Outage outage, String rule, UnseenRun.Triggers triggers) {
+    Gap gap =
         new Gap(
-            "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(name.getBytes(UTF_8)),
-            List.of(name),
-            Times.instant(Math.max(rule.installedAt(), from)),
-            Times.instant(to),
+            "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(rule.getBytes(UTF_8)),
+            List.of(rule),
+            Times.instant(outage.endsPeer() ? outage.from() : triggers.from()),
+            Times.instant(triggers.to()),
             outage.endsPeer()
                 ? "a peer with no agent, which has since stopped, may have raced with these"
                 : "a JVM that ran unheard while the monitors were down may have settled these",
             null,
             null,
             null,
-            List.of()));
-  }
-
-  /** Of the clauses that need no order, and were there by the outage's end. */
-  private static List<Long> reaches(InstalledRule rule, Outage outage) {
-    List<Clause> clauses = rule.rule().clauses();
-    return IntStream.range(0, clauses.size())
-        .filter(at -> clauses.get(at).needsNoOrder())
-        .filter(at -> rule.clauses().get(at).installedAt() <= outage.to())
-        .mapToObj(at -> clauses.get(at).reachMicros())
-        .toList();
+            List.of());
+    return outage.endsPeer() ? gap : gap.partOf(outage.gapId());
   }
 
   private static long openSince(String rule, View view) {

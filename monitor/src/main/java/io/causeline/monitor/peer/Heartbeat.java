@@ -19,6 +19,7 @@ public record Heartbeat(
     Times times,
     long lineage,
     long rosterTime,
+    Listening listening,
     Standing standing,
     List<NodeMarks.Mark> marks,
     @Nullable Details details) {
@@ -51,10 +52,12 @@ public record Heartbeat(
   public static ByteWriter common(
       long lineage,
       long rosterTime,
+      Listening listening,
       Standing standing,
       List<NodeMarks.Mark> marks,
       @Nullable Details details) {
     ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime);
+    out.int64(listening.since()).int64(listening.through());
     standing.write(out);
     out.varint(marks.size());
     marks.forEach(mark -> mark.write(out));
@@ -79,6 +82,7 @@ public record Heartbeat(
         new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()),
         in.int64(),
         in.int64(),
+        new Listening(in.int64(), in.int64()),
         Standing.read(in),
         in.list(NodeMarks.Mark::read),
         in.remaining() == 0 ? null : readDetails(in));

@@ -62,7 +62,7 @@ class SilenceTest {
   void aRemovedNodeIsSilentAndNotGone(int removedAfterSeconds) {
     FiveMonitors monitors = new FiveMonitors();
     NodeMarks marks = new NodeMarks();
-    Silence silence = new Silence(ledger, marks, monitors.surroundings().peers());
+    Silence silence = new Silence(ledger, marks, monitors.surroundings().peers(), neverHeard -> {});
     int node = store.view().roster().get(0).id();
     now += 20 * SECOND;
     long heard = now;

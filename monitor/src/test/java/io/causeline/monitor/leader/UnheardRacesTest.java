@@ -59,7 +59,9 @@ class UnheardRacesTest {
     store.submit(Pulse.NOTHING, 230 * SECOND);
 
     assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
-    assertSpans(gaps().get(0), 179, 250);
+    assertSpans(gaps().get(0), 179, 253);
+    assertThat(store.archive().gap(gaps().get(0).incidentOrId()).orElseThrow())
+        .matches(Gap::beforeJoining);
   }
 
   @Test
@@ -68,7 +70,7 @@ class UnheardRacesTest {
     store.submit(Pulse.NOTHING, 230 * SECOND);
 
     assertThat(gaps()).flatMap(Gap::rules).containsExactly("race", "order");
-    assertSpans(gaps().get(1), 100, 230);
+    assertSpans(gaps().get(1), 100, 233);
   }
 
   @Test

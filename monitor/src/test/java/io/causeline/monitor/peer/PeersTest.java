@@ -55,6 +55,7 @@ class PeersTest {
 
   private void hear(String name, long wallClock) {
     var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
-    peers.heard(name, new Heartbeat(times, 0, 0, Standing.STARTING, List.of(), null));
+    peers.heard(
+        name, new Heartbeat(times, 0, 0, Listening.NEVER, Standing.STARTING, List.of(), null));
   }
 }

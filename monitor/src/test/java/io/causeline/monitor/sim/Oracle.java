@@ -91,6 +91,17 @@ final class Oracle {
         .orElse(0);
   }
 
+  /** Whether a gap has all the triggers of this time on a JVM that never joined. */
+  boolean coversUnheardJvm(long at) {
+    return world.ledger.gaps.values().stream()
+        .filter(gap -> gap.nodes() == null && gap.keys() == null && gap.keyRanges() == null)
+        .anyMatch(gap -> gap.rules().containsAll(Workload.RULE_NAMES) && spans(gap, at));
+  }
+
+  static boolean spans(Gap gap, long at) {
+    return Times.micros(gap.from()) <= at && (gap.to() == null || Times.micros(gap.to()) >= at);
+  }
+
   private void checkCounts(String rule, RuleCounts counts) {
     if (counts.unchecked() < 0
         || counts.held() + counts.violated() + counts.unchecked() > counts.triggers()) {
@@ -151,9 +162,10 @@ final class Oracle {
   private static boolean covers(Gap gap, Violation violation) {
     Shipment shipment = violation.shipment();
     int partition = Keys.partition(violation.rule(), List.of(shipment.id));
-    return gap.rules().contains(violation.rule())
-        && Times.micros(gap.from()) <= shipment.releasedAt
-        && (gap.to() == null || Times.micros(gap.to()) >= shipment.releasedAt)
+    // The workload runs only on nodes that have joined.
+    return !gap.beforeJoining()
+        && gap.rules().contains(violation.rule())
+        && spans(gap, shipment.releasedAt)
         && fits(gap.nodes(), shipment.releasedOn::equals)
         && fits(
             gap.keys(), key -> key.values().stream().allMatch(Long.valueOf(shipment.id)::equals))

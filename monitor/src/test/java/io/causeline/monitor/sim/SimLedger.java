@@ -313,6 +313,7 @@ final class SimLedger implements AutoCloseable {
         return;
       }
       contactAt = timeline.now();
+      store.listeningSince = leading.process.stages.listeningSince();
       if (stored.clusterId() == 0) {
         found(leading.process);
       }

@@ -12,6 +12,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -41,7 +42,7 @@ final class Simulation {
     BACKLOG,
     /** Two monitors have no room for their partitions' state for a while: no gap. */
     FULL_DISKS,
-    /** All monitors restart, two of them wiped or very slow: no gap. */
+    /** All monitors restart, two of them wiped or very slow: no gap for a node that had joined. */
     RESTART,
     /** A monitor returns with an empty disk, and soon two others lose theirs: no gap. */
     WIPED_IN_TURN,
@@ -57,6 +58,7 @@ final class Simulation {
   private final World world;
   private final Timeline timeline;
   private final Faults faults;
+  private final List<Long> restarts = new ArrayList<>();
   private boolean booking = true;
 
   private Simulation(long seed, Scenario scenario) {
@@ -166,6 +168,7 @@ final class Simulation {
         pass(CHECKPOINT_ROUND);
         // A longer backlog overflows the simulated log's small memory, which may cost a gap.
         lasting = Math.min(lasting, 6 * SECOND);
+        restarts.add(world.ledger.view().rosterTime() + lasting);
         faults.restartAll(lasting, PROMISE);
       }
       case WIPED_IN_TURN -> {
@@ -232,9 +235,17 @@ final class Simulation {
     }
     if (scenario == Scenario.TWO_MONITORS
         || scenario == Scenario.FULL_DISKS
-        || scenario == Scenario.WIPED_IN_TURN
-        || scenario == Scenario.RESTART) {
+        || scenario == Scenario.WIPED_IN_TURN) {
       assertThat(world.ledger.gaps.keySet()).as("gaps").isEmpty();
+    }
+    if (scenario == Scenario.RESTART) {
+      assertThat(world.ledger.gaps.values())
+          .as("gaps")
+          .hasSize(restarts.size())
+          .allMatch(gap -> gap.beforeJoining() && gap.to() != null);
+      for (long at : restarts) {
+        assertThat(world.oracle.coversUnheardJvm(at)).as("a gap at the restart").isTrue();
+      }
     }
     if (scenario == Scenario.REFUSED_WRITES) {
       assertThat(world.ledger.gaps.values())

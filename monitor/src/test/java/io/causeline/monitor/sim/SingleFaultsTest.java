@@ -228,6 +228,44 @@ class SingleFaultsTest {
     assertThat(world.ledger.gaps.values()).noneMatch(gap -> gap.to() == null);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aShortPauseOfAMajorityIsAGapOnlyForJvmsThatHadNotJoined(int paused) {
+    long from = world.timeline.now();
+    world.monitors.subList(0, paused).forEach(it -> it.pause(true));
+    pass(3_500 * MILLI);
+    world.monitors.subList(0, paused).forEach(it -> it.pause(false));
+    long to = world.timeline.now();
+    pass(10 * SECOND);
+
+    assertThat(List.of(from, to)).allMatch(world.oracle::coversUnheardJvm);
+    assertThat(world.ledger.gaps.values()).singleElement().matches(Gap::beforeJoining);
+  }
+
+  @Test
+  void aLongElectionIsNoOutage() {
+    Objects.requireNonNull(world.ledger.leader()).kill();
+    world.ledger.electNoSoonerThan(5 * SECOND);
+    pass(20 * SECOND);
+
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  @Test
+  void aJvmThatIsKilledWithinAnElectionHasAGapFromItsStart() {
+    world.ledger.electNoSoonerThan(5 * SECOND);
+    long began = world.timeline.now();
+    pass(3 * SECOND);
+    SimAgent job = world.addAgent();
+    job.unheardMicros = 3 * SECOND;
+    pass(SECOND);
+    job.kill();
+    pass(12 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .anyMatch(gap -> List.of(job.name).equals(gap.nodes()) && Oracle.spans(gap, began));
+  }
+
   private Map<String, Instant> startsOfUnheardGaps() {
     return world.ledger.gaps.values().stream()
         .filter(gap -> gap.reason().endsWith(Notice.Loss.RAN_UNHEARD))
