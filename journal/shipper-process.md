@@ -72,6 +72,8 @@ limit holds it beside a full heap and 128 MB, and the other two are second lines
 code and stacks. The price is that a 512 MB container with three quarters given to the heap, which the first release recorded, is now a gap.
 The process was measured at 66 MB of its own, half of it the spool, plus the 10 MB that it shares.
 
+The raised score [was later removed](containers-and-old-jdks.md): it harmed the application when the whole machine was short of memory.
+
 ## What could not be kept
 
 The old ring published an abandoned slot after a `StackOverflowError` with plain array stores. Shared memory needs a call. The handler
