@@ -1,5 +1,7 @@
 # A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)
 
+[Tentative steps](tentative-steps.md) have since replaced the long waits below.
+
 Found by the testers of the connectors, of the core and of the rules. hooks-6 was found by the tester of the first fix, and agent-15b was left by the fix of agent-15.
 
 | Id | How it showed |

@@ -1,5 +1,7 @@
 # hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received
 
+[Tentative steps](tentative-steps.md) have since replaced the design below.
+
 **Found by** the tester of [the holds](connectors-6-records-that-were-owed.md) (hooks-6b), and by the tester of what the agent sees (seen-3, seen-7).
 
 | Id | How it showed |

@@ -1,5 +1,7 @@
 # hooks-6f and hooks-6g: a stash that the handler's own code did not show
 
+[Tentative steps](tentative-steps.md) have since replaced the design below.
+
 **Found by** the testers of [the look at a slow handler](hooks-6b-late-stashes.md).
 
 | Id | How it showed | Cause |

@@ -1,5 +1,7 @@
 # last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed
 
+[Tentative steps](tentative-steps.md) have since replaced the long waits below.
+
 **Found by** the tester who tried to break the [fix of connectors-3](connectors-3-kinds-and-ids.md), which caused the first two.
 
 | Id | How it showed |

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [decided|exact|refused]
+"""Runs one case from the project's root: PORT=23000 path/to/run.py NAME [reported|decided|exact|refused]
 
 A case is cases/NAME.scala or NAME.java, with NAME.rules or else paid.rules, and any JVM arguments in NAME.options.
 It runs under the agent against one monitor. The program prints the right verdict for each trigger, and this script compares
@@ -7,6 +7,7 @@ those with the reports and gaps. A program that looks for harm is first run with
 find none. The ports are PORT to PORT+9. CONTROL=1 leaves the trigger out, and SHOW=1 prints the reports.
 A gap may stand in for a verdict. The last argument demands more:
 
+    reported  no gap stands in for a report
     decided   no gap stands in for a verdict
     exact     no gap at all, one report within 10 s for each violation, and no other report
     refused   `rules check --classpath` refuses the rules too
@@ -115,12 +116,14 @@ def covers(gap, rule, key):
     )
 
 
-def compare(expected, reports, gaps, decided):
+def compare(expected, reports, gaps, demand):
     reported = {(report["rule"], report["bindings"].get("k")) for report in reports}
     outcomes = collections.defaultdict(collections.Counter)
     for rule, key, verdict in expected:
         if (rule, key) in reported:
             outcome = "false reports" if verdict == "held" else "right"
+        elif demand == "reported" and verdict == "violated":
+            outcome = "silent misses"
         elif any(covers(gap, rule, key) for gap in gaps):
             outcome = "under a gap"
         else:
@@ -136,7 +139,8 @@ def compare(expected, reports, gaps, decided):
     print(
         f"{total['false reports']} false reports and {total['silent misses']} silent misses in {len(expected)} verdicts"
     )
-    return total["false reports"] + total["silent misses"] + decided * total["under a gap"]
+    undecided = total["under a gap"] if demand == "decided" else 0
+    return total["false reports"] + total["silent misses"] + undecided
 
 
 def blemishes(expected: list[list[str]], reports: list[dict], gaps: list[dict]) -> list[str]:
@@ -197,7 +201,7 @@ def run(name, demand, port, work):
         if os.environ.get("SHOW"):
             print(must("./causeline", "reports", *cluster), must("./causeline", "gaps", *cluster))
         reports, gaps = listed("reports", cluster), listed("gaps", cluster)
-        wrong = compare(expected, reports, gaps, demand == "decided")
+        wrong = compare(expected, reports, gaps, demand)
         others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
         for other in others[-5:]:
             print(other)
@@ -208,7 +212,7 @@ def run(name, demand, port, work):
 
 def main():
     demand = " ".join(sys.argv[2:])
-    known = len(sys.argv) > 1 and demand in ("", "decided", "exact", "refused")
+    known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "refused")
     if not known or not os.environ.get("PORT", "").isdigit():
         give_up(__doc__)
     with tempfile.TemporaryDirectory(prefix="agent-case-") as work:

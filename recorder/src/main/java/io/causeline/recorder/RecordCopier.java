@@ -44,7 +44,12 @@ final class RecordCopier {
       this.hash = hash;
     }
 
+    /** An entity's kinds are sure from its start, unless the plan declares some by class. */
     Role provisional(Role presumed) {
+      if (presumed.nature() == Role.Nature.ENTITY
+          && plan.kinds().stream().noneMatch(kind -> kind.by() == CapturePlan.By.CLASS)) {
+        return presumed;
+      }
       return provisional.computeIfAbsent(
           presumed, role -> role.mayBecome(RoleReader.possibleKinds(role, plan)));
     }
@@ -144,11 +149,11 @@ final class RecordCopier {
     KnownActor actor = actor(ofActor, known, identity);
     payload.at = idAt;
     long tick = ring.tick();
-    if (ring.has(Hold.UNDECIDED)) {
+    boolean tentative = ring.has(Hold.TENTATIVE);
+    if (tentative || role.provisional()) {
       awaitOutcome(actor, ofActor.role);
       payload.at = idAt;
     }
-    boolean tentative = ring.has(Hold.TENTATIVE);
     boolean withdrawn = !tentative && ring.has(Hold.WITHDRAWN);
     long record =
         writer.begin(

@@ -298,6 +298,17 @@ class HoldTest {
   }
 
   @Test
+  void anEntitysKindNeedsNoOutcome() {
+    ActorState entity = new ActorState("Yard", "e", Object.class, () -> "");
+    entity.awaitType();
+    recorder.start(context, entity, Stamp.NONE, 0);
+    pass(SLOW_MILLIS);
+    assertThat(transcript.entries()).singleElement().matches(it -> !it.role().provisional());
+    recorder.retype(entity, Berth.class);
+    assertThat(kinds()).noneMatch(RecordKind::isOutcome);
+  }
+
+  @Test
   void aSlowSetUpThatThrowsKeepsItsPresumedKindAndSoDoItsContinuations() {
     ActorState pending = setUp(Yard.class);
     pass(SLOW_MILLIS);
