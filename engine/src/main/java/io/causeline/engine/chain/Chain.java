@@ -4,6 +4,8 @@ import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
+import io.causeline.engine.order.ReadSource;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
@@ -183,6 +185,10 @@ public final class Chain {
       }
       noteIfRoot(at);
       Event effect = event(at.id);
+      if (CrossingRecord.isUnstampedRead(at)) {
+        addWrite(at, effect, queue);
+      }
+      complete &= !CrossingRecord.isUntracedRead(at.type);
       if (at.kind() == RecordKind.JOIN) {
         addHead(at, at.previous, effect, queue, true);
       }
@@ -199,6 +205,19 @@ public final class Chain {
         noteIfSharedRoot(at);
         addHead(at, at.cause, send, queue, false);
       }
+    }
+  }
+
+  /** A read that no write is known for is a root. */
+  private void addWrite(Vertex read, @Nullable Event effect, LongArrayFIFOQueue queue) {
+    long write = ReadSource.of(graph, read);
+    if (write == Stamp.NONE) {
+      latestRoot = Math.max(latestRoot, read.clock);
+    } else if (find(write) == null) {
+      cutBefore(read.clock);
+    } else {
+      link(event(write), effect, Link.Kind.MESSAGE);
+      queue.enqueue(write);
     }
   }
 
@@ -277,7 +296,7 @@ public final class Chain {
       } else if (at == null) {
         lackBefore(last.clock);
         return;
-      } else if (ofWait && Causes.isOldWait(at, clock)) {
+      } else if (ofWait && (Causes.isOldWait(at, clock) || arePolled(at, from))) {
         cutBefore(at.clock);
         return;
       }
@@ -292,13 +311,22 @@ public final class Chain {
     }
   }
 
+  /** Any read of a polling thread may be the cause, and only the latest is shown. */
+  private static boolean arePolled(Vertex earlier, Vertex later) {
+    return CrossingRecord.isUntracedRead(earlier.type) && CrossingRecord.isUntracedRead(later.type);
+  }
+
   /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */
   public void addPath(LongArrayList path) {
     Event last = path.isEmpty() ? null : event(path.getLong(0));
     for (int at = 1; at < path.size(); at++) {
       Vertex to = find(path.getLong(at));
-      if (to != null && to.receivesMessage() && to.cause == path.getLong(at - 1)) {
-        Event send = to.causeIndex == 0 ? event(to.cause) : plainSend(to);
+      long before = path.getLong(at - 1);
+      if (to != null && ((to.receivesMessage() && to.cause == before) || crosses(before, to))) {
+        Event send =
+            to.cause != before
+                ? event(shownFor(before, to))
+                : to.causeIndex == 0 ? event(before) : plainSend(to);
         link(last, send, Link.Kind.SAME_ACTOR);
         last = event(to.id);
         link(send, last, Link.Kind.MESSAGE);
@@ -306,6 +334,18 @@ public final class Chain {
         link(last, event(path.getLong(at)), Link.Kind.SAME_ACTOR);
       }
     }
+  }
+
+  /** A write to a journal is shown as its {@code persists}, if it has one. */
+  private long shownFor(long write, Vertex read) {
+    boolean toJournal = Objects.requireNonNull(find(write)).type.mark != null;
+    long source = toJournal ? ReadSource.of(graph, read) : write;
+    return Stamp.isRecord(source) ? source : write;
+  }
+
+  private boolean crosses(long earlier, Vertex later) {
+    Vertex write = CrossingRecord.isRead(later.type) ? find(earlier) : null;
+    return write != null && CrossingRecord.crosses(write, later);
   }
 
   /** Adds steps of one actor, linked where they are in order. Across nodes that must be sure. */
@@ -370,6 +410,10 @@ public final class Chain {
         shape != null
             ? shape.name()
             : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
+    if (CrossingRecord.isWrite(message.type) || CrossingRecord.isRead(message.type)) {
+      name = CrossingFields.nameOf(message);
+      fields = CrossingFields.of(message);
+    }
     Event event =
         new Event(
             id,
@@ -402,7 +446,7 @@ public final class Chain {
   }
 
   private static Event.Kind kindOf(Vertex record) {
-    EventKind kind = record.type.event();
+    EventKind kind = CrossingRecord.isWrite(record.type) ? EventKind.SEND : record.type.event();
     return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
   }
 }

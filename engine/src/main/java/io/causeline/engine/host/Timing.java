@@ -64,6 +64,9 @@ public final class Timing {
   /** A report takes in the matching events that turn up this long after it was settled. */
   public static final long REPORT_GROWS = PROMISE;
 
+  /** A write's position or confirmation that takes longer than this is no longer waited for. */
+  public static final long WRITE_AWAITED = 3 * PROMISE;
+
   static {
     List<Long> limits =
         List.of(

@@ -2,9 +2,11 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Recoveries;
 import io.causeline.engine.plan.Answer;
@@ -13,6 +15,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -79,7 +82,51 @@ final class Absence {
             : check.relation == Relation.FOLLOWED_BY
                 && closesAt - clock > Timing.NODE_SILENT
                 && key.coverage.mayShareJournalFrom(key.node(trigger), clock);
-    return may ? key.coverage.doubtOfJournal(from) : null;
+    if (may) {
+      return key.coverage.doubtOfJournal(from);
+    }
+    boolean mayBeRead =
+        check.relation.forward()
+            && closesAt - clock > Timing.NODE_SILENT
+            && key.coverage.anyNodeLostEvents(from, key.moment.frontier(), false)
+            && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
+    return mayBeRead ? Doubt.LOSS : null;
+  }
+
+  /**
+   * Why an event of a closed window may lie unseen on the far side of a crossing, or null. It may
+   * be on a lost node that is not tied to the trigger's, or be a {@code persists} that is late.
+   */
+  @Nullable Doubt beyondCrossing(Trial trial, long from, long to) {
+    Check check = trial.check;
+    if (key.coverage.anyNodeLostEvents(from, to, false) && mayReachLostNode(trial, from, to)) {
+      return Doubt.LOSS;
+    } else if (check.relation.backward()) {
+      return key.unconfirmed(check, check.target, from, trial.cell);
+    }
+    // The events that followed so early a read were not kept.
+    return key.readEarlyBy(check, trial.clock) > Timing.WRITE_AWAITED ? Doubt.CROSSING : null;
+  }
+
+  private boolean mayReachLostNode(Trial trial, long from, long to) {
+    Relation relation = trial.check.relation;
+    CrossingUse use = key.coverage.crossings();
+    if (relation.backward()) {
+      return use.wasAnyRead(from, to + trial.skew)
+          && !shown(
+              trial,
+              Trial.NoteKind.NO_WAY_TO_LOST_NODE,
+              () -> LostNodes.wroteNothingBefore(key.graph(), trial.record, relation, from, to));
+    }
+    boolean journals = key.coverage.anyNodeLostEvents(from, to, true);
+    return (journals && key.type(trial.cell).event() == EventKind.PERSIST)
+        || ((journals || use.wasAnyWritten(from - trial.skew, to))
+            && !shown(
+                trial,
+                Trial.NoteKind.NO_WAY_TO_LOST_NODE,
+                () ->
+                    LostNodes.readNothingAfter(
+                        key.graph(), trial.record, relation, from, to, journals)));
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */

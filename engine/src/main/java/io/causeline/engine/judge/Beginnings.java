@@ -147,7 +147,8 @@ final class Beginnings {
   }
 
   private boolean mayPrecede(long clock, int later) {
-    return clock <= row.clock(later) + key.skewSince(row.clock(later));
+    long early = key.readEarlyBy(trigger.check, clock);
+    return clock - early <= row.clock(later) + key.skewSince(row.clock(later));
   }
 
   private Answer before(int earlier, int later) {

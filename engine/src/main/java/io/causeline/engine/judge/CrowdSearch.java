@@ -4,6 +4,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Related;
+import io.causeline.engine.order.Search;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Vertex;
@@ -38,13 +39,13 @@ final class CrowdSearch {
 
   /** It throws while it waits. */
   void run() {
-    long fall = check.relation.causal() ? 0 : key.fallSince(trial.from);
+    long fall = check.relation.causal() && !mayCross() ? 0 : key.fallSince(trial.from);
     Doubt unmet =
         Related.offer(
             key.graph(),
             trial.record,
             check.relation,
-            Math.max(0, trial.from - fall),
+            Math.max(0, trial.from - fall - key.readEarlyBy(check, trial.clock)),
             trial.to + fall,
             this::settles);
     doubt = Doubt.first(unmet, doubt);
@@ -91,6 +92,15 @@ final class CrowdSearch {
   private Order order(Vertex record) {
     Vertex earlier = check.relation.backward() ? record : key.vertex(trial.cell);
     long later = check.relation.backward() ? trial.record : record.id;
-    return check.relation.causal() ? Causes.causes(key.graph(), earlier, later, null) : Order.YES;
+    if (check.relation.causal()) {
+      return Causes.causes(key.graph(), earlier, later, null);
+    }
+    // The walk also takes the crossings that are only possible.
+    return mayCross() ? Search.before(key.graph(), earlier, later, null) : Order.YES;
+  }
+
+  private boolean mayCross() {
+    long from = trial.from - trial.skew - key.readEarlyBy(check, trial.clock);
+    return key.coverage.mayCross(from, Long.MAX_VALUE);
   }
 }

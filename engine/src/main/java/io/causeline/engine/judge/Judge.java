@@ -207,5 +207,8 @@ final class Judge {
               ? absence.unmonitored(trial, from, end)
               : absence.unmonitoredSoFar(check, trial.cell, from, trial.to));
     }
+    if (ruling.doubt == null && ruling.closed) {
+      ruling.doubt(absence.beyondCrossing(trial, from, end));
+    }
   }
 }

@@ -2,10 +2,12 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
+import io.causeline.engine.order.Persisted;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -14,6 +16,7 @@ import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Row;
@@ -195,6 +198,27 @@ final class Key {
   /** As {@link Graph#fallSince}. */
   long fallSince(long clock) {
     return graph != null ? graph.fallSince(clock) : coverage.fallSince(coverage.clocks, clock);
+  }
+
+  /** How long before a time a query may have read a {@code persists} that a clause names. */
+  long readEarlyBy(Check check, long clock) {
+    return check.namesPersists ? coverage.crossings().readEarlyBy(clock) : 0;
+  }
+
+  /**
+   * Why a slot's {@code persists}, though it has yet to be judged, may precede an event; or null.
+   */
+  @Nullable Doubt unconfirmed(Check check, Slot slot, long from, int cell) {
+    if (!check.namesPersists) {
+      return null;
+    }
+    CrossingUse use = coverage.crossings();
+    long to = row.clock(cell) + skewSince(row.clock(cell));
+    boolean may =
+        use.wasRead(Channels.JOURNAL, from, to)
+            && slot.namesPersists()
+            && use.mayHaveExit(Channels.JOURNAL, from, to, moment.frontier());
+    return may ? Persisted.unconfirmedBefore(graph(), row.id(cell), from, to) : null;
   }
 
   long skewSince(long clock) {

@@ -13,6 +13,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -54,7 +55,7 @@ final class Orders {
 
   /** Whether the event of cell {@code a} happened before that of {@code b}. */
   Answer before(Trial asker, int a, int b, @Nullable Through through) {
-    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b) + key.fallSince(row.clock(b))) {
+    if (isSurelyLater(asker, a, b, key.fallSince(row.clock(b)))) {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);
@@ -72,7 +73,9 @@ final class Orders {
   }
 
   Answer causes(Trial asker, int a, int b, @Nullable Through through) {
-    if (isLaterOnNode(a, b) || row.clock(a) > row.clock(b)) {
+    long skew = row.clock(a) > row.clock(b) ? key.skewSince(row.clock(b)) : 0;
+    boolean mayFall = skew > 0 && key.coverage.mayCross(row.clock(b) - skew, row.clock(b) + skew);
+    if (isSurelyLater(asker, a, b, mayFall ? skew : 0)) {
       return Answer.NO;
     }
     boolean shown = witnesses.showCause(a, b, through);
@@ -186,6 +189,15 @@ final class Orders {
       id = record.cause;
     }
     return false;
+  }
+
+  private boolean isSurelyLater(Trial asker, int a, int b, long fall) {
+    if (!isLaterOnNode(a, b) && row.clock(a) <= row.clock(b) + fall) {
+      return false;
+    }
+    long early =
+        key.type(a).event() == EventKind.PERSIST ? key.readEarlyBy(asker.check, row.clock(a)) : 0;
+    return early == 0 || row.clock(a) - early > row.clock(b) + fall;
   }
 
   private boolean isLaterOnNode(int a, int b) {

@@ -162,8 +162,9 @@ final class RelationCounter {
     candidates.clear();
     work += row.useCount / 8;
     int target = trial.check.target.id;
-    long from = Math.min(trial.from, trial.clock - trial.skew);
-    long to = Math.min(key.moment.frontier(), Math.max(trial.to, trial.clock + trial.skew));
+    long against = trial.skew + key.readEarlyBy(trial.check, trial.clock);
+    long from = Math.min(trial.from, trial.clock - against);
+    long to = Math.min(key.moment.frontier(), Math.max(trial.to, trial.clock + against));
     boolean onlyNew = row.useIs(trial.use, Use.UNMATCHED);
     for (int use = 0; use < row.useCount; use++) {
       if (row.slot(use) == target) {
@@ -324,8 +325,10 @@ final class RelationCounter {
 
   /** Whether no event of the clause's {@code unless} lies between an event and the trigger. */
   private Answer uninterrupted(Trial trial, Slot unless, int cell, @Nullable Object[] bindings) {
-    long from = Math.min(row.clock(cell), trial.clock) - trial.skew;
-    long to = Math.max(row.clock(cell), trial.clock) + trial.skew;
+    long first = Math.min(row.clock(cell), trial.clock);
+    long early = key.readEarlyBy(trial.check, first);
+    long from = first - trial.skew - early;
+    long to = Math.max(row.clock(cell), trial.clock) + trial.skew + early;
     // What cut off a nearer event mostly cuts off those beyond it too.
     if (lastInterruption >= 0
         && liesBetween(trial, lastInterruption, cell, bindings) == Answer.YES) {
@@ -349,6 +352,8 @@ final class RelationCounter {
         }
       }
     }
+    int later = trial.check.relation.backward() ? trial.cell : cell;
+    unknown = Doubt.first(unknown, key.unconfirmed(trial.check, unless, from, later));
     return unknown != null
         ? unsure(Answer.UNKNOWN, unknown)
         : unlessUnseen(

@@ -185,7 +185,8 @@ final class StepWindow {
       long lastSure = steps.isEmpty() ? count.last : steps.get(steps.size() - 1).id;
       count = new Count(count.steps + steps.size(), through, lastSure, null);
     }
-    return note(trial, doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt));
+    count = doubt == null ? count : new Count(0, 0, Stamp.NONE, doubt);
+    return doubt == Doubt.UNDECIDED ? count : note(trial, count);
   }
 
   /**

@@ -98,6 +98,7 @@ final class Trial {
     POSTPONED,
     AWAITS_OUTCOME,
     UNDECIDED_STEP,
-    UNDECIDED_STEP_AT
+    UNDECIDED_STEP_AT,
+    NO_WAY_TO_LOST_NODE
   }
 }

@@ -1,12 +1,14 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
+import io.causeline.rules.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -131,6 +133,14 @@ final class Trials {
     for (Slot slot : check.earlier) {
       long from = key.earliest(check, slot, key.skewSince(0));
       doubt = doubt != null ? doubt : key.unseen(check, cell, slot, from, row.clock(cell));
+      doubt = Doubt.first(doubt, key.unconfirmed(check, slot, from, cell));
+      if (doubt == null
+          && key.coverage.anyNodeLostEvents(from, row.clock(cell), false)
+          && key.coverage.crossings().wasAnyRead(from, row.clock(cell) + key.skewSince(from))
+          && !LostNodes.wroteNothingBefore(
+              key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell))) {
+        doubt = Doubt.LOSS;
+      }
     }
     doubt = doubt != null ? doubt : key.pastInDoubt(check, row.clock(cell));
   }

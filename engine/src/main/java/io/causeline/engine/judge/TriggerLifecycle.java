@@ -389,9 +389,7 @@ final class TriggerLifecycle {
         // A stored chain can never be completed, and late checking may yet fetch all of this one.
         flag(trial, Doubt.UNFETCHED, null);
         return false;
-      } else if (report != null
-          && said == Notes.ABSENT
-          && outcomes.putsOffChain(evidence.undecidedAt)) {
+      } else if (report != null && outcomes.putsOffChain(evidence.undecidedAt)) {
         return false;
       } else if (report == null && said == Notes.ABSENT) {
         refused |= flood;

@@ -367,7 +367,8 @@ public final class Visit {
       Slot slot = row.slot(use) == 0 ? null : key.slot(use);
       int cell = row.cellOf(use);
       if (slot != null && slot.part != Slot.Part.TRIGGER) {
-        long unneededAt = unneededAt(slot, row.clock(cell), skew);
+        long unneededAt =
+            unneededAt(slot, row.clock(cell), skew + readEarlyBy(slot, row.clock(cell)));
         if (unneededAt < moment.frontier()) {
           if (slot.part == Slot.Part.HISTORY_UNTIL && !slot.retired && slot.historyFrom != null) {
             rememberEnd(slot.historyFrom);
@@ -397,6 +398,14 @@ public final class Visit {
       }
     }
     due = tidyAt == Rows.NEVER ? due : Math.min(due, tidyAt + TIDY_DELAY);
+  }
+
+  /** An event must be kept for a {@code persists} that is confirmed later, and yet precedes it. */
+  private long readEarlyBy(Slot slot, long clock) {
+    Check check = slot.check;
+    return check == null || !check.namesPersists
+        ? 0
+        : Math.max(key.readEarlyBy(check, clock), key.readEarlyBy(check, key.moment.frontier()));
   }
 
   /** An end frees its key's events, so a later start must not pass for the first. */

@@ -65,6 +65,9 @@ public final class Coverage {
       case CAN_PERSIST -> known.ableToPersist.add(remark.node());
       case STATES_REACHED -> known.journals.addReached(remark);
       case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(remark));
+      case CHANNEL_WRITTEN -> noteWritten(remark);
+      case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
+          known.crossings.add(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
       case HIDDEN_HAND_OFF ->
@@ -88,6 +91,42 @@ public final class Coverage {
       }
       case UNREADABLE_VALUE, MATCHED, PARTED -> {}
     }
+  }
+
+  /** From the first write on, the loss of an unrelated node may touch open matches. */
+  private void noteWritten(Remark written) {
+    if (hasLossOfNode() && !known.crossings.wasAnyWritten(0, Long.MAX_VALUE)) {
+      noteNewLoss(written.from());
+    }
+    known.crossings.add(written);
+  }
+
+  public CrossingUse crossings() {
+    return known.crossings;
+  }
+
+  /** Whether a path within this time may take a crossing. */
+  public boolean mayCross(long from, long to) {
+    return known.crossings.wasAnyRead(from, to)
+        && (known.crossings.mayJoin(from, to) || anyNodeLacksRecords(from, to));
+  }
+
+  /** A crossing joins nodes that are not tied, so this takes no view. */
+  public boolean anyNodeLacksRecords(long from, long to) {
+    return known.lostEvents.overlaps(from, to)
+        || known.lostSteps.overlaps(from, to)
+        || known.skipped.overlaps(from, to);
+  }
+
+  /** Whether a write of this time may not be found by its position. */
+  public boolean mayLackWrite(long from, long to) {
+    return anyNodeLacksRecords(from, to) || lacksState(from, to) || idsHideHandOff(from, to);
+  }
+
+  /** Whether any node may have lost an event; or, of {@code journals}, any that could query one. */
+  public boolean anyNodeLostEvents(long from, long to, boolean journals) {
+    return known.lostEvents.overlaps(from, to)
+        && (!journals || known.lostEvents.overlaps(from, to, known.ableToPersist::contains));
   }
 
   /** An idle node shows only later that it was behind the rules, when matches are open already. */
@@ -177,6 +216,11 @@ public final class Coverage {
     return viewer == other.viewer
         || (areTied(viewer, other.viewer)
             && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer));
+  }
+
+  /** Whether this view has the losses of a node, and of all that are tied to it. */
+  public boolean seesAllTiedTo(int node) {
+    return viewer == EVERYWHERE || areTied(viewer, node);
   }
 
   private boolean areTied(int one, int other) {
@@ -385,7 +429,9 @@ public final class Coverage {
   /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */
   public long fallSince(ClockErrors errors, long clock) {
     long skew = errors.skewSince(clock);
-    return lacksLinks(clock - skew, Long.MAX_VALUE / 2) ? skew : errors.fallSince(clock);
+    return lacksLinks(clock - skew, Long.MAX_VALUE / 2) || mayCross(clock - skew, Long.MAX_VALUE)
+        ? skew
+        : errors.fallSince(clock);
   }
 
   /** Whether a record in this time may be missing, or not name its cause. */

@@ -26,8 +26,10 @@ public enum Doubt {
   UNMONITORED_WRITER("a JVM that is not monitored may share a journal with those that are"),
   COSTLY("the rule takes more than its share of the work, and checking is late"),
   UNSEEN_WRITE("a recovered event's write was put aside or lost, or made by a JVM with no agent"),
-  UNDECIDED("the verdict rests on a handler or a set-up that is still running"),
-  NO_OUTCOME("the verdict rests on a handler or a set-up whose end was not recorded");
+  UNDECIDED(
+      "the verdict rests on a handler or a set-up that is still running, or on a write that is not yet confirmed"),
+  NO_OUTCOME("the verdict rests on a handler or a set-up whose end was not recorded"),
+  CROSSING("an order may pass through a call, a topic or a journal, by a way that cannot be told");
 
   public final String text;
 

@@ -17,6 +17,7 @@ final class KnownLosses {
   final Removals removals = new Removals(ties);
   final Clusters clusters = new Clusters();
   final JournalUse journals = new JournalUse();
+  final CrossingUse crossings = new CrossingUse();
   final RecentFates fates = new RecentFates();
 
   /** The nodes that could use a journal, whatever they have done so far. */
@@ -80,6 +81,7 @@ final class KnownLosses {
     removals.write(out);
     clusters.write(out);
     journals.write(out);
+    crossings.write(out);
     fates.write(out);
     for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       out.varint(nodes.size());
@@ -107,6 +109,7 @@ final class KnownLosses {
     removals.read(in);
     clusters.read(in);
     journals.read(in);
+    crossings.read(in);
     fates.read(in);
     for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       for (int left = in.count(); left > 0; left--) {

@@ -2,8 +2,11 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.rules.Relation;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -19,6 +22,12 @@ public final class Causes {
   private final List<Reached.Visit> overruns = new ArrayList<>();
   private final @Nullable Vertex from;
   private final @Nullable Passage passage;
+  private final Persisted persisted;
+  private final SearchCrossings crossings;
+
+  /** Nothing earlier can be an effect of the first event. */
+  private final long earliest;
+
   private final long lastClock;
   private final int limit;
   private int expanded;
@@ -32,17 +41,37 @@ public final class Causes {
     this.limit = limit;
     lastClock = to.clock;
     this.passage = passage;
+    persisted = from == null ? Persisted.NONE : Persisted.of(graph, from);
+    earliest = from == null ? 0 : earliestEffect(graph, from);
+    crossings =
+        new SearchCrossings(
+            graph,
+            earliest,
+            to.clock + graph.skewSince(earliest),
+            (read, write) -> {},
+            (write, read) -> follow(write, true, read));
     walk.add(to, null);
+  }
+
+  private static long earliestEffect(Graph graph, Vertex event) {
+    long clock = Persisted.of(graph, event).earliest(event);
+    long skew = graph.skewSince(clock);
+    return graph.coverage.mayCross(clock - skew, Long.MAX_VALUE) ? clock - skew : clock;
   }
 
   /**
    * Whether {@code a} causes the record {@code b}, by way of the named actors and their own two.
    */
   public static Order causes(Graph graph, Vertex a, long b, @Nullable Through through) {
-    Vertex to = graph.find(b, Walk.CAUSES, a.clock);
+    long earliest = earliestEffect(graph, a);
+    Vertex to = graph.find(b, Walk.CAUSES, earliest);
     if (to == null) {
-      return graph.isLost(b, a.clock) ? Order.unknown(Doubt.ORDER) : Order.NO;
+      return graph.isLost(b, earliest) ? Order.unknown(Doubt.ORDER) : Order.NO;
     }
+    return ThroughCrossings.decide(graph, a, to, through, true, way -> prove(graph, a, to, way));
+  }
+
+  private static Order prove(Graph graph, Vertex a, Vertex to, @Nullable Through through) {
     return OwnActors.prove(
         graph,
         a,
@@ -78,6 +107,7 @@ public final class Causes {
     Causes causes = new Causes(graph, neverMet, record, null, limit);
     causes.expandAll();
     causes.followOverruns();
+    causes.followGuesses();
     return causes.whole ? causes.walk.inOrder.stream().map(visit -> visit.record).toList() : null;
   }
 
@@ -89,9 +119,17 @@ public final class Causes {
       return Order.along(path);
     }
     followOverruns();
+    if (found == null && crossings.hasUnsureEnds() && mayCauseWrite(a)) {
+      followGuesses();
+    }
     Doubt refused = passage == null ? null : passage.doubt;
+    refused = Doubt.first(refused, crossings.metJournalRead ? persisted.doubt() : null);
     if (whole && found == null && refused == null) {
       return Order.NO;
+    } else if (crossings.doubt != null) {
+      // A guess may lead into a stream, which hides causes, but not order.
+      Order order = Search.before(graph, a, walk.inOrder.get(0).record.id, null);
+      return order.answer() == Answer.NO ? order : Order.unknown(crossings.doubt);
     }
     boolean expired = graph.isOld(a.clock);
     return Order.unknown(
@@ -100,15 +138,60 @@ public final class Causes {
             : refused != null ? refused : expired ? Doubt.EXPIRED : Doubt.ORDER);
   }
 
-  /** What set up a task that overran may or may not cause its later sends, so it is tried last. */
+  /**
+   * What set up a task that overran may or may not cause its later sends, and so may a polling
+   * thread's read. These are tried last.
+   */
   private void followOverruns() {
-    for (int at = 0; at < overruns.size() && found == null; at++) {
-      follow(overruns.get(at).record.cause, false, overruns.get(at));
+    while (!overruns.isEmpty() && found == null) {
+      for (Reached.Visit visit : overruns) {
+        follow(visit.record.cause, false, visit);
+        noteIfRead(visit);
+      }
+      overruns.clear();
       expandAll();
     }
   }
 
+  private void followGuesses() {
+    while (found == null && walk.size() <= limit && crossings.guess()) {
+      expandAll();
+      followOverruns();
+    }
+    whole &= !crossings.lacksGuesses() && !crossings.mayHaveLostWrite();
+  }
+
+  private boolean mayCauseWrite(Vertex event) {
+    return persisted.mayLeadBack()
+        || Related.mayReach(
+            graph,
+            event.id,
+            Relation.CAUSES,
+            earliest,
+            lastClock + graph.skewSince(earliest),
+            record -> CrossingRecord.isWrite(record.type));
+  }
+
+  /** A chain finds its writes by itself, since they can be of any age. */
+  private void noteIfRead(Reached.Visit visit) {
+    long id = visit.record.id;
+    if (from != null && CrossingRecord.isUnstampedRead(visit.record)) {
+      crossings.noteIfRead(visit);
+      found = persisted.ofItsEvent().stream().anyMatch(read -> read.id == id) ? visit : found;
+      whole &= persisted.possible().stream().noneMatch(read -> read.id == id);
+    }
+  }
+
   private void expandAll() {
+    do {
+      expandRecords();
+      if (found == null && !crossings.ask()) {
+        throw NotYet.INSTANCE;
+      }
+    } while (found == null && crossings.cross());
+  }
+
+  private void expandRecords() {
     for (; found == null && expanded < walk.size(); expanded++) {
       if (walk.size() > limit) {
         whole = false;
@@ -122,10 +205,11 @@ public final class Causes {
               || !record.type.liesInHidingStep()
               || (expanded == 0 && record.type.readsResult())
               || !hasEarlierStep(record);
-      if (record.kind() == RecordKind.OVERRUN) {
+      if (record.kind() == RecordKind.OVERRUN || CrossingRecord.isUntracedRead(record.type)) {
         overruns.add(visit);
       } else if (record.kind() != RecordKind.WAIT || expanded == 0) {
         follow(record.cause, record.receivesMessage() && record.causeIndex == 0, visit);
+        noteIfRead(visit);
       }
       // What came before a read causes what is sent after it, but not the read itself.
       if (record.type.readsResult()
@@ -159,14 +243,13 @@ public final class Causes {
               : null;
       return;
     }
-    long notBefore = from == null ? 0 : from.clock;
     Vertex parent =
         from == null
             ? graph.findForChain(cause, lastClock)
-            : graph.find(cause, Walk.CAUSES, notBefore);
+            : graph.find(cause, Walk.CAUSES, earliest);
     if (parent == null) {
-      whole &= from != null && !graph.isLost(cause, notBefore);
-    } else if (parent.clock >= notBefore) {
+      whole &= from != null && !graph.isLost(cause, earliest);
+    } else if (parent.clock >= earliest) {
       if (parent.type.hidesCauses()) {
         whole = false;
       } else if (walk.of(cause) == null && (passage == null || passage.admitsAfterAsking(parent))) {

@@ -24,6 +24,33 @@ public final class Effects {
 
   private record Key(long first, Walk walk, long until) {}
 
+  private record AcrossKey(long first, long until) {}
+
+  private static final class Across {
+    final Cone cone;
+    final SearchCrossings crossings;
+    final long until;
+    int checks;
+    int seen;
+
+    Across(Graph graph, Vertex first, long until) {
+      this.until = until;
+      Persisted persisted = Persisted.of(graph, first);
+      long begins = persisted.earliest(first);
+      cone = new Cone(graph, first, Walk.CAUSES, until, 2, any -> true);
+      crossings =
+          new SearchCrossings(
+              graph, begins - graph.skewSince(begins), until, this::reach, (write, read) -> {});
+      persisted.ofItsEvent().forEach(read -> reach(read, cone.reached.inOrder.get(0)));
+    }
+
+    private void reach(Vertex read, Reached.Visit write) {
+      if (read.clock <= until && cone.reached.of(read.id) == null) {
+        cone.add(read, write);
+      }
+    }
+  }
+
   private static final class Growth {
     final Cone cone;
     int checks;
@@ -92,12 +119,10 @@ public final class Effects {
                             && (visit.from == null || isSure(graph, visit.record)))
                 .findFirst();
     Cone cone =
-        grow(
+        growAcross(
             graph,
             record,
-            Walk.CAUSES,
             until,
-            2,
             grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
     LongArrayList path = found.apply(cone).map(Reached.Visit::trace).orElseGet(LongArrayList::new);
     LongArrays.reverse(path.elements(), 0, path.size());
@@ -142,6 +167,29 @@ public final class Effects {
       graph.noteUndecidedInChain(record.clock);
     }
     return !record.type.isTentative();
+  }
+
+  /** Goes on from each write to the reads that are sure. */
+  private static Cone growAcross(Graph graph, Vertex first, long until, Predicate<Cone> enough) {
+    long end = Math.min(until, graph.moment.frontier());
+    Across growth = graph.resume(new AcrossKey(first.id, end), () -> new Across(graph, first, end));
+    Cone cone = growth.cone;
+    while (true) {
+      cone.growUntil(() -> enough.test(cone) || growth.checks++ > ROUNDS_MAX);
+      if (enough.test(cone)) {
+        return cone;
+      }
+      for (; growth.seen < cone.reached.size(); growth.seen++) {
+        growth.crossings.noteIfWrite(cone.reached.inOrder.get(growth.seen));
+      }
+      if (!growth.crossings.ask()) {
+        throw NotYet.INSTANCE;
+      } else if (!growth.crossings.cross()) {
+        growth.crossings.clocksAwaited().forEach(graph::noteUndecidedInChain);
+        cone.partial |= growth.crossings.lacksReads;
+        return cone;
+      }
+    }
   }
 
   private static Cone grow(

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -271,6 +272,17 @@ public final class Graph {
       throw NotYet.INSTANCE;
     }
     return known.get(id);
+  }
+
+  /** As {@link #find}, for many records at once. It leaves out those that it does not find. */
+  List<Vertex> findAll(long[] ids, long notBefore) {
+    LongArrayList elsewhere = new LongArrayList(ids);
+    elsewhere.removeIf((long id) -> placeOf(id, notBefore) != Place.ELSEWHERE);
+    if (!elsewhere.isEmpty()) {
+      fetch(elsewhere, Walk.OWN, notBefore, 0);
+      throw NotYet.INSTANCE;
+    }
+    return LongStream.of(ids).mapToObj(known::get).filter(Objects::nonNull).toList();
   }
 
   /**

@@ -34,7 +34,17 @@ final class KeyedRecords {
   private final Graph graph;
   private final Long2ObjectMap<List<Asked>> byKey = new Long2ObjectOpenHashMap<>(0);
 
+  private final int recordsMax;
+
   KeyedRecords(Graph graph) {
+    this(graph, 0);
+  }
+
+  /**
+   * A slice that has more than its share of so many records for a key gives none. 0 is no limit.
+   */
+  KeyedRecords(Graph graph, int recordsMax) {
+    this.recordsMax = recordsMax;
     this.graph = graph;
   }
 
@@ -43,8 +53,10 @@ final class KeyedRecords {
     long[] wanted = keys.distinct().toArray();
     long[] unasked = LongStream.of(wanted).filter(key -> asked(key, from, to) == null).toArray();
     if (unasked.length > 0) {
+      long slices = Math.max(1, Slices.of(to - from));
+      int limit = (int) ((recordsMax + slices - 1) / slices);
       var question =
-          new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked, from, to, 0);
+          new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked, from, to, limit);
       Lookup lookup = graph.ask(question, graph.firstReaching(from), Slices.of(to));
       Asked asked = new Asked(from, to, lookup, new Long2ObjectOpenHashMap<>(0));
       for (long key : unasked) {

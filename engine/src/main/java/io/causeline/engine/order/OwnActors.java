@@ -58,7 +58,7 @@ record OwnActors(Map<Home, Answer> refused) {
     return Order.unknown(Doubt.HAND_OFF);
   }
 
-  private static List<Vertex> recordsOf(Graph graph, Vertex from, Order order) {
+  static List<Vertex> recordsOf(Graph graph, Vertex from, Order order) {
     List<Vertex> path = new ArrayList<>();
     order
         .path()

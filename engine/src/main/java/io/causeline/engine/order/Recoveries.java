@@ -1,13 +1,11 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Says whether a recovery read what another actor wrote, whatever the two are called. */
 public final class Recoveries {
@@ -55,7 +53,7 @@ public final class Recoveries {
     long fall = graph.fallSince(from);
     long since = Math.max(0, from - fall);
     long skew = graph.skewSince(since);
-    return !mayReach(
+    return !Related.mayReach(
         graph,
         event,
         Relation.PRECEDED_BY,
@@ -70,25 +68,8 @@ public final class Recoveries {
    */
   public static boolean leadsToNoWrite(Graph graph, long event, long clock, long to) {
     long fall = graph.fallSince(clock);
-    return !mayReach(
+    return !Related.mayReach(
         graph, event, Relation.FOLLOWED_BY, clock - fall, to + fall, Recoveries::isWrite);
-  }
-
-  private static boolean mayReach(
-      Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> sought) {
-    boolean[] found = {false};
-    Doubt doubt =
-        Related.offer(
-            graph,
-            event,
-            relation,
-            from,
-            to,
-            record -> {
-              found[0] = graph.hasAskedArchivesEnough() || sought.test(record);
-              return found[0];
-            });
-    return doubt != null || found[0];
   }
 
   static boolean isWrite(Vertex record) {

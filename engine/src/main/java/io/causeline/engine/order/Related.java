@@ -1,12 +1,14 @@
 package io.causeline.engine.order;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,11 @@ public final class Related {
   private final LongArrayList links = new LongArrayList();
 
   private final List<Reached.Visit> edges = new ArrayList<>();
+  private final SearchCrossings crossings;
+
+  /** Going back: the reads of journals, whose {@code persists} have yet to be looked up. */
+  private final List<CrossingRecord> journalReads = new ArrayList<>(0);
+
   private int expanded;
   private @Nullable Doubt doubt;
 
@@ -49,8 +56,14 @@ public final class Related {
     this.to = to;
     future = relation.forward() ? new Cone(graph, event, walk(), to, 2, any -> true) : null;
     reached = future != null ? future.reached : new Reached(-1);
+    crossings =
+        new SearchCrossings(graph, from, to, this::reach, (write, read) -> links.add(write));
     if (future == null) {
       reached.add(event, null);
+    } else {
+      Persisted persisted = Persisted.of(graph, event);
+      persisted.reads().forEach(read -> reach(read, reached.inOrder.get(0)));
+      doubt = persisted.doubt();
     }
   }
 
@@ -85,6 +98,24 @@ public final class Related {
     return walk.doubt;
   }
 
+  /** Whether a record that is sought may be related. It throws while it waits. */
+  static boolean mayReach(
+      Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> sought) {
+    boolean[] found = {false};
+    Doubt doubt =
+        Related.offer(
+            graph,
+            event,
+            relation,
+            from,
+            to,
+            record -> {
+              found[0] = graph.hasAskedArchivesEnough() || sought.test(record);
+              return found[0];
+            });
+    return doubt != null || found[0];
+  }
+
   private Walk walk() {
     return relation.causal() ? Walk.CAUSES : Walk.ORDER;
   }
@@ -100,7 +131,7 @@ public final class Related {
     } else {
       followLinks();
     }
-    if (reached.size() > before || crossHandOffs()) {
+    if (reached.size() > before || crossHandOffs() || followCrossings()) {
       return true;
     }
     // What follows a lost record does not name this walk's records, so nothing shows the loss.
@@ -134,6 +165,15 @@ public final class Related {
     if (!relation.causal()
         && (future != null ? record.type.handsOver() : record.type.takesOver())) {
       edges.add(visit);
+    }
+    if (future != null) {
+      crossings.noteIfWrite(visit);
+    } else if (CrossingRecord.isUnstampedRead(record)) {
+      crossings.noteIfRead(visit);
+      CrossingRecord read = new CrossingRecord(record);
+      if (read.transport == Transport.JOURNAL) {
+        journalReads.add(read);
+      }
     }
     if (future != null || (relation.causal() && record.type.hidesCauses())) {
       return;
@@ -204,6 +244,27 @@ public final class Related {
     }
     edges.clear();
     return true;
+  }
+
+  /** Returns whether there were any. */
+  private boolean followCrossings() {
+    boolean here = crossings.positions.wantConfirmations(journalReads);
+    if (!crossings.ask() || !here) {
+      throw NotYet.INSTANCE;
+    }
+    journalReads.stream()
+        .flatMap(crossings.positions::confirmationsOf)
+        .forEach(confirmation -> links.add(confirmation.record.previous));
+    journalReads.clear();
+    if (crossings.cross()) {
+      return true;
+    } else if (crossings.lacksReads
+        || crossings.lacksGuesses()
+        || crossings.mayHaveLostWrite()
+        || (crossings.hasCrossed && graph.coverage.anyNodeLacksRecords(from, to))) {
+      doubt(Doubt.ORDER);
+    }
+    return doubt == null && crossings.guess();
   }
 
   private void doubt(Doubt more) {

@@ -73,7 +73,12 @@ public final class Search {
   /** The backward side goes no further back than this. */
   private final long earliest;
 
+  /** The first event's clock, or that of a query which has read it before it was confirmed. */
+  private final long begins;
+
   private final boolean old;
+  private final Persisted persisted;
+  private final SearchCrossings crossings;
   private final Passage passage;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
@@ -104,13 +109,25 @@ public final class Search {
     this.graph = graph;
     this.from = from;
     this.to = to;
-    skew = graph.skewSince(Math.min(from.clock, to.clock));
-    fall = graph.fallSince(Math.min(from.clock, to.clock));
+    persisted = Persisted.of(graph, from);
+    begins = persisted.earliest(from);
+    skew = graph.skewSince(Math.min(begins, to.clock));
+    fall = graph.fallSince(Math.min(begins, to.clock));
     passage = new Passage(graph, from, to, through, own);
-    since = from.clock - skew;
-    earliest = from.clock - fall;
+    since = begins - skew;
+    earliest = begins - fall;
     old = graph.isOld(since);
     forward = new Cone(graph, from, Walk.ORDER, to.clock + fall, 2, passage::admits);
+    crossings =
+        new SearchCrossings(
+            graph,
+            since,
+            to.clock + skew,
+            this::reachForward,
+            (write, read) -> links.add(new Link(write, read)));
+    Reached.Visit first = forward.reached.inOrder.get(0);
+    persisted.sure().forEach(read -> reachForward(read, first));
+    persisted.possible().forEach(read -> crossings.addPossibleRead(read, first));
     seeForward();
     reachBack(to, null);
   }
@@ -120,19 +137,32 @@ public final class Search {
    * own two. Nothing that led to {@code a} is used, so it may be made from a cell.
    */
   public static Order before(Graph graph, Vertex a, long b, @Nullable Through through) {
-    if (a.node() == Stamp.node(b) && a.id >= b) {
+    Persisted persisted = Persisted.of(graph, a);
+    if (a.id == b || (a.node() == Stamp.node(b) && a.id > b && !persisted.mayLeadBack())) {
       return Order.NO;
     }
-    long notBefore = a.clock - graph.fallSince(a.clock);
+    Order order = before(graph, a, persisted.earliest(a), b, through);
+    Doubt unread = persisted.doubt();
+    return order.answer() == Answer.NO && unread != null ? Order.unknown(unread) : order;
+  }
+
+  private static Order before(
+      Graph graph, Vertex a, long begins, long b, @Nullable Through through) {
+    long notBefore = begins - graph.fallSince(begins);
     Vertex later = graph.find(b, Walk.ORDER, notBefore);
     if (later == null) {
       return graph.isLost(b, notBefore)
           ? Order.unknown(graph.isOld(a.clock) ? Doubt.EXPIRED : Doubt.ORDER)
           : Order.NO;
     }
-    if (a.clock > later.clock + graph.fallSince(later.clock)) {
+    if (begins > later.clock + graph.fallSince(later.clock)) {
       return Order.NO;
     }
+    return ThroughCrossings.decide(
+        graph, a, later, through, false, way -> prove(graph, a, later, way));
+  }
+
+  private static Order prove(Graph graph, Vertex a, Vertex later, @Nullable Through through) {
     return OwnActors.prove(
         graph,
         a,
@@ -141,7 +171,8 @@ public final class Search {
         own ->
             graph
                 .resume(
-                    new Key(a.id, b, through, own), () -> new Search(graph, a, later, through, own))
+                    new Key(a.id, later.id, through, own),
+                    () -> new Search(graph, a, later, through, own))
                 .run());
   }
 
@@ -152,7 +183,7 @@ public final class Search {
       boolean forwardIsHere = forward.absorb();
       seeForward();
       followLinks();
-      if (result == null && !(crossHandOffs() || meetOnEntity())) {
+      if (result == null && !(crossHandOffs() || crossings.cross() || meetOnEntity())) {
         if (!forwardIsHere) {
           throw NotYet.INSTANCE;
         }
@@ -169,6 +200,7 @@ public final class Search {
     for (; forwardSeen < forward.reached.size() && result == null; forwardSeen++) {
       Reached.Visit visit = forward.reached.inOrder.get(forwardSeen);
       meet(visit, backward, true);
+      crossings.noteIfWrite(visit);
       if (visit.record.type.handsOver()) {
         (visit.record.type.mark != null ? writes : edges).add(visit);
       }
@@ -188,7 +220,7 @@ public final class Search {
       } else if (record == null) {
         pastIsWhole &= place == Graph.Place.EARLIER;
         lostLink |= place == Graph.Place.LOST && graph.isAnswerMissing(link.record);
-      } else if (record.clock >= from.clock - fall && passage.admits(record)) {
+      } else if (record.clock >= earliest && passage.admits(record)) {
         reachBack(record, link.from);
       }
     }
@@ -200,6 +232,7 @@ public final class Search {
     }
     Reached.Visit visit = backward.add(record, via);
     meet(visit, forward.reached, false);
+    crossings.noteIfRead(visit);
     if (record.type.takesOver()) {
       // An earlier incarnation may lie in whatever was lost.
       pastIsWhole = false;
@@ -235,7 +268,7 @@ public final class Search {
     LongArrays.reverse(path.elements(), 0, path.size());
     path.size(path.size() - (path.topLong() == meeting.backward.record.id ? 1 : 0));
     path.addAll(meeting.backward.trace());
-    result = Order.along(path);
+    result = crossings.doubt == null ? Order.along(path) : Order.unknown(crossings.doubt);
   }
 
   /** Returns whether it has reached more. */
@@ -286,21 +319,48 @@ public final class Search {
   /** Null while more must be asked. */
   private @Nullable Order conclude() {
 
-    boolean noLoss = !lostLink && !graph.coverage.lacksLinks(from.clock, to.clock);
-    boolean nothingLost = noLoss && !forward.partial;
+    // A crossing can lead to any node, so the loss of one that is not tied to these may count.
+    boolean lossElsewhere =
+        graph.coverage.anyNodeLacksRecords(begins, to.clock)
+            && graph.coverage.mayCross(since, to.clock + skew);
+    boolean lostWrite = crossings.mayHaveLostWrite() || crossings.lacksGuesses();
+    boolean noLoss =
+        !lostLink
+            && !graph.coverage.lacksLinks(begins, to.clock)
+            && !(lossElsewhere && (crossings.hasCrossed || !isInViewersGroup(to)));
+    boolean nothingLost =
+        noLoss
+            && !forward.partial
+            && !crossings.lacksReads
+            && !crossings.lacksGuesses()
+            && (!(lossElsewhere || lostWrite) || hasEndedWithNoWrite());
     long back = backwardFront();
     boolean exhausted = back == Long.MIN_VALUE;
     boolean crossed = exhausted || forwardFront() - fall > back;
-    if (crossed && !exhausted && !writes.isEmpty()) {
+    boolean pastHasEnded = latestEntrance() == Long.MIN_VALUE && !lostWrite;
+    if (crossed && !pastHasEnded && !writes.isEmpty()) {
       edges.addAll(writes);
       writes.clear();
       return null;
     }
-    if ((exhausted && (pastIsWhole || noLoss)) || (crossed && nothingLost)) {
-      if (mayPassUnmonitoredJvm(exhausted)) {
+    boolean noPath =
+        (exhausted && !lostWrite && (pastIsWhole || noLoss)) || (crossed && nothingLost);
+    if (noPath) {
+      Doubt unlinked = crossings.sidesMayMeet();
+      if (unlinked != null) {
+        return Order.unknown(unlinked);
+      }
+      // With a loss, only the backward side can show that no exit follows the first event.
+      if ((crossings.mayJoinSides() || (!nothingLost && latestEntrance() != Long.MIN_VALUE))
+          && crossings.guess()) {
+        return result;
+      }
+    }
+    if (noPath && earliestExit() - fall > latestEntrance()) {
+      if (mayPassUnmonitoredJvm(pastHasEnded)) {
         return Order.unknown(graph.coverage.doubtOfJournal(from.clock));
       }
-      return handOffInDoubt || mayHaveMissedTwin(exhausted)
+      return handOffInDoubt || mayHaveMissedTwin(pastHasEnded)
           ? Order.unknown(Doubt.HAND_OFF)
           : passage.doubt != null ? Order.unknown(passage.doubt) : Order.NO;
     }
@@ -322,7 +382,31 @@ public final class Search {
         || (old && graph.hasAskedArchivesEnough())) {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
-    return exhausted || (crossed && !pastIsWhole) ? Order.unknown(missing) : null;
+    boolean mayEndWithNoWrite = noLoss && !crossings.metWrite && forwardFront() != Long.MAX_VALUE;
+    return !noPath && !(exhausted && mayEndWithNoWrite) && (exhausted || (crossed && !pastIsWhole))
+        ? Order.unknown(missing)
+        : null;
+  }
+
+  /** Then no crossing matters, whatever was lost elsewhere. */
+  private boolean hasEndedWithNoWrite() {
+    return !crossings.metWrite
+        && !persisted.mayLeadBack()
+        && forwardFront() == Long.MAX_VALUE
+        && isInViewersGroup(from);
+  }
+
+  private boolean isInViewersGroup(Vertex record) {
+    return graph.coverage.seesAllTiedTo(record.node());
+  }
+
+  /** A path by exits and entrances must leave the forward side before it enters the other. */
+  private long earliestExit() {
+    return Math.min(forwardFront(), crossings.clocksUnlinked(true).min().orElse(Long.MAX_VALUE));
+  }
+
+  private long latestEntrance() {
+    return Math.max(backwardFront(), crossings.clocksUnlinked(false).max().orElse(Long.MIN_VALUE));
   }
 
   /** Such a path would leave by a write, and come back by a recovery that no write explains. */
@@ -363,9 +447,11 @@ public final class Search {
   }
 
   private LongStream edgeClocks(boolean handingOver) {
-    return edges.stream()
-        .filter(edge -> edge.record.type.handsOver() == handingOver)
-        .mapToLong(edge -> edge.record.clock);
+    return LongStream.concat(
+        crossings.clocksAhead(handingOver),
+        edges.stream()
+            .filter(edge -> edge.record.type.handsOver() == handingOver)
+            .mapToLong(edge -> edge.record.clock));
   }
 
   /** Both sides grow at once, unless one is much the smaller and so likelier to end the search. */
@@ -373,7 +459,8 @@ public final class Search {
     rounds++;
     int ahead = forward.reached.size();
     int behind = backward.size();
-    boolean mayGoForward = forward.front() - fall <= backwardFront();
+    long goal = crossings.mayHaveLostWrite() ? Long.MAX_VALUE / 2 : latestEntrance();
+    boolean mayGoForward = forward.front() - fall <= goal;
     if (old
         && rounds <= OLD_ROUNDS_FIRST
         && askWithoutOldPast(mayGoForward, ahead <= OLD_RECORDS_FIRST + behind / 16)) {
@@ -416,6 +503,7 @@ public final class Search {
   private void ask(boolean goForward, List<Reached.Visit> someEdges, List<Link> someLinks) {
     boolean edgesAreHere =
         graph.handOffs.want(someEdges.stream().map(edge -> edge.record), since, to.clock + skew);
+    edgesAreHere &= crossings.ask();
     if (goForward) {
       forward.ask();
     }

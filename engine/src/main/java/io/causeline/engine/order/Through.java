@@ -7,6 +7,7 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.ActorPattern;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ids for each actor, the id that it must have, if it must have one
  */
-public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
+public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Also also) {
+  /** What else a search may pass on trust, since it may belong to a crossing. */
+  public enum Also {
+    NOTHING,
+    THREADS,
+    THREADS_AND_STREAMS
+  }
+
   /** Null if the clause has no {@code through}. */
   public static @Nullable Through of(List<ActorPattern> actors, @Nullable Object[] bindings) {
     if (actors.isEmpty()) {
@@ -25,11 +33,19 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids) {
     List<@Nullable Object> ids = new ArrayList<>(actors.size());
     actors.forEach(
         actor -> ids.add(actor.id() == null ? null : Route.valueOf(actor.id(), bindings)));
-    return new Through(actors, ids);
+    return new Through(actors, ids, Also.NOTHING);
+  }
+
+  Through passing(Also more) {
+    return new Through(actors, ids, more);
   }
 
   Answer names(Vertex record) {
-    Answer named = Answer.NO;
+    Role.Nature nature = record.type.role.nature();
+    Answer named =
+        Answer.of(
+            (nature == Role.Nature.THREAD && also != Also.NOTHING)
+                || (nature == Role.Nature.OPAQUE && also == Also.THREADS_AND_STREAMS));
     for (int at = 0; at < actors.size(); at++) {
       named =
           named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));

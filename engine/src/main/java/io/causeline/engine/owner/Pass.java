@@ -284,6 +284,9 @@ final class Pass {
       scope.coverage.fates().tidy(judgedThrough(), open -> losses.getsNoOutcome(open, moment));
     }
     losses.take(delivery);
+    if (scope.coverage.crossings().hasOpenWrites()) {
+      scope.coverage.crossings().tidy(judgedThrough());
+    }
     worker.visit.countKeyless(scope, outline);
     long end = Slices.lastMicro(outline.extent().lastSlice());
     long frontier =

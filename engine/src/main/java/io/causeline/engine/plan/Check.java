@@ -57,6 +57,9 @@ public final class Check {
    */
   public final boolean asksAgainLater;
 
+  /** Whether it names a {@code persists}, which can come before an event with a lower clock. */
+  public final boolean namesPersists;
+
   public final boolean hasTime;
   public final boolean hasSteps;
   public final boolean isNever;
@@ -96,6 +99,10 @@ public final class Check {
     relation = clause.relation();
     earlier = List.copyOf(when.subList(0, when.size() - 1));
     trigger = when.get(when.size() - 1);
+    namesPersists =
+        when.stream().anyMatch(Slot::namesPersists)
+            || target.namesPersists()
+            || (unless != null && unless.namesPersists());
     hasTime = clause.withinMicros() != Clause.NONE;
     hasSteps = clause.withinSteps() != Clause.NONE;
     isNever = clause.isNever();

@@ -2,6 +2,7 @@ package io.causeline.engine.plan;
 
 import io.causeline.rules.Clause;
 import io.causeline.rules.Selector;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,6 +96,10 @@ public final class Slot {
   /** Whether an actor's kind can decide if its event matches. */
   public boolean namesKind() {
     return selector.alternatives().stream().anyMatch(pattern -> pattern.actor().kind() != null);
+  }
+
+  public boolean namesPersists() {
+    return selector.alternatives().stream().anyMatch(it -> it.kind() == EventKind.PERSIST);
   }
 
   /** Only a history's events are used by their time alone. */

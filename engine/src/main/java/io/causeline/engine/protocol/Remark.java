@@ -73,7 +73,18 @@ public record Remark(
     /** Actors wrote or stopped with so many states. Unless they are too many, the key has them. */
     STATES_REACHED,
     /** Actors recovered. The key has some of those states, as {@link Recovered} lays them out. */
-    STATES_RECOVERED
+    STATES_RECOVERED,
+    /** The numbered one of the {@link Channels} was written. */
+    CHANNEL_WRITTEN,
+    CHANNEL_READ,
+    /** It was written, at no known position. */
+    CHANNEL_EXITED,
+    /**
+     * So many writes have no outcome in this slice. The key has some, as {@link OpenWrite} says.
+     */
+    WRITES_OPENED,
+    /** The open writes with these keys have one. The number is a journal's longest delay. */
+    WRITES_SETTLED
   }
 
   public static Remark of(Kind kind, int node, long from, long to, String reason) {

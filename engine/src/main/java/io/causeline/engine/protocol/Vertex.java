@@ -96,6 +96,9 @@ public final class Vertex {
     if (type.mark != null) {
       keys.add(state());
     }
+    if (CrossingRecord.isIndexed(type)) {
+      new CrossingRecord(this).addKeys(keys);
+    }
     return keys;
   }
 

@@ -58,7 +58,7 @@ final class Answerer {
 
     void offer(Records records, int position) {
       if (seen.add(position)) {
-        Vertex record = vertex(records, position);
+        Vertex record = records.vertex(position, in, values);
         reply.records.add(record);
         open.add(record);
       }
@@ -138,10 +138,14 @@ final class Answerer {
       for (long key : question.subjects()) {
         found.clear();
         index.find(key, found);
+        if (question.limit() > 0 && found.size() > question.limit()) {
+          reply.partial = true;
+          continue;
+        }
         for (int at = 0; at < found.size(); at++) {
           int position = found.getInt(at);
           Records records = at(position);
-          if (records != null && vertex(records, position).keys().contains(key)) {
+          if (records != null && records.vertex(position, in, values).keys().contains(key)) {
             offer(records, position);
           }
         }
@@ -230,23 +234,5 @@ final class Answerer {
     slice.decodedPieces.put(piece, records);
     decoded.accept(records.heapBytes());
     return records;
-  }
-
-  private Vertex vertex(Records records, int position) {
-    Vertex record =
-        new Vertex(
-            records.id(position),
-            records.clock(position),
-            records.type(position),
-            records.onStrand(position),
-            records.actor(position));
-    record.step = records.step(position);
-    record.cause = records.cause(position);
-    record.causeIndex = records.causeIndex(position);
-    record.previous = records.previous(position);
-    values.clear();
-    records.copyValues(position, in, values);
-    record.setValues(values.toArray());
-    return record;
   }
 }

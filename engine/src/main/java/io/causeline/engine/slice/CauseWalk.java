@@ -2,6 +2,7 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 
@@ -90,6 +91,7 @@ final class CauseWalk {
     for (int left = CAUSES_MAX; left > 0 && Stamp.isRecord(records.cause(child)); left--) {
       RecordKind kind = records.kind(child);
       if (kind == RecordKind.OVERRUN
+          || (kind == RecordKind.JOIN && CrossingRecord.isUntracedRead(records.type(child)))
           || (kind == RecordKind.WAIT && !(fromIsTheEvent && child == from))) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }

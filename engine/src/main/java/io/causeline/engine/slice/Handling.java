@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class Handling {
   final String[] steppedKinds;
   final boolean boundsIncarnation;
   final boolean outlivesIncarnations;
+  final boolean isOfCrossing;
 
   /** Whether these are the starts of actors that later records may show to be entities. */
   final boolean hidesStart;
@@ -43,6 +45,7 @@ final class Handling {
     tellsFate = type.isUndecided() || type.kind.isOutcome();
     boundsIncarnation = type.boundsIncarnation();
     outlivesIncarnations = type.role.outlivesIncarnations();
+    isOfCrossing = CrossingRecord.isIndexed(type);
     hidesStart =
         type.kind == RecordKind.START
             && type.role.home() != 0

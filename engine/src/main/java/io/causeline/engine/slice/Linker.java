@@ -7,6 +7,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Legend;
@@ -38,6 +39,7 @@ final class Linker {
   private final CellWriter cells = new CellWriter();
   private final Events events = new Events(cells);
   private final ByteReader in = new ByteReader(new byte[0]);
+  private final ByteWriter values = new ByteWriter();
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
 
@@ -235,6 +237,9 @@ final class Linker {
       if (handling.outlivesIncarnations && !records.onStrand(position)) {
         indexActivity(records, position);
       }
+      if (handling.isOfCrossing) {
+        indexCrossing(records, position);
+      }
       if (handling.hidesStart) {
         remarks.unseenStart(Stamp.node(firstId));
       }
@@ -316,6 +321,16 @@ final class Linker {
     }
     if (handling.type.describesLife()) {
       indexFar(Identities.livesKey(records.actor(position)), position);
+    }
+  }
+
+  private void indexCrossing(Records records, int position) {
+    CrossingRecord crossing = new CrossingRecord(records.vertex(position, in, values));
+    remarks.crossings.add(crossing);
+    int first = farKeys.size();
+    crossing.addKeys(farKeys);
+    for (int at = first; at < farKeys.size(); at++) {
+      index(farKeys.getLong(at), position);
     }
   }
 

@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Vertex;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -206,6 +207,21 @@ final class Records {
 
   ByteReader seekFields(int position, ByteReader in) {
     return in.reset(bytesOf(position), (int) stepsAndOffsets[position - first] & OFFSET_MASK);
+  }
+
+  /** {@code in} and {@code values} are for its own use. */
+  Vertex vertex(int position, ByteReader in, ByteWriter values) {
+    Vertex record =
+        new Vertex(
+            id(position), clock(position), type(position), onStrand(position), actor(position));
+    record.step = step(position);
+    record.cause = cause(position);
+    record.causeIndex = causeIndex(position);
+    record.previous = previous(position);
+    values.clear();
+    copyValues(position, in, values);
+    record.setValues(values.toArray());
+    return record;
   }
 
   /** Appends the actor's id and the fields. */

@@ -37,6 +37,7 @@ final class Remarks {
   }
 
   final JournalRemarks journals = new JournalRemarks();
+  final CrossingRemarks crossings = new CrossingRemarks(this);
 
   private final List<Remark> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
@@ -148,6 +149,7 @@ final class Remarks {
   List<Remark> all() {
     List<Remark> all = new ArrayList<>(single);
     journals.addTo(all);
+    crossings.addTo(all);
     // One remark for each node says as much as all its associations do.
     for (int node : groups.followers()) {
       all.add(

@@ -1,0 +1,204 @@
+package io.causeline.engine.loss;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Channels;
+import io.causeline.engine.protocol.OpenWrite;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * When each {@linkplain Channels channel} was written and read, and which writes are still open. A
+ * search looks for crossings only where this allows one, so a run with none asks nothing more.
+ */
+public final class CrossingUse {
+  private static final int OPEN_MAX = 4_096;
+  private static final int SPANS_MAX = 32;
+
+  private final ByChannel written = new ByChannel();
+  private final ByChannel read = new ByChannel();
+  private final ByChannel exited = new ByChannel();
+
+  /** A write that is settled stays until every key has been judged past that time. */
+  private final Long2ObjectLinkedOpenHashMap<OpenWrite> open =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private final Long2LongLinkedOpenHashMap settledAt = new Long2LongLinkedOpenHashMap(0);
+
+  /** The times of open writes that there was no room for. */
+  private final Intervals unlisted = new Intervals(SPANS_MAX);
+
+  /** Half of the longest time that a journal took to confirm a write, as if it were an error. */
+  private final ClockErrors confirmations = new ClockErrors();
+
+  /** The oldest write to a journal that is listed as open, and still awaited. */
+  private long unconfirmedSince = Long.MAX_VALUE;
+
+  private static final class ByChannel {
+    final Map<Integer, Intervals> times = new TreeMap<>();
+
+    Intervals of(int channel) {
+      return times.computeIfAbsent(channel, unused -> new Intervals(SPANS_MAX));
+    }
+
+    boolean overlaps(int channel, long from, long to) {
+      for (Map.Entry<Integer, Intervals> own : times.entrySet()) {
+        if (Channels.meet(own.getKey(), channel) && own.getValue().overlaps(from, to)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    boolean overlaps(long from, long to) {
+      return !times.isEmpty() && times.values().stream().anyMatch(own -> own.overlaps(from, to));
+    }
+  }
+
+  void add(Remark remark) {
+    switch (remark.kind()) {
+      case CHANNEL_WRITTEN -> written.of((int) remark.number()).add(remark.from(), remark.to());
+      case CHANNEL_READ -> read.of((int) remark.number()).add(remark.from(), remark.to());
+      case CHANNEL_EXITED -> exited.of((int) remark.number()).add(remark.from(), remark.to());
+      case WRITES_OPENED -> addOpened(remark);
+      case WRITES_SETTLED -> addSettled(remark);
+      default -> throw new IllegalArgumentException(remark.kind() + " is not about crossings");
+    }
+  }
+
+  private void addOpened(Remark remark) {
+    List<OpenWrite> listed = OpenWrite.in(remark);
+    listed.forEach(write -> open.put(write.key(), write));
+    if (listed.size() < remark.number()) {
+      unlisted.add(remark.from(), remark.to());
+    }
+    while (open.size() > OPEN_MAX) {
+      OpenWrite oldest = open.removeFirst();
+      settledAt.remove(oldest.key());
+      unlisted.add(oldest.clock(), oldest.clock());
+    }
+  }
+
+  private void addSettled(Remark remark) {
+    for (int at = 0; at < remark.key().size(); at++) {
+      if (open.containsKey(remark.numberAt(at))) {
+        settledAt.put(remark.numberAt(at), remark.to());
+      }
+    }
+    if (remark.number() > 0) {
+      confirmations.add(remark.to(), (remark.number() + 1) / 2);
+    }
+  }
+
+  /** Forgets the writes whose outcome every key can now find in the slices. */
+  public void tidy(long judgedThrough) {
+    while (!settledAt.isEmpty() && settledAt.get(settledAt.firstLongKey()) <= judgedThrough) {
+      open.remove(settledAt.firstLongKey());
+      settledAt.removeFirstLong();
+    }
+    unconfirmedSince =
+        openWrites(Channels.JOURNAL, judgedThrough - Timing.WRITE_AWAITED, Long.MAX_VALUE, 0)
+            .stream()
+            .mapToLong(OpenWrite::clock)
+            .min()
+            .orElse(Long.MAX_VALUE);
+  }
+
+  public boolean hasOpenWrites() {
+    return !open.isEmpty();
+  }
+
+  /** Whether something may have been both written and read within a time. */
+  public boolean mayJoin(long from, long to) {
+    for (Map.Entry<Integer, Intervals> own : read.times.entrySet()) {
+      if (own.getValue().overlaps(from, to) && wasWritten(own.getKey(), from, to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The writes to journals are not listed here, and so count as possible at any time. */
+  public boolean wasWritten(int channel, long from, long to) {
+    return channel == Channels.JOURNAL || written.overlaps(channel, from, to);
+  }
+
+  /** Leaves out the writes to journals. */
+  public boolean wasAnyWritten(long from, long to) {
+    return written.overlaps(from, to);
+  }
+
+  public boolean wasRead(int channel, long from, long to) {
+    return read.overlaps(channel, from, to);
+  }
+
+  public boolean wasAnyRead(long from, long to) {
+    return read.overlaps(from, to);
+  }
+
+  /** Whether a write of this time may have no known position, as far as the frontier shows. */
+  public boolean mayHaveExit(int channel, long from, long to, long frontier) {
+    return exited.overlaps(channel, from, to)
+        || lacksOpenWrites(from, to)
+        || !openWrites(channel, from, to, frontier).isEmpty();
+  }
+
+  /** The writes of a time that may still have been open at the frontier. */
+  public List<OpenWrite> openWrites(int channel, long from, long to, long frontier) {
+    if (open.isEmpty()) {
+      return List.of();
+    }
+    return open.values().stream()
+        .filter(
+            it -> it.clock() >= from && it.clock() <= to && Channels.meet(it.channel(), channel))
+        .filter(it -> settledAt.getOrDefault(it.key(), Long.MAX_VALUE) > frontier)
+        .toList();
+  }
+
+  public boolean lacksOpenWrites(long from, long to) {
+    return unlisted.overlaps(from, to);
+  }
+
+  /** How long before a {@code persists} of this time, or later, a query may have read its event. */
+  public long readEarlyBy(long time) {
+    long longest = Math.max(confirmations.skewSince(time), time - unconfirmedSince);
+    return longest != 0 && wasRead(Channels.JOURNAL, time - longest, Long.MAX_VALUE) ? longest : 0;
+  }
+
+  void write(ByteWriter out) {
+    for (ByChannel use : List.of(written, read, exited)) {
+      out.varint(use.times.size());
+      use.times.forEach((channel, times) -> times.write(out.varint(channel)));
+    }
+    out.varint(open.size());
+    for (OpenWrite write : open.values()) {
+      out.int64(write.key()).varint(write.record()).varint(write.clock()).varint(write.channel());
+    }
+    out.varint(settledAt.size());
+    settledAt.forEach((key, time) -> out.int64(key).varint(time));
+    unlisted.write(out);
+    confirmations.write(out);
+  }
+
+  void read(ByteReader in) {
+    for (ByChannel use : List.of(written, read, exited)) {
+      for (int left = in.count(); left > 0; left--) {
+        use.of(in.count()).read(in);
+      }
+    }
+    for (int left = in.count(); left > 0; left--) {
+      OpenWrite write = new OpenWrite(in.int64(), in.varint(), in.varint(), in.count());
+      open.put(write.key(), write);
+    }
+    for (int left = in.count(); left > 0; left--) {
+      settledAt.put(in.int64(), in.varint());
+    }
+    unlisted.read(in);
+    confirmations.read(in);
+  }
+}

@@ -1,0 +1,124 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.CrossingUse;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.protocol.Channels;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Transport;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Says which exits and entrances of a stretch of time may be the same crossing. An exit is a write
+ * whose reads cannot be told, and an entrance is a read whose write cannot. Its methods throw while
+ * they wait.
+ */
+final class Exits {
+  /** A time with more exits or entrances of one transport leaves the search in doubt. */
+  private static final int FETCHED_MAX = 10_000;
+
+  private final Graph graph;
+  private final Positions positions;
+  private final KeyedRecords records;
+  private final CrossingUse use;
+  private final long since;
+  private final long until;
+  private final long skew;
+  private final Map<Long, List<CrossingRecord>> byKey = new HashMap<>();
+
+  /** Whether {@link #partnersOf} may have left one out. */
+  boolean partial;
+
+  Exits(Graph graph, Positions positions, long since, long until) {
+    this.graph = graph;
+    this.positions = positions;
+    this.since = since;
+    this.until = until;
+    records = graph.resume(Exits.class, () -> new KeyedRecords(graph, FETCHED_MAX));
+    use = graph.coverage.crossings();
+    skew = graph.skewSince(since);
+  }
+
+  /** Whether this is an exit or an entrance, and its channel may have had the other. */
+  boolean mayHavePartner(CrossingRecord end) {
+    long clock = end.record.clock;
+    if (end.transport == Transport.JOURNAL) {
+      return false;
+    }
+    return end.mark == Mark.WRITE
+        ? use.wasRead(end.channel(), clock - skew, until) && positions.isExit(end)
+        : use.mayHaveExit(end.channel(), since, clock + skew, graph.moment.frontier())
+            && positions.isEntrance(end);
+  }
+
+  /** Only the transport, the topic and the clocks tell. Proxies rewrite hosts. */
+  boolean fits(CrossingRecord exit, CrossingRecord entrance) {
+    boolean otherTopic =
+        Math.min(exit.channel(), entrance.channel()) > Channels.ANY_TOPIC
+            && !Objects.equals(exit.place(), entrance.place());
+    // A response to a request that came before this call left is not this call's.
+    boolean otherCall =
+        exit.requestClock() != 0 && exit.requestClock() + skew < entrance.requestClock();
+    return exit.transport.mayArriveAs(entrance.transport)
+        && !otherTopic
+        && !otherCall
+        && positions.mayPrecede(exit.record.id, exit.record.clock, entrance.record);
+  }
+
+  /** A write to Kafka mostly learns its position within moments, so a verdict waits for that. */
+  Doubt doubtOf(CrossingRecord exit) {
+    boolean awaited =
+        exit.transport == Transport.KAFKA
+            && exit.record.clock > graph.moment.frontier() - Timing.WRITE_AWAITED
+            && positions.placingOf(exit) == null;
+    return awaited ? Doubt.UNDECIDED : Doubt.CROSSING;
+  }
+
+  /** All entrances that an exit fits, or all exits that an entrance does. */
+  List<CrossingRecord> partnersOf(CrossingRecord end) {
+    boolean isExit = end.mark == Mark.WRITE;
+    long key =
+        isExit ? CrossingRecord.readsKey(end.transport) : CrossingRecord.exitsKey(end.transport);
+    List<CrossingRecord> all = byKey.get(key);
+    if (all == null) {
+      boolean byPlacings = !isExit && end.transport == Transport.KAFKA;
+      long last = byPlacings ? Slices.lastMicro(graph.moment.lastSlice()) : until;
+      List<Vertex> found = records.around(key, since, last);
+      all =
+          (byPlacings ? writesOf(found) : found)
+              .stream()
+                  .filter(record -> record.clock >= since && record.clock <= until)
+                  .map(CrossingRecord::new)
+                  .toList();
+      if (!positions.want(all)) {
+        throw NotYet.INSTANCE;
+      }
+      graph.spend((long) Graph.WORK_PER_RECORD * all.size());
+      all = all.stream().filter(isExit ? positions::isEntrance : positions::isExit).toList();
+      partial |= records.isPartial(key, since, last);
+      byKey.put(key, all);
+    }
+    graph.spend(all.size() / 4);
+    return all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
+  }
+
+  /** The writes to Kafka that have these placings, or none so far. */
+  private List<Vertex> writesOf(List<Vertex> placings) {
+    LongArrayList ids = new LongArrayList();
+    placings.forEach(placing -> ids.add(placing.cause));
+    use.openWrites(Channels.ANY_TOPIC, since, until, graph.moment.frontier())
+        .forEach(write -> ids.add(write.record()));
+    List<Vertex> writes = graph.findAll(ids.toLongArray(), since);
+    partial |=
+        use.lacksOpenWrites(since, until)
+            || ids.longStream().anyMatch(id -> graph.isLost(id, since));
+    return writes;
+  }
+}

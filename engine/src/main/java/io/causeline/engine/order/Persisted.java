@@ -1,0 +1,150 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.CrossingUse;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.Channels;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.OpenWrite;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries' reads that follow a {@code persists}. That event is recorded when the journal
+ * confirms the write, which a query may have read by then. It comes before those reads all the
+ * same, and before those of the actor's later writes that were under way with it.
+ *
+ * @param ofItsEvent the sure reads that are of its own event, which it causes
+ * @param doubt why the possible reads are not sure, or why there may be more
+ */
+public record Persisted(
+    List<Vertex> sure, List<Vertex> ofItsEvent, List<Vertex> possible, @Nullable Doubt doubt) {
+  static final Persisted NONE = unknown(null);
+  private static final int RECORDS_BETWEEN_MAX = 2_000;
+
+  private record Key(long event) {}
+
+  private static Persisted unknown(@Nullable Doubt doubt) {
+    return new Persisted(List.of(), List.of(), List.of(), doubt);
+  }
+
+  /** It has no reads for any other event. It throws while it waits. */
+  static Persisted of(Graph graph, Vertex event) {
+    if (event.type.event() != EventKind.PERSIST || !Stamp.isRecord(event.id)) {
+      return NONE;
+    }
+    long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
+    CrossingUse use = graph.coverage.crossings();
+    return use.wasRead(Channels.JOURNAL, since, Long.MAX_VALUE) || use.readEarlyBy(event.clock) > 0
+        ? graph.resume(new Key(event.id), () -> find(graph, event, since))
+        : NONE;
+  }
+
+  private static Persisted find(Graph graph, Vertex event, long since) {
+    long frontier = graph.moment.frontier();
+    CrossingRecord confirmation =
+        new Positions(graph, event.clock, frontier).confirmationAfter(event.id);
+    if (confirmation == null
+        && event.clock > frontier - Timing.RETRY
+        && graph
+            .coverage
+            .crossings()
+            .openWrites(Channels.JOURNAL, since, event.clock, frontier)
+            .stream()
+            .anyMatch(open -> Stamp.node(open.record()) == event.node())) {
+      return unknown(Doubt.UNDECIDED);
+    }
+    long from = confirmation == null ? since : confirmation.writeClock();
+    List<CrossingRecord> writes = writesBefore(graph, event, confirmation, from);
+    if (writes.isEmpty()) {
+      return unknown(Doubt.ORDER);
+    }
+    CrossingRecord own = writes.get(writes.size() - 1);
+    long earliest = own.record.clock - graph.skewSince(own.record.clock);
+    Positions positions = new Positions(graph, earliest, Long.MAX_VALUE);
+    if (!positions.want(writes)) {
+      throw NotYet.INSTANCE;
+    }
+    List<Vertex> sure = new ArrayList<>();
+    List<Vertex> possible = new ArrayList<>();
+    for (CrossingRecord write : writes) {
+      (confirmation == null ? possible : sure).addAll(positions.readsOf(write, true));
+      possible.addAll(positions.readsOf(write, false));
+    }
+    return new Persisted(
+        sure,
+        confirmation == null ? List.of() : positions.readsOf(own, true),
+        possible,
+        writes.stream().anyMatch(positions::mayLackReads) ? Doubt.ORDER : null);
+  }
+
+  /**
+   * The actor's writes back to the event's own, or none if that was not found. With no
+   * confirmation, as from an older agent, the latest write is taken for a guess.
+   */
+  private static List<CrossingRecord> writesBefore(
+      Graph graph, Vertex event, @Nullable CrossingRecord confirmation, long from) {
+    List<CrossingRecord> writes = new ArrayList<>();
+    Vertex at = graph.find(event.id, Walk.OWN, from);
+    for (int left = RECORDS_BETWEEN_MAX; at != null && left > 0; left--) {
+      if (at.type.mark == JournalMark.WRITING) {
+        CrossingRecord write = new CrossingRecord(at);
+        writes.add(write);
+        if (confirmation == null || write.position == confirmation.position) {
+          return writes;
+        }
+      }
+      at = graph.find(at.previous, Walk.OWN, from);
+    }
+    return List.of();
+  }
+
+  /** The earliest clock of the event and its reads. */
+  long earliest(Vertex event) {
+    return reads().mapToLong(read -> read.clock).reduce(event.clock, Math::min);
+  }
+
+  Stream<Vertex> reads() {
+    return Stream.concat(sure.stream(), possible.stream());
+  }
+
+  /** Whether it may lead to a record with a lower clock, or an earlier one of its node. */
+  boolean mayLeadBack() {
+    return doubt != null || !sure.isEmpty() || !possible.isEmpty();
+  }
+
+  /**
+   * Why a {@code persists} that has yet to be judged may have come before a record, or null. It
+   * throws while it waits.
+   */
+  public static @Nullable Doubt unconfirmedBefore(Graph graph, long record, long from, long to) {
+    CrossingUse use = graph.coverage.crossings();
+    long frontier = graph.moment.frontier();
+    List<OpenWrite> open = use.openWrites(Channels.JOURNAL, from, to, frontier);
+    long since = open.stream().mapToLong(OpenWrite::clock).min().orElse(to);
+    List<Vertex> found = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), since);
+    List<CrossingRecord> writes = found.stream().map(CrossingRecord::new).toList();
+    Positions positions = new Positions(graph, since - graph.skewSince(since), to);
+    if (!positions.want(writes)) {
+      throw NotYet.INSTANCE;
+    }
+    Doubt doubt = use.lacksOpenWrites(from, to) || found.size() < open.size() ? Doubt.ORDER : null;
+    for (CrossingRecord write : writes) {
+      if (Stream.of(true, false)
+          .flatMap(sure -> positions.readsOf(write, sure).stream())
+          .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)) {
+        boolean awaited = write.record.clock > frontier - Timing.WRITE_AWAITED;
+        doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
+      }
+    }
+    return doubt;
+  }
+}

@@ -1,0 +1,228 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one walk or search across the crossings that it meets. It follows the sure links first, and
+ * keeps the others for {@link #guess}. A path that is found after that is only a possible one.
+ */
+final class SearchCrossings {
+  /** The side of the walk or search that goes forward. */
+  interface Ahead {
+    void reachRead(Vertex read, Reached.Visit write);
+  }
+
+  /** The side that goes back. */
+  interface Behind {
+    void reachWrite(long write, Reached.Visit read);
+  }
+
+  /** A write that was reached going forward, or a read that was reached going back. */
+  private record End(Reached.Visit visit, CrossingRecord fields, boolean isWrite) {}
+
+  private final Graph graph;
+  private final Ahead ahead;
+  private final Behind behind;
+  private final long since;
+  private final long skew;
+  final Positions positions;
+  private final Exits exits;
+
+  private final List<End> unasked = new ArrayList<>(0);
+
+  /** The exits and entrances that something may fit, and that have not been followed. */
+  private final List<End> unlinked = new ArrayList<>(0);
+
+  private final List<Runnable> unsureLinks = new ArrayList<>(0);
+  private long latestEntrance = Long.MIN_VALUE;
+
+  /** Why a path is only possible. It is null until {@link #guess} has been called. */
+  @Nullable Doubt doubt;
+
+  boolean hasCrossed;
+  boolean metWrite;
+  boolean metJournalRead;
+
+  /** Whether some slice could not tell of a write's reads, or of a read's write. */
+  boolean lacksReads;
+
+  boolean lacksWrites;
+
+  SearchCrossings(Graph graph, long since, long until, Ahead ahead, Behind behind) {
+    this.graph = graph;
+    this.ahead = ahead;
+    this.behind = behind;
+    this.since = since;
+    skew = graph.skewSince(since);
+    positions = new Positions(graph, since, until);
+    exits = new Exits(graph, positions, since, until);
+  }
+
+  void noteIfWrite(Reached.Visit visit) {
+    if (CrossingRecord.isWrite(visit.record.type)) {
+      CrossingRecord write = new CrossingRecord(visit.record);
+      metWrite = true;
+      unasked.add(new End(visit, write, true));
+    }
+  }
+
+  void noteIfRead(Reached.Visit visit) {
+    if (CrossingRecord.isUnstampedRead(visit.record)) {
+      CrossingRecord read = new CrossingRecord(visit.record);
+      metJournalRead |= read.transport == Transport.JOURNAL;
+      unasked.add(new End(visit, read, false));
+    }
+  }
+
+  void addPossibleRead(Vertex read, Reached.Visit write) {
+    unsureLinks.add(() -> ahead.reachRead(read, write));
+  }
+
+  /** Asks what {@link #cross} needs. Returns whether it is here. */
+  boolean ask() {
+    return unasked.isEmpty() || positions.want(unasked.stream().map(End::fields).toList());
+  }
+
+  /** Follows the sure links that have been fetched. Returns whether it has looked at any end. */
+  boolean cross() {
+    if (unasked.isEmpty()) {
+      return false;
+    }
+    List<End> ready = new ArrayList<>();
+    unasked.removeIf(end -> positions.isHere(end.fields) && ready.add(end));
+    for (End end : ready) {
+      if (end.isWrite) {
+        crossForward(end);
+      } else {
+        crossBack(end);
+      }
+      if (exits.mayHavePartner(end.fields)) {
+        unlinked.add(end);
+      }
+    }
+    return !ready.isEmpty();
+  }
+
+  private void crossForward(End write) {
+    for (Vertex read : positions.readsOf(write.fields, true)) {
+      hasCrossed = true;
+      ahead.reachRead(read, write.visit);
+    }
+    positions.readsOf(write.fields, false).forEach(read -> addPossibleRead(read, write.visit));
+    lacksReads |= positions.mayLackReads(write.fields);
+  }
+
+  private void crossBack(End read) {
+    Positions.Sources sources = positions.sourcesOf(read.fields);
+    for (Positions.Write write : sources.writes()) {
+      if (sources.sure()) {
+        hasCrossed = true;
+        behind.reachWrite(write.id(), read.visit);
+      } else {
+        unsureLinks.add(() -> behind.reachWrite(write.id(), read.visit));
+      }
+    }
+    if (positions.isEntrance(read.fields)) {
+      latestEntrance = Math.max(latestEntrance, read.visit.record.clock);
+      lacksWrites |= sources.partial();
+    }
+  }
+
+  /** Whether an entrance that was reached may have a write that is lost, on whatever node. */
+  boolean mayHaveLostWrite() {
+    return latestEntrance != Long.MIN_VALUE
+        && (lacksWrites || graph.coverage.mayLackWrite(since, latestEntrance + skew));
+  }
+
+  /** The clocks of the writes, or the reads, whose sure links have yet to be followed. */
+  LongStream clocksAhead(boolean ofWrites) {
+    return clocks(unasked, ofWrites);
+  }
+
+  /** The same for the exits, or the entrances, that {@link #guess} has yet to follow. */
+  LongStream clocksUnlinked(boolean ofExits) {
+    return clocks(unlinked, ofExits);
+  }
+
+  /** The clocks of the exits that may soon have a position. */
+  LongStream clocksAwaited() {
+    return side(unlinked, true)
+        .filter(exit -> exits.doubtOf(exit.fields) == Doubt.UNDECIDED)
+        .mapToLong(exit -> exit.visit.record.clock);
+  }
+
+  private static LongStream clocks(List<End> ends, boolean ofWrites) {
+    return side(ends, ofWrites).mapToLong(end -> end.visit.record.clock);
+  }
+
+  private static Stream<End> side(List<End> ends, boolean writes) {
+    return ends.stream().filter(end -> end.isWrite == writes);
+  }
+
+  /** Why an exit of the forward side may be an entrance of the backward side, or null. */
+  @Nullable Doubt sidesMayMeet() {
+    Doubt found = null;
+    for (End exit : side(unlinked, true).toList()) {
+      if (side(unlinked, false).anyMatch(entrance -> exits.fits(exit.fields, entrance.fields))) {
+        found = Doubt.first(found, exits.doubtOf(exit.fields));
+      }
+    }
+    return found == null ? null : Doubt.first(doubt, found);
+  }
+
+  /** Whether a path between two sides could begin and end with what they have met so far. */
+  boolean mayJoinSides() {
+    return !unsureLinks.isEmpty()
+        || clocksUnlinked(true).min().orElse(Long.MAX_VALUE) - skew
+            <= clocksUnlinked(false).max().orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * Follows every link that is only possible. Returns whether there was any end to look at. It
+   * throws while it waits.
+   */
+  boolean guess() {
+    if (unsureLinks.isEmpty() && unlinked.isEmpty()) {
+      return false;
+    }
+    List<List<CrossingRecord>> partners =
+        unlinked.stream().map(end -> exits.partnersOf(end.fields)).toList();
+    doubt = Doubt.first(doubt, Doubt.CROSSING);
+    hasCrossed = true;
+    List<End> ends = List.copyOf(unlinked);
+    List<Runnable> links = List.copyOf(unsureLinks);
+    unlinked.clear();
+    unsureLinks.clear();
+    links.forEach(Runnable::run);
+    for (int at = 0; at < ends.size(); at++) {
+      End end = ends.get(at);
+      for (CrossingRecord partner : partners.get(at)) {
+        doubt = Doubt.first(doubt, exits.doubtOf(end.isWrite ? end.fields : partner));
+        if (end.isWrite) {
+          ahead.reachRead(partner.record, end.visit);
+        } else {
+          behind.reachWrite(partner.record.id, end.visit);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Whether a link may be missing that {@link #guess} would follow, or that a loss hides. */
+  boolean hasUnsureEnds() {
+    return !unsureLinks.isEmpty() || !unlinked.isEmpty() || mayHaveLostWrite();
+  }
+
+  /** Whether {@link #guess} may have left out a link. */
+  boolean lacksGuesses() {
+    return exits.partial;
+  }
+}

@@ -1,0 +1,109 @@
+package io.causeline.engine.order;
+
+import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Role;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a {@code through} pass the threads that write and read a crossing. A record does not show
+ * whether its thread will do so. So a search first passes every thread and stream, and the path
+ * that it finds is checked.
+ */
+final class ThroughCrossings {
+  private ThroughCrossings() {}
+
+  /** It throws while it waits. */
+  static Order decide(
+      Graph graph,
+      Vertex from,
+      Vertex to,
+      @Nullable Through through,
+      boolean causal,
+      Function<@Nullable Through, Order> search) {
+    long skew = graph.skewSince(from.clock);
+    long since = Persisted.of(graph, from).earliest(from) - skew;
+    long until = to.clock + skew;
+    if (through == null || !graph.coverage.mayCross(since, until)) {
+      return search.apply(through);
+    }
+    Order widest = search.apply(through.passing(Through.Also.THREADS_AND_STREAMS));
+    if (widest.answer() == Answer.NO || isAllowed(graph, from, to, widest, through)) {
+      return widest;
+    }
+    Order byThreads = search.apply(through.passing(Through.Also.THREADS));
+    if (isAllowed(graph, from, to, byThreads, through)) {
+      return byThreads;
+    }
+    Order strict = search.apply(through);
+    if (strict.answer() != Answer.NO
+        || (!Persisted.of(graph, from).mayLeadBack()
+            && !Related.mayReach(
+                graph,
+                from.id,
+                causal ? Relation.CAUSES : Relation.FOLLOWED_BY,
+                since,
+                until,
+                record -> CrossingRecord.isWrite(record.type)))
+        || !Related.mayReach(
+            graph,
+            to.id,
+            causal ? Relation.CAUSED_BY : Relation.PRECEDED_BY,
+            since,
+            until,
+            record -> CrossingRecord.isRead(record.type))) {
+      return strict;
+    }
+    return Order.unknown(widest.doubt() == Doubt.UNDECIDED ? Doubt.UNDECIDED : Doubt.CROSSING);
+  }
+
+  /**
+   * Whether each stretch of the path along threads is an event's own strand, or has an end of a
+   * crossing that the path takes. Which element a stream's step is for is unknown.
+   */
+  private static boolean isAllowed(
+      Graph graph, Vertex from, Vertex to, Order order, Through through) {
+    if (order.answer() != Answer.YES) {
+      return false;
+    }
+    List<Vertex> path = OwnActors.recordsOf(graph, from, order);
+    int first = 0;
+    int last = path.size() - 1;
+    while (first < last && path.get(first + 1).previous == path.get(first).id) {
+      first++;
+    }
+    while (first < last && path.get(last).previous == path.get(last - 1).id) {
+      last--;
+    }
+    boolean needsCrossing = false;
+    boolean hasCrossing = false;
+    for (int at = 0; at < path.size(); at++) {
+      Vertex record = path.get(at);
+      Role.Nature nature = record.type.role.nature();
+      if (nature == Role.Nature.THREAD) {
+        needsCrossing |= at > first && at < last && !record.type.gathersCompletions();
+        hasCrossing |= crossesTo(path, at) || crossesTo(path, at + 1);
+      } else if (needsCrossing && !hasCrossing) {
+        return false;
+      } else if (nature == Role.Nature.OPAQUE
+          && record.actor != from.actor
+          && record.actor != to.actor
+          && through.names(record) != Answer.YES) {
+        return false;
+      } else {
+        needsCrossing = false;
+        hasCrossing = false;
+      }
+    }
+    return hasCrossing || !needsCrossing;
+  }
+
+  private static boolean crossesTo(List<Vertex> path, int at) {
+    return at > 0 && at < path.size() && CrossingRecord.crosses(path.get(at - 1), path.get(at));
+  }
+}

@@ -1,0 +1,171 @@
+package io.causeline.engine.protocol;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a crossing's record: a write, a read, or what says where a write went. */
+public final class CrossingRecord {
+  private static final Transport[] TRANSPORTS = Transport.values();
+  private static final WriteOutcome[] OUTCOMES = WriteOutcome.values();
+
+  public final Vertex record;
+  public final Mark mark;
+  public final Transport transport;
+
+  /** Codes of where the write went, and of what tells it from another there; 0 if unknown. */
+  public final long position;
+
+  public final long proof;
+
+  private final @Nullable Object[] values;
+
+  public CrossingRecord(Vertex record) {
+    this.record = record;
+    values = record.values();
+    mark = markOf(record.type);
+    boolean toJournal = record.type.mark == JournalMark.WRITING;
+    transport =
+        mark == Mark.PLACED
+            ? Transport.KAFKA
+            : TRANSPORTS[Math.floorMod(number("transport"), TRANSPORTS.length)];
+    position = code(toJournal ? "state" : "position");
+    proof = code(toJournal ? "writer" : "proof");
+  }
+
+  public static Mark markOf(RecordType type) {
+    return type.shape == null ? Mark.NONE : type.shape.mark();
+  }
+
+  public static boolean isWrite(RecordType type) {
+    return markOf(type) == Mark.WRITE || type.mark == JournalMark.WRITING;
+  }
+
+  public static boolean isRead(RecordType type) {
+    return markOf(type) == Mark.READ || markOf(type) == Mark.READ_UNTRACED;
+  }
+
+  public static boolean isUntracedRead(RecordType type) {
+    return markOf(type) == Mark.READ_UNTRACED;
+  }
+
+  /** A read that came with a stamp names its write, as any receive does. */
+  public static boolean isUnstampedRead(Vertex record) {
+    return record.cause == Stamp.NONE && isRead(record.type);
+  }
+
+  /** Whether a path goes from one record to the next by a crossing, and not along an actor. */
+  public static boolean crosses(Vertex earlier, Vertex later) {
+    boolean oneActor =
+        earlier.namesakes() == later.namesakes()
+            && !earlier.onStrand
+            && !later.onStrand
+            && Vertex.BY_CLOCK.compare(earlier, later) < 0;
+    return isRead(later.type)
+        && (isWrite(earlier.type) || earlier.type.event() == EventKind.PERSIST)
+        && later.previous != earlier.id
+        && !oneActor;
+  }
+
+  /** Whether a slice must index such records, or remark on them. */
+  public static boolean isIndexed(RecordType type) {
+    return switch (markOf(type)) {
+      case WRITE, PLACED, AWAITED_WRITING, CONFIRMED, READ, READ_UNTRACED -> true;
+      default -> false;
+    };
+  }
+
+  /** The topic, persistence id or host. */
+  public @Nullable Object place() {
+    return value("place");
+  }
+
+  public int channel() {
+    return Channels.of(transport, place());
+  }
+
+  public WriteOutcome outcome() {
+    return OUTCOMES[Math.floorMod(number("outcome"), OUTCOMES.length)];
+  }
+
+  /** Of a placing: whether its write may lie at a position that nobody was told of. */
+  public boolean leavesExit() {
+    return outcome() != WriteOutcome.NEVER && (outcome() != WriteOutcome.ONCE || position == 0);
+  }
+
+  public long writeClock() {
+    return number("writeClock");
+  }
+
+  public long requestClock() {
+    return number("requestClock");
+  }
+
+  /** Of a read: whether its age shows that it was written before a time. */
+  public boolean wasWrittenBefore(long time) {
+    long writtenBy = JournalMark.writtenBy(record.clock, number("age"));
+    return writtenBy < record.clock && writtenBy < time;
+  }
+
+  /** Adds the keys by which a question may find it. */
+  public void addKeys(LongList keys) {
+    boolean read = isUnstampedRead(record);
+    if (position != 0 && (read || mark == Mark.PLACED || mark == Mark.CONFIRMED)) {
+      keys.add(positionKey(position));
+    }
+    if (mark == Mark.CONFIRMED) {
+      keys.add(outcomeKey(record.previous));
+    } else if (mark == Mark.PLACED) {
+      keys.add(outcomeKey(record.cause));
+    }
+    if (read && transport != Transport.JOURNAL) {
+      keys.add(readsKey(transport));
+    } else if (mark == Mark.PLACED
+        ? leavesExit()
+        : mark == Mark.WRITE && transport != Transport.KAFKA) {
+      keys.add(exitsKey(transport));
+    }
+  }
+
+  /** Finds the reads of a position, and the placings and confirmations of its writes. */
+  public static long positionKey(long position) {
+    return Keys.combine(position, 1);
+  }
+
+  /** Finds the placing of a write, or the confirmation after a {@code persists}. */
+  public static long outcomeKey(long record) {
+    return Keys.combine(Keys.code(record), 2);
+  }
+
+  /** Finds all reads that a write to this transport may fit. */
+  public static long readsKey(Transport transport) {
+    return Keys.combine(Keys.code(Channels.of(transport, null)), 3);
+  }
+
+  /** Finds all exits that a read may fit. For Kafka, it finds their placings. */
+  public static long exitsKey(Transport transport) {
+    return Keys.combine(Keys.code(Channels.of(transport, null)), 4);
+  }
+
+  public long number(String field) {
+    return value(field) instanceof Long number ? number : 0;
+  }
+
+  private long code(String field) {
+    Object value = value(field);
+    long code = Keys.code(value);
+    return value == null || code == Keys.code(0) || code == Keys.UNREADABLE ? 0 : code;
+  }
+
+  private @Nullable Object value(String field) {
+    int at = record.type.fields().indexOf(field);
+    return at < 0 ? null : values[at + 1];
+  }
+}
