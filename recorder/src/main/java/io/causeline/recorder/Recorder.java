@@ -28,6 +28,9 @@ public final class Recorder implements AutoCloseable {
   private final AtomicReferenceArray<@Nullable ActorState> threads =
       new AtomicReferenceArray<>(512);
 
+  private final ActorState framework =
+      new ActorState(null, "(framework)", Catalog.THREAD, () -> "");
+
   /** The side of a recorder that the sender provides. */
   interface Lifecycle {
     default void beginConnecting() {}
@@ -183,6 +186,23 @@ public final class Recorder implements AutoCloseable {
     ActorState actor = context.actor();
     if (actor != null && scribe.watches(actor, event, message)) {
       scribe.note(context, entered(context), actor, event, message);
+    }
+  }
+
+  /**
+   * Owns up to an event if it is never recorded and a rule names it; see {@link UnrecordedEvents}.
+   * Does not change what the thread is doing.
+   */
+  public void omit(Context context, @Nullable ActorState actor, EventKind event, Class<?> type) {
+    ActorState whose = actor == null ? framework : actor;
+    if (scribe.watchesOmitted(framework, whose, event, type)) {
+      context.push();
+      try {
+        enterThread(context, framework);
+        scribe.omit(context, context.current(), whose, event, type);
+      } finally {
+        context.pop();
+      }
     }
   }
 

@@ -27,6 +27,8 @@ final class RoleReader {
   /** For a record that has no message and that no rule can name. */
   final Reading bare;
 
+  final UnrecordedEvents unrecorded = new UnrecordedEvents(this);
+
   private final ClassTable<Reading> sends = new ClassTable<>();
   private final ClassTable<Reading> receives = new ClassTable<>();
   private final ClassTable<Reading> deadLetters = new ClassTable<>();
@@ -191,8 +193,7 @@ final class RoleReader {
     return captures(event, type, false);
   }
 
-  private List<CapturePlan.Capture> captures(
-      EventKind event, @Nullable Class<?> type, boolean ofAnyClass) {
+  List<CapturePlan.Capture> captures(EventKind event, @Nullable Class<?> type, boolean ofAnyClass) {
     List<String> kinds = ofAnyClass ? possibleKinds(role, catalog.plan) : role.kinds();
     List<CapturePlan.Capture> fitting = new ArrayList<>();
     for (CapturePlan.Capture capture : catalog.plan.captures()) {

@@ -225,6 +225,25 @@ final class Scribe {
     }
   }
 
+  /** Whether a rule names an event that is never recorded. */
+  boolean watchesOmitted(ActorState standIn, ActorState actor, EventKind event, Class<?> type) {
+    Recording current = recording;
+    return current != null
+        && current.catalog().readerOf(actor).unrecorded.reading(standIn, event, type).watched();
+  }
+
+  /** Says that such an event has happened, by a root of the activity's stand-in. */
+  void omit(Context context, Activity activity, ActorState actor, EventKind event, Class<?> type) {
+    Recording current = recordingOrMiss();
+    if (current != null) {
+      ActorState standIn = Objects.requireNonNull(activity.actor);
+      Reading reading = current.catalog().readerOf(actor).unrecorded.reading(standIn, event, type);
+      if (reading.watched()) {
+        writeWithin(current, context, activity, RecordKind.ROOT, reading, type);
+      }
+    }
+  }
+
   /** Records a journal's mark. With no rules, nobody has said whether its code may leave. */
   void mark(Context context, Activity activity, JournalMark mark, JournalState state) {
     Recording current = recordingOrMiss();

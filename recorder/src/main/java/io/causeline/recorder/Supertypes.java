@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.TypeNames;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ public final class Supertypes {
     Set<Class<?>> found = new LinkedHashSet<>();
     collect(type, found);
     return found;
+  }
+
+  public static List<String> namesOf(Class<?> type) {
+    return of(type).stream().map(Class::getName).toList();
   }
 
   /** The binary name by which rules know a class. */

@@ -18,6 +18,7 @@ import io.causeline.rules.syntax.RulesParser.NegatedContext;
 import io.causeline.rules.syntax.RulesParser.PatternContext;
 import io.causeline.rules.syntax.RulesParser.RuleBlockContext;
 import io.causeline.rules.syntax.RulesParser.SumContext;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassInfo;
 import java.util.ArrayList;
@@ -134,8 +135,7 @@ public final class ClasspathCheck {
   private Map<String, Holds> pattern(PatternContext pattern, Map<String, Holds> earlier) {
     Map<String, Holds> variables = new HashMap<>(earlier);
     if (pattern.message() != null) {
-      List<ClassInfo> instances =
-          instances(pattern.message(), pattern.verb.getText().equals("persists"));
+      List<ClassInfo> instances = instances(pattern.message(), PatternCompiler.kind(pattern.verb));
       for (FieldContext field : pattern.message().field()) {
         if (isOfAnotherVersion(field.fieldPath(), pattern, instances)) {
           warn(
@@ -199,14 +199,14 @@ public final class ClasspathCheck {
     }
   }
 
-  private List<ClassInfo> instances(MessageContext message, boolean persisted) {
+  private List<ClassInfo> instances(MessageContext message, EventKind event) {
     String type = PatternCompiler.typeName(message.type().getText());
     requireClass(message, type);
     boolean ofJdk = ClassIndex.inJdk("java.lang." + type) != null && messages.isNotOwn(type);
     List<ClassInfo> instances = ofJdk ? List.of() : classes.instancesOf(type);
-    if (!instances.isEmpty() && !persisted) {
-      messages.obstacle(type).ifPresent(cause -> source.problem(message, cause));
-      if (messages.isInternal(type)) {
+    if (!instances.isEmpty()) {
+      messages.obstacle(type, event).ifPresent(cause -> source.problem(message, cause));
+      if (event != EventKind.PERSIST && messages.isInternal(type)) {
         String found = PatternCompiler.typeName(instances.get(0).getName());
         warn(message, "'" + type + "' is no class of the application's; it matches " + found);
       }

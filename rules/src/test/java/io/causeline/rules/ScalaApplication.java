@@ -46,7 +46,7 @@ final class ScalaApplication {
             .filter(
                 jar ->
                     jar.matches(
-                        ".*(scala3?-library|pekko-(actor|cluster)|protobuf-java|scalapb-r).*"))
+                        ".*(scala3?-library|pekko-(actor|cluster|persist)|protobuf-java|scalapb-r).*"))
             .collect(Collectors.joining(File.pathSeparator));
     classes = new ClassIndex(folder + File.pathSeparator + libraries);
     ClassLoader loader = new URLClassLoader(new URL[] {folder.toUri().toURL()});

@@ -166,6 +166,17 @@ class ScalaApplicationTest {
           any sends protobuf.Field(kind: "TYPE_BOL")  | did you mean 'TYPE_BOOL'?
           any sends StatusReply.Success               | rules see the message inside it
           any sends ShardingEnvelope                  | rules see the message inside it
+          any receives Broadcast                      | rules see the message inside it
+          any persists Tagged                         | rules see the event inside it
+          any receives SaveSnapshotSuccess            | tells an actor is no step
+          any leaves DeleteMessagesFailure unhandled  | tells an actor is no step
+          any sends SaveSnapshotFailure               | is no send
+          any receives RecoveryCompleted              | never matches
+          any receives PostStop                       | a signal is no message
+          any receives ChildFailed                    | a signal is no message
+          any receives PoisonPill                     | name its send
+          dead letter PoisonPill                      | count as dead letters
+          any sends DeadLetter                        | write 'dead letter Type'
           any sends CheckedOut                        | is a persisted event
           any sends Cart.Event                        | is a persisted event
           Dock sends Order                            | its actors have the kind 'Standard'
@@ -187,6 +198,10 @@ class ScalaApplicationTest {
         "Crane sends String",
         "Working sends Object",
         "Clerk sends Terminated",
+        "Clerk receives Terminated",
+        "Clerk sends PoisonPill",
+        "Clerk receives StatusReply.Error",
+        "dead letter pekko.Done",
         "Cart sends Record(truck.plate: p)",
         "Basket starts",
         "any sends Overload(id: i)",

@@ -49,6 +49,14 @@ public record Shape(
     return type + "?";
   }
 
+  /**
+   * How {@link #types} has a name whose event is {@link Unrecorded}. The record then only says that
+   * such an event happened, to some actor, and the shape's name is the cause.
+   */
+  public static String unrecorded(String type) {
+    return type + "!";
+  }
+
   public static Shape builtIn(String name) {
     return new Shape("(" + name + ")", List.of(), List.of(), 0);
   }

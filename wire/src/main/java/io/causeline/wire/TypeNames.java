@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -8,6 +9,8 @@ import java.util.regex.Pattern;
 public final class TypeNames {
   /** How Scala spells a failed reply, which has no class of its own. */
   public static final String FAILED_REPLY = "StatusReply.Error";
+
+  public static final List<String> ROOTS = List.of("org.apache.pekko.", "akka.");
 
   /** Supertypes that a compiler or a generator adds. An application's class may share the name. */
   private static final Pattern ADDED =
@@ -55,9 +58,17 @@ public final class TypeNames {
 
   /** Whether the class is Pekko's or Akka's, or belongs to Scala or Java. */
   public static boolean isFrameworks(String binaryName) {
-    return binaryName.startsWith("org.apache.pekko.")
-        || binaryName.startsWith("akka.")
-        || isPlatforms(binaryName);
+    return !belowRoot(binaryName).isEmpty() || isPlatforms(binaryName);
+  }
+
+  /** The name below Pekko's or Akka's root package; empty if the class is not theirs. */
+  public static String belowRoot(String binaryName) {
+    for (String root : ROOTS) {
+      if (binaryName.startsWith(root)) {
+        return binaryName.substring(root.length());
+      }
+    }
+    return "";
   }
 
   public static boolean isPlatforms(String binaryName) {

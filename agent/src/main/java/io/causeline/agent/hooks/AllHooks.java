@@ -10,6 +10,7 @@ public final class AllHooks {
       sitesIn(
           SystemHooks.class,
           LifecycleHooks.class,
+          SignalHooks.class,
           AbsenceHooks.class,
           ClusterHooks.class,
           MessageHooks.class,

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
@@ -344,6 +345,7 @@ public final class Activation {
         || (kind == Kind.RECEIVE_TIMEOUT && cell().typed)) {
       owed = Owed.STEP_IF_DELIVERED;
     } else {
+      Omissions.note(frame, EventKind.RECEIVE, message);
       beginStep(payload == null ? Messages.unwrap(message) : payload, message);
     }
   }
@@ -352,6 +354,7 @@ public final class Activation {
   @DontInline
   private void beginInternal(Object actorCell, Object message) {
     enterForMessage();
+    Omissions.told(message.getClass());
     LateWrites.arrive(message);
     JournalPlace journal = cell().journal;
     if (journal != null && owed == Owed.NOTHING && journal.read(message)) {

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class DeadLetters {
     Frame sending = Frames.current().top();
     Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
+    Omissions.note(frame, EventKind.DEAD_LETTER, lost);
     LateWrites.arrive(lost);
     Object recipient =
         Framework.nameOf(message.getClass()).equals("actor.DeadLetter")

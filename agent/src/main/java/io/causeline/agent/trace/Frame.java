@@ -6,6 +6,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -380,6 +381,9 @@ public final class Frame extends Slot {
 
   @DontInline
   private void sendWrapped(Object message, Kind kind, Slot out) {
+    if ((kind == Kind.WRAPPER || kind == Kind.UNDELIVERED) && isRecorded()) {
+      Omissions.note(this, EventKind.SEND, message);
+    }
     Object content = Messages.unwrap(message);
     Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;
     if (timed != null) {
@@ -445,7 +449,8 @@ public final class Frame extends Slot {
 
   /** Whether the application sends one of the framework's own classes, such as {@code Done}. */
   private boolean sendsCommon(Object content) {
-    return Messages.isCommon(content) && continuation.isApplications();
+    return (Messages.isCommon(content) || Messages.isPillOrKill(content))
+        && continuation.isApplications();
   }
 
   /** Records whatever must come before the frame's next send or wait. */

@@ -1,11 +1,10 @@
 package io.causeline.agent.trace;
 
+import io.causeline.wire.TypeNames;
 import java.util.List;
 
 /** Names that hold for both Pekko and Akka, which differ only in their root package. */
 public final class Framework {
-  private static final List<String> ROOTS = List.of("org.apache.pekko.", "akka.");
-
   /** Hooks name the classes of other libraries in full. No package of the framework begins so. */
   private static final List<String> LIBRARIES =
       List.of("org.", "jdk.", "io.grpc.", "play.", "sun.", "com.google.");
@@ -36,7 +35,7 @@ public final class Framework {
   public static List<String> qualify(String name) {
     return isPlatform(name) || startsWithAny(name, LIBRARIES)
         ? List.of(name)
-        : ROOTS.stream().map(root -> root + name).toList();
+        : TypeNames.ROOTS.stream().map(root -> root + name).toList();
   }
 
   /** Whether the class extends or implements the framework's type of this name. */
@@ -63,11 +62,6 @@ public final class Framework {
 
   /** As {@link #nameOf}, for a class that is known only by its name. */
   static String belowRoot(String name) {
-    for (String root : ROOTS) {
-      if (name.startsWith(root)) {
-        return name.substring(root.length());
-      }
-    }
-    return name.startsWith(PROBE) ? name : "";
+    return name.startsWith(PROBE) ? name : TypeNames.belowRoot(name);
   }
 }

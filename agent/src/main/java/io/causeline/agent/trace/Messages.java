@@ -1,6 +1,9 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Supertypes;
+import io.causeline.wire.TypeNames;
+import io.causeline.wire.Unrecorded;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
@@ -38,72 +41,10 @@ public final class Messages {
           Map.entry("actor.typed.internal.AdaptMessage", Kind.ADAPTER),
           Map.entry("actor.Terminated", Kind.TERMINATED),
           Map.entry("actor.ReceiveTimeout$", Kind.RECEIVE_TIMEOUT),
-          Map.entry("actor.ActorSelectionMessage", Kind.SELECTION),
-          Map.entry("actor.DeadLetter", Kind.UNDELIVERED),
-          Map.entry("actor.Dropped", Kind.UNDELIVERED),
-          Map.entry("actor.SuppressedDeadLetter", Kind.UNDELIVERED));
+          Map.entry("actor.ActorSelectionMessage", Kind.SELECTION));
 
-  private static final List<String> TIMERS =
-      List.of(
-          "actor.TimerSchedulerImpl$",
-          "actor.typed.internal.TimerSchedulerImpl$",
-          "actor.FSM$Timer",
-          "actor.FSM$TimeoutMarker",
-          "persistence.fsm.PersistentFSM$Timer",
-          "persistence.fsm.PersistentFSM$TimeoutMarker");
-
-  /** Wrappers that the framework does not mark as a {@code WrappedMessage}. */
-  private static final Set<String> WRAPPERS =
-      Set.of(
-          "pattern.StatusReply",
-          "actor.Status$Success",
-          "actor.typed.internal.AdaptWithRegisteredMessageAdapter",
-          "actor.typed.internal.pubsub.TopicImpl$Publish",
-          "actor.typed.internal.pubsub.TopicImpl$MessagePublished",
-          "actor.typed.eventstream.EventStream$Publish",
-          "cluster.pubsub.DistributedPubSubMediator$Internal$SendToOneSubscriber",
-          "cluster.client.ClusterClient$Send",
-          "cluster.client.ClusterClient$SendToAll",
-          "cluster.client.ClusterClient$Publish",
-          "persistence.typed.internal.InternalProtocol$IncomingCommand",
-          "persistence.typed.state.internal.InternalProtocol$IncomingCommand",
-          "remote.artery.ReusableOutboundEnvelope");
-
-  private static final List<String> INTERNAL =
-      List.of(
-          "persistence.",
-          "dispatch.sysmsg.",
-          "actor.PoisonPill$",
-          "actor.Kill$",
-          "actor.Identify",
-          "actor.AddressTerminated",
-          "actor.typed.internal.PoisonPill",
-          "actor.typed.internal.RestartSupervisor$",
-          "actor.typed.internal.adapter.GuardianStartupBehavior$");
-
-  /** What persistence has for the application, and is no reply of a journal's. */
-  private static final List<String> NOT_INTERNAL =
-      List.of(
-          "persistence.query.",
-          "persistence.fsm.",
-          "persistence.AtLeastOnceDelivery$UnconfirmedWarning",
-          "persistence.typed.internal.PublishedEventImpl");
-
-  /** What the framework sends to its own relays and streams from inside an application's actor. */
-  private static final List<String> PLUMBING =
-      List.of(
-          "persistence.",
-          "actor.typed.internal.RestartSupervisor$",
-          "stream.impl.",
-          "actor.UnhandledMessage");
-
-  private static final List<String> SENT_BY_APPLICATIONS =
-      List.of(
-          "persistence.query.", "persistence.fsm.", "persistence.AtLeastOnceDelivery$Unconfirmed");
-
-  /** The framework's classes that applications send as their own messages. */
-  private static final List<String> COMMON =
-      List.of("Done$", "NotUsed$", "pattern.StatusReply", "actor.Status$");
+  /** An application may send these from any thread, which is then a root. */
+  private static final Set<String> STOPS = Set.of("actor.PoisonPill$", "actor.Kill$");
 
   private static final Set<String> SUPERVISION =
       Set.of("dispatch.sysmsg.Failed", "dispatch.sysmsg.Recreate", "dispatch.sysmsg.Resume");
@@ -180,6 +121,10 @@ public final class Messages {
     return TYPES.get(message.getClass()).common();
   }
 
+  static boolean isPillOrKill(Object message) {
+    return STOPS.contains(Framework.nameOf(message.getClass()));
+  }
+
   /** Whether one of the framework's services answers this at once. */
   static boolean isRequest(Object message) {
     return TYPES.get(message.getClass()).request();
@@ -236,7 +181,7 @@ public final class Messages {
     return type.getName().equals("scala.util.Success");
   }
 
-  private static Kind classify(Class<?> type) {
+  private static Kind classify(Class<?> type, List<String> ancestry) {
     if (type == BuiltIn.class) {
       return Kind.FRAMEWORK;
     }
@@ -246,16 +191,16 @@ public final class Messages {
       return Kind.APPLICATION;
     } else if (named != null) {
       return named;
-    } else if (Framework.startsWithAny(name, TIMERS)) {
+    } else if (Unrecorded.UNDELIVERED.has(ancestry)) {
+      return Kind.UNDELIVERED;
+    } else if (Unrecorded.TIMER.has(ancestry)) {
       return Kind.TIMER;
-    } else if (name.startsWith("event.Logging$")) {
+    } else if (Unrecorded.LOG.has(ancestry)) {
       return Kind.LOG;
-    } else if (WRAPPERS.contains(name)
-        || (Framework.isA(type, "actor.WrappedMessage")
-            && !Framework.isA(type, "actor.AllDeadLetters"))) {
+    } else if (Unrecorded.WRAPPER.has(ancestry)) {
       return Kind.WRAPPER;
     }
-    return Framework.startsWithAny(name, INTERNAL) && !Framework.startsWithAny(name, NOT_INTERNAL)
+    return Unrecorded.JOURNAL_REPLY.has(ancestry) || Unrecorded.CONTROL.has(ancestry)
         ? Kind.INTERNAL
         : Kind.FRAMEWORK;
   }
@@ -271,7 +216,8 @@ public final class Messages {
   }
 
   private static Type typeOf(Class<?> type) {
-    Kind kind = classify(type);
+    List<String> ancestry = Supertypes.namesOf(type);
+    Kind kind = classify(type, ancestry);
     boolean holds =
         switch (kind) {
           case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
@@ -285,8 +231,8 @@ public final class Messages {
         kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
         Conduct.isRequest(type),
         Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type),
-        Framework.startsWithAny(Framework.nameOf(type), COMMON),
-        Framework.startsWithAny(Framework.nameOf(type), PLUMBING)
-            && !Framework.startsWithAny(Framework.nameOf(type), SENT_BY_APPLICATIONS));
+        !TypeNames.belowRoot(type.getName()).isEmpty()
+            && !Unrecorded.FRAMEWORKS_LETTER.has(ancestry),
+        Unrecorded.OWN_TRAFFIC.has(ancestry));
   }
 }

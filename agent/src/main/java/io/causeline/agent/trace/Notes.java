@@ -70,6 +70,9 @@ public final class Notes {
   public static void unhandled(@Nullable Object message) {
     Frame frame = Frames.current().top();
     Activation activation = frame.activation();
+    if (activation != null && message != null) {
+      Omissions.note(frame, EventKind.UNHANDLED, message);
+    }
     if (activation != null
         && activation.isInStep()
         && frame.payload != null
@@ -93,6 +96,7 @@ public final class Notes {
   }
 
   private static void note(Frame frame, EventKind event, Object message) {
+    Omissions.note(frame, event, message);
     frame.open();
     Node.recorder().note(frame.context, event, untagged(message));
   }

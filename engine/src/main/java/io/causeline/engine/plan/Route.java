@@ -31,6 +31,9 @@ public final class Route {
 
   private final RecordType type;
 
+  /** Whether the records only say that such an event happened, in no order and under no key. */
+  private final boolean unrecorded;
+
   /** For each term: its place among a record's values, of which the actor's id is the first. */
   private final int[] places;
 
@@ -54,15 +57,16 @@ public final class Route {
     this.type = type;
     List<Term> terms = new ArrayList<>();
     IntArrayList termPlaces = new IntArrayList();
+    unrecorded = isUnrecorded(pattern, type.shape);
     if (pattern.actor().id() != null) {
       terms.add(pattern.actor().id());
-      termPlaces.add(hidesId(type.role, pattern.actor()) ? -1 : 0);
+      termPlaces.add(unrecorded || hidesId(type.role, pattern.actor()) ? -1 : 0);
     } else if (pattern.actor().kind() != null && type.role.mayActForAnother()) {
       // The kind is then one more term, which cannot be read.
       terms.add(new Term.Literal(null));
       termPlaces.add(-1);
     }
-    if (isInDoubt(pattern, type.shape)) {
+    if (unrecorded || isInDoubt(pattern, type.shape)) {
       // So is the message's type.
       terms.add(new Term.Literal(null));
       termPlaces.add(-1);
@@ -104,6 +108,9 @@ public final class Route {
   static boolean fits(Slot slot, Pattern pattern, RecordType type) {
     Role role = type.role;
     Shape shape = type.shape;
+    if (shape != null && isUnrecorded(pattern, shape)) {
+      return pattern.kind() == type.event() && shape.planVersion() >= slot.since;
+    }
     String kind = pattern.actor().kind();
     boolean actorFits =
         role.planVersion() >= slot.since
@@ -117,6 +124,12 @@ public final class Route {
                 && shape.planVersion() >= slot.since
                 && (shape.types().contains(pattern.type()) || isInDoubt(pattern, shape)));
     return pattern.kind() == type.event() && !type.repeatsStart() && actorFits && messageFits;
+  }
+
+  private static boolean isUnrecorded(Pattern pattern, @Nullable Shape shape) {
+    return pattern.type() != null
+        && shape != null
+        && shape.types().contains(Shape.unrecorded(pattern.type()));
   }
 
   private static boolean isInDoubt(Pattern pattern, @Nullable Shape shape) {
@@ -195,7 +208,7 @@ public final class Route {
         return false;
       }
     }
-    return true;
+    return !unrecorded;
   }
 
   /** The key's values, of which some may be unreadable. */
@@ -217,7 +230,12 @@ public final class Route {
 
   /** Says why {@link #bind} could not tell. */
   public String problem(@Nullable Object[] values) {
-    if (isInDoubt(pattern, type.shape)) {
+    if (unrecorded) {
+      return "`"
+          + pattern.text()
+          + "` is not recorded: "
+          + Objects.requireNonNull(type.shape).name();
+    } else if (isInDoubt(pattern, type.shape)) {
       return "`"
           + pattern.type()
           + "` may mean the framework's class or the application's, so write its package";

@@ -27,6 +27,14 @@ class RouteTest {
     assertThat(route(Shape.inDoubt("Done"), 8).bind(VALUES, Route.unbound(0))).isEqualTo(Answer.NO);
   }
 
+  @Test
+  void anUnrecordedEventIsUnderNoKeyEvenIfTheKeyIsEmpty() throws RuleException {
+    Route omitted = route(Shape.unrecorded("Done"), 7);
+    assertThat(omitted.bind(VALUES, Route.unbound(0))).isEqualTo(Answer.UNKNOWN);
+    assertThat(omitted.hasKey(Route.unbound(0))).isFalse();
+    assertThat(omitted.problem(VALUES)).contains("is not recorded");
+  }
+
   private static Route route(String type, int wantedId) throws RuleException {
     String text = "rule r { never any sends Done(id: %d) }".formatted(wantedId);
     Plan plan = new Plan();

@@ -130,17 +130,7 @@ public final class ClassIndex implements AutoCloseable {
   }
 
   static boolean isApplication(ClassInfo type) {
-    return belowRoot(type.getName()).isEmpty() && !type.getName().startsWith("scala.");
-  }
-
-  /** The name below Pekko's or Akka's root package; empty if the class is not theirs. */
-  static String belowRoot(String binaryName) {
-    for (String root : List.of("org.apache.pekko.", "akka.")) {
-      if (binaryName.startsWith(root)) {
-        return binaryName.substring(root.length());
-      }
-    }
-    return "";
+    return TypeNames.belowRoot(type.getName()).isEmpty() && !type.getName().startsWith("scala.");
   }
 
   /** The class and its ancestors, which are known by name even if they are not on the classpath. */

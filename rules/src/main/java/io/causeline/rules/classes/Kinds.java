@@ -103,7 +103,7 @@ public final class Kinds {
             body ->
                 body.calls().stream()
                     .filter(call -> call.owner().contains(inPackage))
-                    .map(call -> ClassIndex.belowRoot(call.owner()))
+                    .map(call -> TypeNames.belowRoot(call.owner()))
                     .anyMatch(name -> !name.isEmpty() && wanted.matcher(name).matches()))
         .toList();
   }
@@ -129,7 +129,7 @@ public final class Kinds {
     return madeAsItself
         && (unseenParent
             || ClassIndex.supertypes(type)
-                .anyMatch(name -> ACTOR_CLASS.matcher(ClassIndex.belowRoot(name)).matches()));
+                .anyMatch(name -> ACTOR_CLASS.matcher(TypeNames.belowRoot(name)).matches()));
   }
 
   private boolean writesBehavior(ClassInfo type) {
@@ -175,7 +175,7 @@ public final class Kinds {
 
   /** Whether the framework makes a behavior of the caller's function. */
   private static boolean isFactory(Call call) {
-    return !ClassIndex.belowRoot(call.owner()).isEmpty()
+    return !TypeNames.belowRoot(call.owner()).isEmpty()
         && givesBehavior(call)
         && TAKES_FUNCTION.matcher(call.descriptor()).matches();
   }
@@ -185,7 +185,7 @@ public final class Kinds {
     String parameters = call.descriptor().substring(0, call.descriptor().indexOf(')'));
     return givesBehavior(call)
         && !TypeNames.simpleName(call.owner()).equals(ClassIndex.simpleName(caller))
-        && ClassIndex.belowRoot(call.owner()).isEmpty()
+        && TypeNames.belowRoot(call.owner()).isEmpty()
         && (parameters.contains("Behavior;") || TAKES_FUNCTION.matcher(call.descriptor()).matches())
         && bodyOf(call)
             .filter(

@@ -1,9 +1,11 @@
 package io.causeline.rules.classes;
 
+import io.causeline.wire.EventKind;
+import io.causeline.wire.TypeNames;
+import io.causeline.wire.Unrecorded;
 import io.github.classgraph.ClassInfo;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -11,27 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows the classes that exist, but that no rule ever sees as a message. */
 public final class MessageTypes {
-  private static final String INSIDE = "rules see the message inside it, so name that";
-
-  private static final Map<String, String> UNSEEN =
-      Map.of(
-          "pattern.StatusReply$Success$",
-          INSIDE,
-          "pattern.StatusReply$ErrorMessage",
-          "write 'StatusReply.Error(message: m)'",
-          "actor.Status$Success",
-          INSIDE,
-          "cluster.sharding.typed.ShardingEnvelope",
-          INSIDE,
-          "actor.typed.eventstream.EventStream$Publish",
-          INSIDE,
-          "actor.DeadLetter",
-          "write 'dead letter Type'",
-          "actor.typed.PostStop",
-          "a signal is no message; write 'stops'",
-          "actor.typed.PreRestart",
-          "a signal is no message; write 'fails'");
-
   /** The framework's types whose first argument is something that is sent. */
   private static final String CARRIERS =
       ".*[.$](ActorRef|RecipientRef|EntityRef|Behavior|AbstractBehavior|ActorContext|StatusReply"
@@ -46,16 +27,16 @@ public final class MessageTypes {
     this.classes = classes;
   }
 
-  /** Why this name matches no message; empty if it may. */
-  public Optional<String> obstacle(String written) {
+  /** Why this name matches no such event; empty if it may. */
+  public Optional<String> obstacle(String written, EventKind event) {
     List<ClassInfo> instances = classes.instancesOf(written);
     List<ClassInfo> named = classes.named(written);
-    Optional<String> unseen =
-        named.stream()
-            .flatMap(type -> Stream.ofNullable(UNSEEN.get(ClassIndex.belowRoot(type.getName()))))
-            .findFirst();
-    if (unseen.isPresent()) {
-      return Optional.of("'" + written + "' never matches: " + unseen.get());
+    List<ClassInfo> likely = instances.stream().filter(MessageTypes::isLikelyMeant).toList();
+    Unrecorded unseen = unrecorded(likely.isEmpty() ? instances : likely, event);
+    if (unseen != null) {
+      return Optional.of("'" + written + "' never matches: " + unseen.cause);
+    } else if (event == EventKind.PERSIST) {
+      return Optional.empty();
     } else if (instances.stream().allMatch(MessageTypes::isExtractor)) {
       return Optional.of("'" + written + "' is an extractor, and no message has it as its class");
     }
@@ -77,10 +58,31 @@ public final class MessageTypes {
   public boolean isInternal(String written) {
     return !written.contains(".")
         && classes.named(written).stream()
-            .map(type -> ClassIndex.belowRoot(type.getName()))
+            .map(type -> TypeNames.belowRoot(type.getName()))
             .allMatch(
                 name ->
                     !name.isEmpty() && !name.matches("(actor\\.(typed\\.)?|pattern\\.)?\\w+\\$?"));
+  }
+
+  /** Null if the event is recorded for any of these classes. */
+  private static @Nullable Unrecorded unrecorded(List<ClassInfo> instances, EventKind event) {
+    Unrecorded found = null;
+    for (ClassInfo type : instances) {
+      Unrecorded why = Unrecorded.of(event, ClassIndex.supertypes(type).toList());
+      if (why == null && !isExtractor(type)) {
+        return null;
+      }
+      found = found == null ? why : found;
+    }
+    return found;
+  }
+
+  /** The framework's best-known messages have namesakes deep inside it, as in its protobufs. */
+  private static boolean isLikelyMeant(ClassInfo type) {
+    return ClassIndex.isApplication(type)
+        || Unrecorded.WRAPPER.has(ClassIndex.supertypes(type).toList())
+        || TypeNames.belowRoot(type.getName())
+            .matches("((actor|pattern|persistence)\\.(typed\\.|Status\\$)?)?\\w+\\$?");
   }
 
   private static boolean isExtractor(ClassInfo type) {
@@ -101,7 +103,7 @@ public final class MessageTypes {
   }
 
   private void note(Type type) {
-    String name = ClassIndex.belowRoot(type.name());
+    String name = TypeNames.belowRoot(type.name());
     if (name.matches("persistence\\.typed\\.\\w+dsl\\.EventSourcedBehavior\\w*")) {
       sent.add(type.argument(0).name());
       persisted.add(type.argument(1).name());

@@ -1,0 +1,44 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Omissions;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Hook;
+import org.jspecify.annotations.Nullable;
+
+/** What the framework tells an actor by no mailbox. None of it is a step. */
+public final class SignalHooks {
+  private SignalHooks() {}
+
+  @Hook(in = "actor.typed.Behavior$", method = "interpretSignal")
+  public static final class Lifecycle {
+    @OnMethodEnter
+    public static void enter(@Argument(2) @Nullable Object signal) {
+      if (signal != null) {
+        Omissions.told(signal.getClass());
+      }
+    }
+  }
+
+  @Hook(
+      in = {
+        "persistence.typed.internal.BehaviorSetup",
+        "persistence.typed.state.internal.BehaviorSetup"
+      },
+      method = "onSignal")
+  public static final class TypedPersistence {
+    @OnMethodEnter
+    public static void enter(@Argument(1) @Nullable Object signal) {
+      Lifecycle.enter(signal);
+    }
+  }
+
+  /** A classic actor's recovery hands this function {@code SnapshotOffer} and its like. */
+  @Hook(in = "persistence.Eventsourced$$anon$2$$anonfun$1", method = "applyOrElse", optional = true)
+  public static final class ClassicRecovery {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object message) {
+      Lifecycle.enter(message);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.causeline.recorder;
+
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Shape;
+import io.causeline.wire.TypeNames;
+import io.causeline.wire.Unrecorded;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The {@link Unrecorded} events of one role that a rule names all the same. Each leaves a record in
+ * no order, which makes the monitors leave that rule unchecked at that time.
+ */
+final class UnrecordedEvents {
+  private final RoleReader role;
+  private final List<ClassTable<Reading>> byEvent =
+      Stream.generate(ClassTable<Reading>::new).limit(EventKind.values().length).toList();
+
+  UnrecordedEvents(RoleReader role) {
+    this.role = role;
+  }
+
+  /** How the stand-in records such an event. It is watched only if a rule names the event. */
+  Reading reading(ActorState standIn, EventKind event, Class<?> type) {
+    ClassTable<Reading> table = byEvent.get(event.ordinal());
+    Reading known = table.get(type);
+    return known != null ? known : table.put(type, learn(standIn, event, type));
+  }
+
+  @DontInline
+  private Reading learn(ActorState standIn, EventKind event, Class<?> type) {
+    List<String> ancestry = Supertypes.namesOf(type);
+    Unrecorded why = Unrecorded.of(event, ancestry);
+    if (why == null) {
+      return role.bare;
+    }
+    List<String> types =
+        role.captures(event, null, role.kindOpen).stream()
+            .filter(capture -> names(capture, type, ancestry))
+            .map(capture -> Shape.unrecorded(String.valueOf(capture.type())))
+            .distinct()
+            .toList();
+    Shape shape = new Shape(why.cause, types, List.of(), role.catalog.plan.version());
+    return types.isEmpty()
+        ? role.bare
+        : Reading.withoutFields(role.catalog.readerOf(standIn), true, shape.standingFor(event));
+  }
+
+  /** A wide name such as {@code Object} means only what is recorded. */
+  private boolean names(CapturePlan.Capture capture, Class<?> type, List<String> ancestry) {
+    String written = capture.type();
+    // A typed actor's signal of that name is recorded as the classic message.
+    return written != null
+        && !written.equals("Terminated")
+        && ancestry.stream()
+            .filter(name -> name.equals(type.getName()) || name.endsWith("Signal"))
+            .anyMatch(name -> TypeNames.matches(written, name))
+        && capture.fields().stream().noneMatch(path -> new FieldPath(type, path).isAbsent())
+        && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
+  }
+}
