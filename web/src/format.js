@@ -46,7 +46,10 @@ export function values(named) {
 
 /** @param {string} text @param {number} most */
 export function clipped(text, most) {
-  return text.length <= most ? text : `${text.slice(0, Math.max(0, most - 1))}…`;
+  const characters = [...text];
+  return characters.length <= most
+    ? text
+    : `${characters.slice(0, Math.max(0, most - 1)).join("")}…`;
 }
 
 /** The event's actor, or what stands in for one. @param {ChainEvent} event */

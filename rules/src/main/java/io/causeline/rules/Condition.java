@@ -1,9 +1,11 @@
 package io.causeline.rules;
 
 import io.causeline.rules.Expression.Operator;
+import io.causeline.wire.Texts;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +99,11 @@ public record Condition(Expression expression) {
     if (left instanceof Number a && right instanceof Number b) {
       sign = compare(a, b);
     } else if (left instanceof String a && right instanceof String b) {
-      sign = a.compareTo(b);
+      OptionalInt known = Texts.compare(a, b);
+      if (known.isEmpty()) {
+        return FAILED;
+      }
+      sign = known.getAsInt();
     } else {
       return FAILED;
     }

@@ -24,6 +24,8 @@ class ConditionTest {
           not seven == 7 or true and false              | FALSE
           text == "abc" and text < "abd"                | TRUE
           text != seven and nothing == null             | TRUE
+          "b\\uD83D" != "b\\uD83E" and "b\\uD83D" > text | TRUE
+          "b\\uD83D" < "b\\uD83E"                       | ERROR
           text < seven                                  | ERROR
           text + 1 > 0                                  | ERROR
           nothing > 1                                   | ERROR

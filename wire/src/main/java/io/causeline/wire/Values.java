@@ -18,7 +18,7 @@ public final class Values {
   /** A field that is absent, threw, or holds something that is no plain value. */
   public static final Object UNREADABLE = Marker.UNREADABLE;
 
-  /** Longer text keeps its beginning and a hash of the whole, so that it still joins exactly. */
+  /** Longer text is abridged; see {@link Texts}. */
   public static final int TEXT_MAX = 256;
 
   private static final int DIGITS_MAX = 400;
@@ -96,11 +96,7 @@ public final class Values {
 
   private static Object ofText(String text) {
     Object value = numberOrText(text);
-    if (value instanceof String && text.length() > TEXT_MAX) {
-      int end = text.offsetByCodePoints(0, TEXT_MAX / 4);
-      return text.substring(0, end) + "…" + Long.toHexString(Keys.code(text));
-    }
-    return value;
+    return value instanceof String ? Texts.normalize(text) : value;
   }
 
   private static Object numberOrText(String text) {

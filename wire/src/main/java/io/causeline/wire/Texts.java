@@ -1,0 +1,66 @@
+package io.causeline.wire;
+
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The normal form of text. A text that is too long, or that UTF-8 cannot hold because it has half
+ * of a surrogate pair, is abridged to its beginning and a hash of the whole. So it still joins
+ * exactly, and every normal text can be sent, stored and shown as it is.
+ */
+public final class Texts {
+  private static final int CODE_POINTS_KEPT = Values.TEXT_MAX / 4;
+  private static final char REPLACEMENT = '\uFFFD';
+
+  /** Its first group is the part that is as it was. */
+  private static final Pattern ABRIDGED =
+      Pattern.compile(
+          "(?s)([^\uFFFD]{"
+              + CODE_POINTS_KEPT
+              + "}|[^\uFFFD]*(?=\uFFFD))(\uFFFD.*)?…[0-9a-f]{8,16}");
+
+  private Texts() {}
+
+  static String normalize(String text) {
+    return text.length() <= Values.TEXT_MAX && isWellFormed(text) ? text : abridge(text);
+  }
+
+  /** The sign of the order of two normal texts. Empty if it rests on what was left out. */
+  public static OptionalInt compare(String one, String other) {
+    int known = Math.min(knownLength(one), knownLength(other));
+    int sign = Integer.signum(one.compareTo(other));
+    return sign != 0 && one.regionMatches(0, other, 0, known)
+        ? OptionalInt.empty()
+        : OptionalInt.of(sign);
+  }
+
+  private static int knownLength(String text) {
+    Matcher abridged = text.indexOf('…') < 0 ? null : ABRIDGED.matcher(text);
+    return abridged != null && abridged.matches() ? abridged.end(1) : Integer.MAX_VALUE;
+  }
+
+  private static boolean isWellFormed(String text) {
+    for (int at = 0; at < text.length(); ) {
+      int point = text.codePointAt(at);
+      if (isHalf(point)) {
+        return false;
+      }
+      at += Character.charCount(point);
+    }
+    return true;
+  }
+
+  private static boolean isHalf(int point) {
+    return point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE;
+  }
+
+  private static String abridge(String text) {
+    StringBuilder kept = new StringBuilder();
+    for (int count = 0; count < CODE_POINTS_KEPT && kept.length() < text.length(); count++) {
+      int point = text.codePointAt(kept.length());
+      kept.appendCodePoint(isHalf(point) ? REPLACEMENT : point);
+    }
+    return kept.append('…').append(Long.toHexString(Keys.code(text))).toString();
+  }
+}
