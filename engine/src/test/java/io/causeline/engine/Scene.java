@@ -533,6 +533,20 @@ final class Scene {
       recorder.journal(own, JournalMark.WRITING, new JournalState(state, writer));
     }
 
+    /** Begins the next step of a stream's interpreter. */
+    Strand takes(Sent sent) {
+      now++;
+      recorder.step(
+          own, Objects.requireNonNull(own.actor()), sent.message(), sent.id(), sent.bits());
+      return this;
+    }
+
+    Strand pollsTheOutside() {
+      now++;
+      recorder.crossings().outside(own);
+      return this;
+    }
+
     Strand overruns() {
       now++;
       recorder.overrun(own, "pool");

@@ -20,6 +20,7 @@ import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +47,7 @@ public final class Chain {
   private final Set<Link> links = new LinkedHashSet<>();
   private final LongOpenHashSet explained = new LongOpenHashSet();
   private final Map<String, List<String>> recipients = new HashMap<>();
+  private final List<StreamRoots.Place> streams = new ArrayList<>();
   private boolean complete = true;
   private boolean lacksEvents;
   private long latestRoot;
@@ -104,10 +106,20 @@ public final class Chain {
 
   /**
    * The clock of the latest root among the causes that were added, or 0. One that waited is a root
-   * too. Where the causes were cut short, a root may lie just before the cut.
+   * too. Where the causes were cut short, a root may lie just before the cut. It throws while it
+   * waits for what lies behind a stream.
    */
   public long latestRoot() {
-    return latestRoot;
+    return streams.isEmpty()
+        ? latestRoot
+        : new StreamRoots(graph, clock).latestBehind(streams, latestRoot);
+  }
+
+  /** Where causes have left streams. {@link #latestRoot} then no longer looks behind those. */
+  List<StreamRoots.Place> takeStreams() {
+    List<StreamRoots.Place> taken = List.copyOf(streams);
+    streams.clear();
+    return taken;
   }
 
   public boolean isFull() {
@@ -292,6 +304,12 @@ public final class Chain {
       if (at == null ? !Stamp.isRecord(record) : at.type.hidesCauses()) {
         // An unknown past is never a root.
         complete = false;
+        if (at != null) {
+          long latest = from.kind() == RecordKind.SEND ? from.id : within;
+          streams.add(
+              new StreamRoots.Place(
+                  latest, from.clock, ofWait && CrossingRecord.isRead(from.type)));
+        }
         return;
       } else if (at == null) {
         lackBefore(last.clock);
