@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,12 @@ final class Scene {
     now++;
     east.agent.recorder().root(context, "gateway", message);
     return new Sent(message, context.stampId(), context.stampBits());
+  }
+
+  private Sent record(BiConsumer<Recorder, Context> crossing, Recorder recorder, Context in) {
+    now++;
+    crossing.accept(recorder, in);
+    return new Sent(crossing, in.stampId(), in.stampBits());
   }
 
   /** A handshake comes before the first message between two nodes. */
@@ -547,6 +554,10 @@ final class Scene {
       return this;
     }
 
+    Sent records(BiConsumer<Recorder, Context> crossing) {
+      return record(crossing, recorder, own);
+    }
+
     Strand overruns() {
       now++;
       recorder.overrun(own, "pool");
@@ -580,6 +591,10 @@ final class Scene {
     Sent sends(Object message) {
       agent.recorder().send(context, message);
       return new Sent(message, context.stampId(), context.stampBits());
+    }
+
+    Sent records(BiConsumer<Recorder, Context> crossing) {
+      return record(crossing, agent.recorder(), context);
     }
 
     Entity becomesPersistent(long identity) {

@@ -3,6 +3,7 @@ package io.causeline.engine.loss;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Outage;
@@ -13,6 +14,7 @@ import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
@@ -113,7 +115,7 @@ public final class Coverage {
 
   /** A crossing joins nodes that are not tied, so this takes no view. */
   public boolean anyNodeLacksRecords(long from, long to) {
-    return known.lostEvents.overlaps(from, to)
+    return anyNodeLostEvents(from, to, false)
         || known.lostSteps.overlaps(from, to)
         || known.skipped.overlaps(from, to);
   }
@@ -125,8 +127,19 @@ public final class Coverage {
 
   /** Whether any node may have lost an event; or, of {@code journals}, any that could query one. */
   public boolean anyNodeLostEvents(long from, long to, boolean journals) {
-    return known.lostEvents.overlaps(from, to)
-        && (!journals || known.lostEvents.overlaps(from, to, known.ableToPersist::contains));
+    if (known.lostEvents.overlaps(from, to)
+        && (!journals || known.lostEvents.overlaps(from, to, known.ableToPersist::contains))) {
+      return true;
+    }
+    // A JVM may have run and ended unheard in an outage.
+    return !known.outages.isEmpty()
+        && (!journals || known.crossings.wasRead(Channels.JOURNAL, 0, Long.MAX_VALUE))
+        && known.outages.stream().anyMatch(it -> !it.endsPeer() && it.overlaps(from, to));
+  }
+
+  /** Whether an open write's position or confirmation is worth waiting for. */
+  public boolean awaitsWrite(long record, long clock, long frontier) {
+    return clock > frontier - Timing.WRITE_AWAITED && !hasLost(Stamp.node(record), clock, frontier);
   }
 
   /** An idle node shows only later that it was behind the rules, when matches are open already. */

@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Channels;
@@ -76,7 +75,8 @@ final class Exits {
   Doubt doubtOf(CrossingRecord exit) {
     boolean awaited =
         exit.transport == Transport.KAFKA
-            && exit.record.clock > graph.moment.frontier() - Timing.WRITE_AWAITED
+            && graph.coverage.awaitsWrite(
+                exit.record.id, exit.record.clock, graph.moment.frontier())
             && positions.placingOf(exit) == null;
     return awaited ? Doubt.UNDECIDED : Doubt.CROSSING;
   }

@@ -141,7 +141,7 @@ public record Persisted(
       if (Stream.of(true, false)
           .flatMap(sure -> positions.readsOf(write, sure).stream())
           .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)) {
-        boolean awaited = write.record.clock > frontier - Timing.WRITE_AWAITED;
+        boolean awaited = graph.coverage.awaitsWrite(write.record.id, write.record.clock, frontier);
         doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
       }
     }

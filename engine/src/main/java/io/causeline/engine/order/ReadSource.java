@@ -63,6 +63,7 @@ public final class ReadSource {
     long by = read.record.clock + graph.skewSince(read.record.clock);
     graph.coverage.crossings().openWrites(read.channel(), 0, by, graph.moment.frontier()).stream()
         .filter(fits)
+        .filter(it -> graph.coverage.awaitsWrite(it.record(), it.clock(), graph.moment.frontier()))
         .forEach(open -> graph.noteUndecidedInChain(open.clock()));
   }
 }
