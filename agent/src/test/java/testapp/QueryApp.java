@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SubmissionPublisher;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.Props;
@@ -14,6 +15,7 @@ import org.apache.pekko.japi.function.Function;
 import org.apache.pekko.persistence.AbstractPersistentActor;
 import org.apache.pekko.persistence.AtomicWrite;
 import org.apache.pekko.persistence.PersistentRepr;
+import org.apache.pekko.persistence.mock.JdbcLikePlugin;
 import org.apache.pekko.persistence.query.EventEnvelope;
 import org.apache.pekko.persistence.query.Offset;
 import org.apache.pekko.persistence.typed.PersistenceId;
@@ -21,6 +23,7 @@ import org.apache.pekko.persistence.typed.javadsl.CommandHandler;
 import org.apache.pekko.persistence.typed.javadsl.EventHandler;
 import org.apache.pekko.persistence.typed.javadsl.EventSourcedBehavior;
 import org.apache.pekko.stream.javadsl.Source;
+import org.reactivestreams.FlowAdapters;
 import scala.concurrent.Future;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -49,10 +52,11 @@ public final class QueryApp {
           // The journal recovers nothing, so this is like a second journal with the same id.
           write(system, "twin", new Paid("twin"));
 
-          query(system, "read", QueryApp::envelope);
-          query(system, "copied", event -> copy(envelope(event)));
+          query(system, "read", JdbcLikePlugin::envelope);
+          query(system, "copied", event -> copy(JdbcLikePlugin.envelope(event)));
           query(system, "typed", event -> typed(event.persistenceId(), event));
           query(system, "row", event -> typed(new String(event.persistenceId()), event));
+          fetchInBatch(system);
           long version = ObjectStreamClass.lookup(EventEnvelope.class).getSerialVersionUID();
           System.out.println("serialVersionUID " + version);
         });
@@ -70,20 +74,27 @@ public final class QueryApp {
     for (PersistentRepr event : STORED) {
       envelopes.add(wrap.apply(event));
     }
-    Source.from(envelopes)
+    read(system, name, Source.from(envelopes));
+  }
+
+  /** The JDBC plugin gathers each batch of envelopes with a stream of its own. */
+  private static void fetchInBatch(ActorSystem system) {
+    var rows = new SubmissionPublisher<PersistentRepr>();
+    var batch = JdbcLikePlugin.fetch(FlowAdapters.toPublisher(rows), system);
+    while (!rows.hasSubscribers()) {
+      Thread.onSpinWait();
+    }
+    STORED.forEach(rows::submit);
+    rows.close();
+    read(system, "fetched", Source.completionStage(batch).mapConcat(all -> all));
+  }
+
+  private static void read(ActorSystem system, String name, Source<?, ?> envelopes) {
+    envelopes
         .zipWithIndex()
         .runForeach(pair -> Errand.run(system, name + " " + pair.second()), system)
         .thenRun(DONE::release);
     Errand.await(DONE, 1);
-  }
-
-  private static EventEnvelope envelope(PersistentRepr event) {
-    return new EventEnvelope(
-        Offset.noOffset(),
-        event.persistenceId(),
-        event.sequenceNr(),
-        event.payload(),
-        event.timestamp());
   }
 
   private static EventEnvelope copy(EventEnvelope of) {

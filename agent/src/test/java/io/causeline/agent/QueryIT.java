@@ -48,7 +48,7 @@ class QueryIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"read", "copied", "typed"})
+  @ValueSource(strings = {"read", "copied", "typed", "fetched"})
   void anEventIsReadWhenItsEnvelopeIsPushedAndNoSooner(String query) {
     List<Entry> writes = named("(writing)", records.all());
     // The fifth was rejected. The third and the last have one id and number, and two writers.
@@ -58,6 +58,7 @@ class QueryIT {
       List<Entry> before = run.before(query + " " + event);
       assertThat(named("(writing)", before)).isEqualTo(writes.subList(0, stored.get(event) + 1));
       assertThat(named("(read)", before)).hasSize(event + 1);
+      assertThat(named("(outside)", before)).isEmpty();
     }
   }
 

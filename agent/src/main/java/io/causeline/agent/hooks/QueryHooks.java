@@ -3,6 +3,7 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Element;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Interpreter;
 import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.Queries;
 import io.causeline.agent.weave.Advice.Argument;
@@ -85,8 +86,9 @@ public final class QueryHooks {
   @Hook(in = "stream.stage.GraphStageLogic", method = "push")
   public static final class PushEnvelope {
     @OnMethodEnter
-    public static void enter(@Argument(1) @Nullable Object element) {
-      if (queried) {
+    public static void enter(@Argument(0) Object outlet, @Argument(1) @Nullable Object element)
+        throws ReflectiveOperationException {
+      if (queried && element instanceof Holder && !Interpreter.isFetching(outlet)) {
         Element.handOver(element);
       }
     }

@@ -10,6 +10,7 @@ public final class Interpreter {
   private static final ClassFacts<Finder> FINDERS = ClassFacts.from(Interpreter::finderBeside);
 
   private boolean hasOutsideSource;
+  private boolean fetchesForPlugin;
   private long markedTurn;
   private @Nullable HttpConnection connection;
 
@@ -18,8 +19,18 @@ public final class Interpreter {
   /** Notes the stages of a stream that starts. Artery's run in no recorded actor. */
   public static void start(Holder interpreter, Object[] stages) {
     if (Frames.current().top().mode == Frame.Mode.ACTOR && StreamSources.anyIsOutside(stages)) {
-      of(interpreter).hasOutsideSource = true;
+      Interpreter started = of(interpreter);
+      started.fetchesForPlugin = StreamSources.fetchesForPlugin(stages);
+      started.hasOutsideSource = !started.fetchesForPlugin;
     }
+  }
+
+  /** Whether the running stream is a journal's plugin's own, and hands the application nothing. */
+  public static boolean isFetching(Object ofFramework) throws ReflectiveOperationException {
+    Holder running = running(ofFramework);
+    return running != null
+        && running.causelineHeld() instanceof Interpreter known
+        && known.fetchesForPlugin;
   }
 
   /** Notes that the stream is about to move its elements. */

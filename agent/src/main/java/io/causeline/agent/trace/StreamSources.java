@@ -68,6 +68,29 @@ final class StreamSources {
     return false;
   }
 
+  /** Whether a stream only gathers a batch for a journal's plugin, as the JDBC plugin's do. */
+  static boolean fetchesForPlugin(Object[] stages) {
+    return Stream.of(stages).anyMatch(stage -> nameOf(stage).startsWith("stream.impl.SeqStage"))
+        && Stream.of(stages).anyMatch(stage -> wasGiven(stage, "f", StreamSources::isPlugins))
+        && Stream.of(stages)
+            .noneMatch(stage -> wasGiven(stage, "f", StreamSources::isApplications));
+  }
+
+  private static boolean isPlugins(Object function) {
+    return nameOf(function).startsWith("persistence.") || wraps(function, StreamSources::isPlugins);
+  }
+
+  private static boolean isApplications(Object function) {
+    return Authors.isApplication(function) || wraps(function, StreamSources::isApplications);
+  }
+
+  /** An operator's method may put the function that it is given in a lambda of its own. */
+  private static boolean wraps(Object function, Predicate<Object> test) {
+    return function.getClass().isHidden()
+        && nameOf(function).startsWith("stream.")
+        && holds(function, "", test);
+  }
+
   private static boolean isOutside(Object source) {
     return switch (KINDS.get(source.getClass())) {
       case KNOWN -> false;
