@@ -20,5 +20,5 @@ A cancelled task's hash goes when the pool reaches it. Once there are 65,536 mor
 **Cost.** Four bytes for each such task that waits, and a lock of the pool's own as it is given and run. That was not timed.
 If over 65,536 later tasks are discarded while one waits, its past is unknown.
 
-**Left (close-1b).** A task that was discarded from the queue keeps its hash, so the same object passes for a root if it is then put straight in. `lab/finds/run close-1b` is expected to fail.
-So does a task whose hash equals a kept one, which has a chance of one in two billion for each that is kept.
+**Left.** A task that was discarded from the queue kept its hash, until [close-1b](close-1b-discarded-tasks.md).
+A task that is put straight in still passes for a root if its hash equals a kept one, which has a chance of one in two billion for each that is kept.

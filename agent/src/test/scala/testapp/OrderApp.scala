@@ -46,6 +46,13 @@ final class Shared(val system: ActorSystem) {
     take(result).get
   }
 
+  /** The same on a thread with no past. */
+  def withNoPast[T](body: => T): T = {
+    val result = new LinkedBlockingQueue[T]
+    Scene.startOutside(new Thread(() => result.add(body)))
+    take(result)
+  }
+
   def ask(): Future[Note] = Patterns.ask(echo, Note.root("question"), patience.toMillis).mapTo[Note]
 
   /** An ask whose reply has come, unread. */

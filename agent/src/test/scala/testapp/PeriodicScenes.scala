@@ -51,12 +51,6 @@ final class PeriodicScenes(shared: Shared) {
     play("periodicAndIdle")(idleRunsLeaveNoRecord())
   }
 
-  private def withNoPast[T](body: => T): T = {
-    val result = new LinkedBlockingQueue[T]
-    Scene.startOutside(new Thread(() => result.add(body)))
-    take(result)
-  }
-
   private def runsInOrder(start: Way): Unit = {
     val (marks, runs) = (new LinkedBlockingQueue[Note], new AtomicInteger)
     val cancel = start(() => runs.incrementAndGet() match {

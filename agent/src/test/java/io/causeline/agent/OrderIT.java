@@ -90,6 +90,29 @@ class OrderIT {
     }
   }
 
+  @Test
+  void aTaskThatIsTakenOutOfItsQueueLosesItsGiverAndNoOtherDoes() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+      App.Result result = App.run(List.of(App.agent(monitor, "discards")), "DiscardsApp");
+      Records records = monitor.records();
+      records.all().forEach(entry -> byId.put(entry.id(), entry));
+      Map<String, String> pasts = new HashMap<>();
+      for (Entry send : records.all().stream().filter(OrderIT::isSend).toList()) {
+        String known = send.kind() == RecordKind.ROOT ? "root" : "step";
+        pasts.put(Records.idOf(send), hasUnknownCause(send, byId) ? "unknown" : known);
+      }
+
+      assertThat(records.losses()).isEmpty();
+      assertThat(result.output())
+          .filteredOn(line -> line.startsWith("RUN\t"))
+          .map(line -> line.split("\t"))
+          .hasSize(340)
+          .filteredOn(run -> !run[2].equals(pasts.get(run[1])))
+          .as("the runs that have another past")
+          .isEmpty();
+    }
+  }
+
   private static boolean hasUnknownCause(Entry entry, Map<Long, Entry> all) {
     Entry cause = all.get(entry.cause());
     return entry.cause() == Stamp.UNKNOWN || (cause != null && hasUnknownCause(cause, all));

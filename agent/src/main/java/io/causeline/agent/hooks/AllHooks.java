@@ -25,6 +25,7 @@ public final class AllHooks {
           TaskHooks.class,
           ThreadHooks.class,
           PoolHooks.class,
+          QueueHooks.class,
           PeriodicHooks.class,
           PublisherHooks.class,
           StreamHooks.class,

@@ -13,6 +13,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import java.util.concurrent.CountedCompleter;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks on their way through the JDK's executors and the framework's dispatchers. */
@@ -89,7 +90,9 @@ public final class TaskHooks {
     @OnMethodExit
     public static void exit(
         @This Object pool, @Argument(0) @Nullable Object task, @Return boolean removed) {
-      if (removed && task != null) {
+      if (removed && task instanceof FutureTask) {
+        Tasks.discard(pool, task);
+      } else if (removed && task != null) {
         Tasks.takeBack(pool, task);
       }
     }

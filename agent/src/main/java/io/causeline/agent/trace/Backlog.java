@@ -27,7 +27,7 @@ final class Backlog {
 
   private final ArrayDeque<SetUp> setUps = new ArrayDeque<>(1);
 
-  /** Runs that wait with one that a root gave earlier, which may since have been discarded. */
+  /** Runs whose givers cannot be told apart: a root gave one earlier, or one was discarded. */
   private long unsure;
 
   // A task that the pool has refused may still be put in its queue, or may never run.
@@ -48,9 +48,7 @@ final class Backlog {
           pool,
           task,
           backlog -> {
-            while (RootTasks.take(pool, task)) {
-              backlog.unsure++;
-            }
+            backlog.takeRoots(pool, task);
             backlog.add(setUp);
           });
     }
@@ -90,6 +88,28 @@ final class Backlog {
     refusals++;
   }
 
+  /** Forgets one run. If several wait, it is unknown whose the others are. */
+  static void discard(Object pool, Object task) {
+    change(
+        pool,
+        task,
+        backlog -> {
+          if (backlog.unsure > 0 || !backlog.setUps.isEmpty()) {
+            backlog.takeRoots(pool, task);
+            backlog.unsure += backlog.setUps.size() - 1L;
+            backlog.setUps.clear();
+          } else if (!RootTasks.take(pool, task) && backlog.refusals > 0) {
+            backlog.refusals--;
+          }
+        });
+  }
+
+  private void takeRoots(Object pool, Object task) {
+    while (RootTasks.take(pool, task)) {
+      unsure++;
+    }
+  }
+
   /** Takes the set-up of the next run. Its past is unknown if nobody was seen to give it. */
   @DontInline
   static @Nullable SetUp take(Object pool, Object task) {
@@ -119,7 +139,7 @@ final class Backlog {
     return known[0] ? found[0] : unknown();
   }
 
-  private static @Nullable SetUp unknown() {
+  static @Nullable SetUp unknown() {
     Frame lost = Frames.current().next().push(Mode.LOST, Relays.NOTHING);
     try {
       return SetUp.unlessPastless(lost, BuiltIn.TASK);

@@ -81,6 +81,17 @@ public final class Tasks {
     }
   }
 
+  /** Notes that a task has left a pool's queue, and may come back from anyone. */
+  public static void discard(Object pool, Object task) {
+    if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
+      if (!future.isDone()) {
+        Outcomes.noted(future).causelineSwap(setUp, Backlog.unknown());
+      }
+    } else if (isApplications(task)) {
+      Backlog.discard(pool, task);
+    }
+  }
+
   /** Takes a task's set-up, because a pool runs it or will never run it. */
   public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {

@@ -1,0 +1,146 @@
+package io.causeline.agent.hooks;
+
+import io.causeline.agent.trace.Discards;
+import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
+import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Hook;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each way to take something out of the JDK's queues that a pool can have; see {@link Discards}.
+ */
+public final class QueueHooks {
+  private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  private static final String ARRAY = "java.util.concurrent.ArrayBlockingQueue";
+  private static final String LINKED = "java.util.concurrent.LinkedBlockingQueue";
+  private static final String PRIORITY = "java.util.concurrent.PriorityBlockingQueue";
+  private static final String TRANSFER = "java.util.concurrent.LinkedTransferQueue";
+  private static final String DELAY = "java.util.concurrent.DelayQueue";
+  private static final String DEQUE = "java.util.concurrent.LinkedBlockingDeque";
+
+  private QueueHooks() {}
+
+  @Hook(in = POOL, method = Hook.CONSTRUCTOR, arity = 7)
+  public static final class NewPool {
+    @OnMethodExit
+    public static void exit(@This Object pool, @Argument(4) Object queue) {
+      Discards.register(pool, queue);
+    }
+  }
+
+  @Hook(
+      in = POOL,
+      method = {"getTask", "remove"})
+  public static final class TakenByPool {
+    @OnMethodEnter
+    public static void enter() {
+      Discards.account(true);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit() {
+      Discards.account(false);
+    }
+  }
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
+      method = {"poll", "take"})
+  public static final class TakeHead {
+    @OnMethodExit
+    public static void exit(@This Object queue, @Return @Nullable Object element) {
+      Discards.removed(queue, element);
+    }
+  }
+
+  /** A deque's other methods call these. */
+  @Hook(
+      in = DEQUE,
+      method = {"pollFirst", "pollLast", "takeFirst", "takeLast"})
+  public static final class TakeEitherEnd {
+    @OnMethodExit
+    public static void exit(@This Object queue, @Return @Nullable Object element) {
+      Discards.removed(queue, element);
+    }
+  }
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
+      method = {"remove", "removeFirstOccurrence", "removeLastOccurrence"},
+      arity = 1)
+  public static final class RemoveOne {
+    @OnMethodEnter
+    public static Object @Nullable [] enter(
+        @This Collection<?> queue, @Argument(0) @Nullable Object element) {
+      return element instanceof Runnable ? Discards.beginOne(queue, element) : null;
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @This Collection<?> queue,
+        @Argument(0) Object element,
+        @Enter Object @Nullable [] before,
+        @Return boolean removed) {
+      if (before != null) {
+        Discards.endOne(queue, before, removed ? element : null);
+      }
+    }
+  }
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
+      method = {"clear", "drainTo", "bulkRemove"})
+  public static final class RemoveSeveral {
+    @OnMethodEnter
+    public static Object @Nullable [] enter(@This Collection<?> queue) {
+      return Discards.beginSeveral(queue);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Collection<?> queue, @Enter Object @Nullable [] before) {
+      if (before != null) {
+        Discards.endSeveral(queue, before);
+      }
+    }
+  }
+
+  @Hook(
+      in = {
+        ARRAY + "$Itr",
+        LINKED + "$Itr",
+        PRIORITY + "$Itr",
+        TRANSFER + "$Itr",
+        DELAY + "$Itr",
+        DEQUE + "$AbstractItr"
+      },
+      method = "next")
+  public static final class Iterate {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object element) {
+      Discards.iterated(element);
+    }
+  }
+
+  @Hook(
+      in = {
+        ARRAY + "$Itr",
+        LINKED + "$Itr",
+        PRIORITY + "$Itr",
+        TRANSFER + "$Itr",
+        DELAY + "$Itr",
+        DEQUE + "$AbstractItr"
+      },
+      method = "remove")
+  public static final class RemoveIterated {
+    @OnMethodExit
+    public static void exit(@FieldValue("this$0") Object queue) {
+      Discards.removedByIterator(queue);
+    }
+  }
+}
