@@ -1,0 +1,68 @@
+package freight;
+
+import com.typesafe.config.ConfigFactory;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.pekko.actor.ActorSystem;
+
+/** Prints the processor time that the JVM's Java threads take to publish a record and to read it. */
+public final class Cost {
+  private static final int ROUNDS = 300;
+  private static final int WARM_ROUNDS = 200;
+  private static final int RECORDS = 2_000;
+
+  private Cost() {}
+
+  public static void main(String[] args) throws Exception {
+    // A JVM with no actor system is not recorded.
+    ActorSystem.create("cost", ConfigFactory.defaultReference());
+    Map<String, Object> settings = Map.of("bootstrap.servers", args[0]);
+    var partition = new TopicPartition("cost-" + ProcessHandle.current().pid(), 0);
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    var text = new StringDeserializer();
+    var consumer = new KafkaConsumer<>(settings, text, text);
+    consumer.assign(List.of(partition));
+    consumer.seek(partition, 1);
+    producer.send(new ProducerRecord<>(partition.topic(), 0, "", "first")).get();
+    long publishing = 0;
+    long reading = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      long begun = nanos();
+      for (int i = 0; i < RECORDS; i++) {
+        producer.send(new ProducerRecord<>(partition.topic(), 0, "key", "value"));
+      }
+      producer.flush();
+      long published = nanos();
+      for (int read = 0; read < RECORDS; ) {
+        for (var record : consumer.poll(Duration.ofSeconds(10))) {
+          read += record.value().isEmpty() ? 0 : 1;
+        }
+      }
+      if (round >= WARM_ROUNDS) {
+        publishing += published - begun;
+        reading += nanos() - published;
+      }
+      Thread.sleep(20);
+    }
+    long records = (long) RECORDS * (ROUNDS - WARM_ROUNDS);
+    System.out.printf("publish %d ns, read %d ns%n", publishing / records, reading / records);
+    System.exit(0);
+  }
+
+  private static long nanos() {
+    var threads = ManagementFactory.getThreadMXBean();
+    long sum = 0;
+    for (long id : threads.getAllThreadIds()) {
+      sum += Math.max(0, threads.getThreadCpuTime(id));
+    }
+    return sum;
+  }
+}
