@@ -3,6 +3,8 @@ package io.causeline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,6 +58,19 @@ class FailuresIT {
     assertThat(of(actor, RecordKind.FAIL))
         .map(Entry::cause)
         .containsExactly(of(actor, RecordKind.STEP).get(0).id());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before, 3, 0", "after, 1, 1"})
+  void aThrowLeavesAWriteInDoubtOnlyIfItHadBegun(String moment, int failures, int losses)
+      throws Exception {
+    var writes = new CapturePlan.Capture(EventKind.PERSIST, null, "String", List.of());
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), List.of(writes));
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+      App.run(List.of(App.agent(monitor, "aborted")), "AbortedWritesApp", moment);
+      assertThat(monitor.records().of(RecordKind.FAIL)).hasSize(failures);
+      assertThat(monitor.records().losses()).hasSize(losses);
+    }
   }
 
   private static List<Entry> of(String actor, RecordKind kind) {

@@ -74,6 +74,7 @@ public final class PersistenceHooks {
   public static final class WriteEvents {
     @OnMethodExit
     public static void exit(@Argument(0) Object events) {
+      Notes.writeBegun();
       Journals.writing(events);
     }
   }
@@ -177,6 +178,7 @@ public final class PersistenceHooks {
     public static void exit() {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
+        Notes.writeBegun();
         activation.beginWrite();
       }
     }

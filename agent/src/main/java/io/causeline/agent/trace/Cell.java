@@ -98,6 +98,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   boolean writingSeveral;
 
+  /** False while the application's own code may still throw, and so keep that from the journal. */
+  boolean writeBegun;
+
   /** Null until something is known that its end will come after. */
   @Nullable Ending ending;
 

@@ -51,7 +51,7 @@ public final class LateWrites {
 
   /** A typed actor waits for its write before it stops itself, but its supervisor need not. */
   static void leaveTyped(Cell cell) {
-    boolean named = Notes.isWritingNamed(cell);
+    boolean named = cell.writeBegun && Notes.isWritingNamed(cell);
     cell.writing = null;
     if (named) {
       Node.recorder().loss("an actor was stopped or restarted while it waited for its journal");

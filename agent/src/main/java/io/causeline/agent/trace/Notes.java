@@ -17,6 +17,15 @@ public final class Notes {
     if (frame.activation() != null && frame.cell != null) {
       frame.cell.writing = value;
       frame.cell.writingSeveral = several;
+      frame.cell.writeBegun = false;
+    }
+  }
+
+  /** Notes that the running actor hands that to its journal or its store. */
+  public static void writeBegun() {
+    Cell cell = Frames.current().top().cell;
+    if (cell != null) {
+      cell.writeBegun = true;
     }
   }
 
