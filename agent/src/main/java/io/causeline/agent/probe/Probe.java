@@ -57,7 +57,9 @@ public final class Probe {
     try {
       ActorRef pool = system.actorOf(new RoundRobinPool(1).props(Props.create(Stasher.class)));
       await(pool, Note.ASK);
-      Patterns.gracefulStop(pool, PATIENCE).toCompletableFuture().get();
+      // A poison pill would be recorded, as any thread's is.
+      system.stop(pool);
+      Patterns.gracefulStop(pool, PATIENCE, Note.TICK).toCompletableFuture().get();
       pool.tell(Note.ASK, ActorRef.noSender());
       system.actorSelection("/user/nobody").tell(Note.ASK, pool);
       system.getEventStream().publish(Note.TICK);
