@@ -134,7 +134,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
-    if (Twist.HARMLESS.containsAll(without(Twist.STUCK_STEPS).twists)) {
+    if (Twist.areHarmlessButForStuckSteps(twists)) {
       monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);

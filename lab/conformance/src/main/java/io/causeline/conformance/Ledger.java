@@ -2,6 +2,7 @@ package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -96,7 +97,7 @@ final class Ledger {
     }
   }
 
-  /** The ids of those that have been neither cleared nor reported. */
+  /** The ids of those that waited for an outcome, and have been neither cleared nor reported. */
   List<String> suspectsLeft() {
     return suspects.stream()
         .filter(id -> !cleared.contains(id) && !reports.containsKey(id))
@@ -104,7 +105,9 @@ final class Ledger {
   }
 
   void store(Gap gap, long now) {
-    gap.suspects().forEach(suspect -> suspects.add(suspect.id()));
+    if (gap.reason().startsWith(Doubt.UNDECIDED.text)) {
+      gap.suspects().forEach(suspect -> suspects.add(suspect.id()));
+    }
     sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
   }
 

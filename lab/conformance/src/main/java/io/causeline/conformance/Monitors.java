@@ -230,7 +230,9 @@ final class Monitors {
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
     }
-    if (!Collections.disjoint(twists, MAY_RUN_LATE)) {
+    // A node that is awaited can add its 5 s to the time for which an outcome is.
+    if (!Collections.disjoint(twists, MAY_RUN_LATE)
+        || (twists.contains(Twist.SLOW_STEPS) && !Twist.areHarmlessButForStuckSteps(twists))) {
       ledger.flagIfOverdue(installedAt.keySet(), now);
     }
     Findings findings = engine.advance();

@@ -5,6 +5,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +98,7 @@ final class SlowSteps {
         }
         boolean idles = next == null ? entry.kind != RecordKind.STOP : next.kind == RecordKind.STEP;
         if (idles && !entry.onStrand && !entry.provisional && !endless && dice.percent(percent)) {
-          addWithdrawn(entry, last, next == null ? end : next.clock, steps);
+          addWithdrawn(entry, last, next == null ? Math.max(end, last.clock) : next.clock, steps);
         }
       }
       return inOrder;
@@ -130,6 +131,7 @@ final class SlowSteps {
                   step -> Stamp.isRecord(step.cause) && recording.entry(step.cause).clock < clock)
               // No stamp names a step before its outcome.
               .filter(step -> step.causeIndex == 0 || step.clock < clock)
+              .sorted(Comparator.comparingLong(step -> recording.entry(step.cause).clock))
               .toList();
       if (!sent.isEmpty()) {
         Entry like = sent.get(sent.size() - 1 - dice.below(Math.min(4, sent.size())));

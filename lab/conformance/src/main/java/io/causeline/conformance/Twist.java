@@ -268,6 +268,10 @@ enum Twist {
     }
   }
 
+  static boolean areHarmlessButForStuckSteps(Set<Twist> twists) {
+    return twists.stream().allMatch(twist -> twist == STUCK_STEPS || HARMLESS.contains(twist));
+  }
+
   static void addSlowSteps(long seed, Set<Twist> twists) {
     var dice = new Dice(seed, "slow");
     if (seed >= FIRST_SLOW && dice.percent(50)) {
