@@ -4,6 +4,7 @@ type Values = Record<string, unknown>;
 
 interface ChainEvent {
   causesCutShort?: boolean;
+  waitsLeftOut?: boolean;
   id: string;
   kind: "send" | "receive" | "start" | "stop" | "fail" | "dead-letter" | "persist" | "unhandled";
   node: string;

@@ -244,6 +244,15 @@ test("a chain of 1,000 hops is folded, and unfolds", async () => {
   assert.equal(await page.locator(".row").count(), 32);
 });
 
+test("a chain says where it leaves a thread's waits out", async () => {
+  const report = await latestReport();
+  const events = report.events.map((it) => ({ ...it, waitsLeftOut: it.id === report.trigger }));
+  await showMadeUp("waits", JSON.stringify({ ...report, events }));
+
+  assert.equal(await page.locator(".remark", { hasText: "other waits not shown" }).count(), 1);
+  await page.getByText("Those for other work are not shown").waitFor();
+});
+
 test("names stay text, and long numbers keep their digits", async () => {
   const markup = "<img src=x onerror=alert(1)>";
   const report = await latestReport();

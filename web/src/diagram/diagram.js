@@ -343,7 +343,8 @@ class Drawing {
         : part === "fork"
           ? "the chains fork here"
           : part;
-    return [role, lines(event)].filter(Boolean).join(" · ");
+    const waits = event.waitsLeftOut && "other waits not shown";
+    return [role, lines(event), waits].filter(Boolean).join(" · ");
   }
 
   /** @param {string} pattern @param {number} y */

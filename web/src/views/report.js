@@ -150,6 +150,7 @@ function drawEvent(event) {
       To: event.to?.join(", "),
       Line: lines(event) && html("code", {}, lines(event)),
       Causes: event.causesCutShort === true && "The earlier ones are not shown",
+      Waits: event.waitsLeftOut === true && "Those for other work are not shown",
       Class: event.actorClass && html("code", {}, event.actorClass),
       Step:
         event.step !== undefined && `${event.step}${event.continuation ? ", in a callback" : ""}`,

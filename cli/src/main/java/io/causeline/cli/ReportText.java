@@ -182,6 +182,7 @@ final class ReportText {
     return (event.continuation() ? " in a callback" : "")
         + (place.isEmpty() ? "" : "  [" + place + "]")
         + (event.causesCutShort() ? "  (earlier causes not shown)" : "")
+        + (event.waitsLeftOut() ? "  (its waits for other work are not shown)" : "")
         + chain.part(event).map(part -> "  <== " + part).orElse("");
   }
 }

@@ -192,7 +192,7 @@ class CommandsTest {
             null,
             Instant.EPOCH,
             null,
-            List.of(event),
+            List.of(event.withoutSomeWaits()),
             List.of(),
             List.of(Report.HISTORY, Report.NO_OUTSIDE_ORDER),
             true,
@@ -202,7 +202,7 @@ class CommandsTest {
         .contains("history statement", "no outside order", "has ever matched", "rule as-it-was");
     assertThat(ReportText.of(report))
         .doesNotContain("\u001b", "\u009b", "\u202e", "[2J\n")
-        .contains("x\\u001b[2J\\u000a", "<== trigger");
+        .contains("x\\u001b[2J\\u000a", "(its waits for other work are not shown)  <== trigger");
   }
 
   @Test

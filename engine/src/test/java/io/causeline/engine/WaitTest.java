@@ -9,6 +9,8 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.util.stream.Stream;
@@ -16,9 +18,12 @@ import org.junit.jupiter.api.Test;
 
 /** What threads, waits and long tasks order, and what they cause. */
 class WaitTest {
+  record Book(long shipment) {}
+
   private final Scene scene =
       new Scene(
           """
+      show shipment
       rule preceded { when any sends Release(shipment: s) must be preceded by any sends Ack(shipment: s) within 1m }
       rule through { when any sends Release(shipment: s) must be preceded by any sends Ack(shipment: s) through Clerk within 1m }
       rule caused { when any sends Release(shipment: s) must be caused by any sends Ack(shipment: s) }
@@ -133,8 +138,64 @@ class WaitTest {
     main.joins(scene.fromOutside(1)).joins(scene.fromOutside(2)).sends(new Release(7));
 
     assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Integer");
+  }
+
+  /** Each request's latest wait is the answer to the one before. */
+  @Test
+  void aChainShowsOneOfManyAsksInARow() {
+    Strand main = scene.east.thread("main");
+    Scene.Entity echo = scene.west.start("Echo", 1);
+    for (int ask = 0; ask < 600; ask++) {
+      main.joins(echo.receives(main.sends("ready?")).sends("yes"));
+    }
+    main.sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("String");
+  }
+
+  @Test
+  void aChainKeepsTheWaitsOfItsOwnFlowAndNotTheLatestOfAnother() {
+    Strand main = scene.east.thread("main");
+    Scene.Entity clerk = scene.west.start("Clerk", 1);
+    main.joins(scene.fromOutside(new Book(7)));
+    for (int other = 100; other < 400; other++) {
+      main.joins(scene.fromOutside(new Book(other)));
+    }
+    main.joins(clerk.receives(main.sends(new Book(7))).sends("booked"));
+    main.joins(clerk.receives(main.sends(new Book(8))).sends(true));
+    main.sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Book", "String");
+  }
+
+  @Test
+  void aChainKeepsEveryResultThatACallbackWasRunFor() {
+    Sent first = scene.fromOutside("first");
+    Sent second = scene.fromOutside(2);
+    scene
+        .east
+        .task(scene.fromOutside(BuiltIn.TASK))
+        .joins(first)
+        .joins(second)
+        .sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
     assertThat(scene.reports())
-        .allMatch(report -> !report.complete())
-        .allSatisfy(report -> assertThat(Freight.chain(report)).hasSize(5));
+        .allSatisfy(
+            report -> assertThat(report.events()).hasSize(7).noneMatch(Event::waitsLeftOut));
+  }
+
+  private void assertWaitsShown(String... messages) {
+    for (Report report : scene.reports()) {
+      assertThat(report.complete()).isTrue();
+      assertThat(report.events())
+          .anyMatch(event -> event.waitsLeftOut() && event.id().equals(report.trigger()))
+          .filteredOn(event -> event.kind() == Event.Kind.RECEIVE && event.thread() != null)
+          .map(Event::message)
+          .containsExactly(messages);
+    }
   }
 }

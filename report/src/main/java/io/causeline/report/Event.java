@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields those that a rule names or shows, but for any that could not be read
  * @param time for a send that no rule names, the time of the recorded event before it in its step
  * @param causesCutShort true for a match whose causes, or whose fork, the chain may lack
+ * @param waitsLeftOut true if its thread had waited for other work, which the chain does not show
  * @param to for a send, those who are known to have received it: actors, or else threads
  * @param source the line of a send that a rule names, or of a failure, as "Dock.scala:41"
  * @param usualSources without a source: the lines from which this kind of actor sent this class of
@@ -37,6 +38,7 @@ public record Event(
     Map<String, @Nullable Object> fields,
     Instant time,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean causesCutShort,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean waitsLeftOut,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> to,
     @Nullable String source,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> usualSources,
@@ -72,6 +74,7 @@ public record Event(
         fields,
         time,
         false,
+        false,
         List.of(),
         null,
         List.of(),
@@ -79,23 +82,28 @@ public record Event(
   }
 
   public Event cutShort() {
-    return marked(true, to, source, usualSources, standing);
+    return marked(true, waitsLeftOut, to, source, usualSources, standing);
+  }
+
+  public Event withoutSomeWaits() {
+    return marked(causesCutShort, true, to, source, usualSources, standing);
   }
 
   public Event sentTo(List<String> recipients) {
-    return marked(causesCutShort, recipients, source, usualSources, standing);
+    return marked(causesCutShort, waitsLeftOut, recipients, source, usualSources, standing);
   }
 
   public Event from(@Nullable String line, List<String> usualLines) {
-    return marked(causesCutShort, to, line, usualLines, standing);
+    return marked(causesCutShort, waitsLeftOut, to, line, usualLines, standing);
   }
 
   public Event asMatch(Standing how) {
-    return marked(causesCutShort, to, source, usualSources, how);
+    return marked(causesCutShort, waitsLeftOut, to, source, usualSources, how);
   }
 
   private Event marked(
       boolean cut,
+      boolean lacksWaits,
       List<String> recipients,
       @Nullable String line,
       List<String> usualLines,
@@ -113,6 +121,7 @@ public record Event(
         fields,
         time,
         cut,
+        lacksWaits,
         recipients,
         line,
         usualLines,

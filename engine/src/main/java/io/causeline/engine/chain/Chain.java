@@ -17,16 +17,18 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +43,21 @@ public final class Chain {
   /** The agent means a millisecond, but goes by a clock that lags when its cores are busy. */
   private static final long SHARED_MICROS_MAX = 1_000_000;
 
+  /** A record whose causes are to be added, and those whose waits led to it. */
+  private record Cause(long record, Set<Waits.Waiter> waiters) {}
+
   private final Graph graph;
   private final long clock;
+  private final Flow flow;
   private final Map<String, Placed> events = new HashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
+
+  /**
+   * The records whose causes have been added. One that a wait led to is negated, as it has fewer.
+   */
   private final LongOpenHashSet explained = new LongOpenHashSet();
+
+  private final Set<String> withWaitsLeftOut = new HashSet<>();
   private final Map<String, List<String>> recipients = new HashMap<>();
   private final List<StreamRoots.Place> streams = new ArrayList<>();
   private boolean complete = true;
@@ -54,7 +66,8 @@ public final class Chain {
   private @Nullable Vertex recalled;
 
   /** {@code clock} is that of the event which the chain is for. */
-  public Chain(Graph graph, long clock) {
+  public Chain(Graph graph, long clock, Flow flow) {
+    this.flow = flow;
     this.graph = graph;
     this.clock = clock;
   }
@@ -112,7 +125,7 @@ public final class Chain {
   public long latestRoot() {
     return streams.isEmpty()
         ? latestRoot
-        : new StreamRoots(graph, clock).latestBehind(streams, latestRoot);
+        : new StreamRoots(graph, clock, flow).latestBehind(streams, latestRoot);
   }
 
   /** Where causes have left streams. {@link #latestRoot} then no longer looks behind those. */
@@ -143,6 +156,7 @@ public final class Chain {
         (send, all) -> to.computeIfAbsent(send, none -> new LinkedHashSet<>()).addAll(all));
     return inOrder().stream()
         .map(Placed::event)
+        .map(event -> withWaitsLeftOut.contains(event.id()) ? event.withoutSomeWaits() : event)
         .map(
             event ->
                 to.containsKey(event.id()) ? event.sentTo(List.copyOf(to.get(event.id()))) : event)
@@ -181,14 +195,14 @@ public final class Chain {
   /** Adds an event's causes, nearest first. */
   public void addCauses(long record) {
     int limit = events.size() + EVENTS_MAX;
-    LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
-    queue.enqueue(record);
+    Queue<Cause> queue = new ArrayDeque<>(List.of(new Cause(record, Set.of())));
     while (!queue.isEmpty()) {
-      Vertex at = find(queue.dequeueLong());
+      Cause next = queue.remove();
+      Vertex at = find(next.record);
       if (at == null) {
         lackBefore(clock);
         continue;
-      } else if (!explained.add(at.id)) {
+      } else if (!explained.add(next.waiters.isEmpty() ? at.id : -at.id)) {
         continue;
       }
       if (events.size() >= limit) {
@@ -198,30 +212,32 @@ public final class Chain {
       noteIfRoot(at);
       Event effect = event(at.id);
       if (CrossingRecord.isUnstampedRead(at)) {
-        addWrite(at, effect, queue);
+        addWrite(at, effect, queue, next.waiters);
       }
       complete &= !CrossingRecord.isUntracedRead(at.type);
-      if (at.kind() == RecordKind.JOIN) {
-        addHead(at, at.previous, effect, queue, true);
+      // A strand's earlier waits were chosen together with this one.
+      if (at.kind() == RecordKind.JOIN && (!at.onStrand || at.id == record)) {
+        addHead(at, at.previous, effect, queue, next.waiters);
       }
       if (!at.receivesMessage()) {
-        addHead(at, at.cause, effect, queue, false);
+        addHead(at, at.cause, effect, queue, next.waiters);
       } else if (find(at.cause) == null) {
         lackBefore(at.clock);
       } else if (at.causeIndex == 0) {
         link(event(at.cause), effect, Link.Kind.MESSAGE);
-        queue.enqueue(at.cause);
+        queue.add(new Cause(at.cause, next.waiters));
       } else {
         Event send = plainSend(at);
         link(send, effect, Link.Kind.MESSAGE);
         noteIfSharedRoot(at);
-        addHead(at, at.cause, send, queue, false);
+        addHead(at, at.cause, send, queue, next.waiters);
       }
     }
   }
 
   /** A read that no write is known for is a root. */
-  private void addWrite(Vertex read, @Nullable Event effect, LongArrayFIFOQueue queue) {
+  private void addWrite(
+      Vertex read, @Nullable Event effect, Queue<Cause> queue, Set<Waits.Waiter> waiters) {
     long write = ReadSource.of(graph, read);
     if (write == Stamp.NONE) {
       latestRoot = Math.max(latestRoot, read.clock);
@@ -229,7 +245,7 @@ public final class Chain {
       cutBefore(read.clock);
     } else {
       link(event(write), effect, Link.Kind.MESSAGE);
-      queue.enqueue(write);
+      queue.add(new Cause(write, waiters));
     }
   }
 
@@ -267,7 +283,7 @@ public final class Chain {
    * both events' causes have been added.
    */
   public void relate(long match, long trigger, Chain triggersCauses, Standings standings) {
-    Chain own = new Chain(graph, clock);
+    Chain own = new Chain(graph, clock, flow);
     own.addCauses(match);
     Event shown = event(match);
     if (shown != null) {
@@ -296,7 +312,11 @@ public final class Chain {
 
   /** Links an event to the receive that began its step or strand, if it has one. */
   private void addHead(
-      Vertex from, long within, @Nullable Event effect, LongArrayFIFOQueue queue, boolean ofWait) {
+      Vertex from,
+      long within,
+      @Nullable Event effect,
+      Queue<Cause> queue,
+      Set<Waits.Waiter> waiters) {
     Vertex last = from;
     long record = within;
     while (record != Stamp.NONE) {
@@ -308,30 +328,61 @@ public final class Chain {
           long latest = from.kind() == RecordKind.SEND ? from.id : within;
           streams.add(
               new StreamRoots.Place(
-                  latest, from.clock, ofWait && CrossingRecord.isRead(from.type)));
+                  latest, from.clock, within == from.previous && CrossingRecord.isRead(from.type)));
         }
         return;
       } else if (at == null) {
         lackBefore(last.clock);
         return;
-      } else if (ofWait && (Causes.isOldWait(at, clock) || arePolled(at, from))) {
-        cutBefore(at.clock);
+      } else if (at.kind() == RecordKind.JOIN && at.onStrand) {
+        addWaits(at, last.kind() == RecordKind.ROOT, effect, queue, waiters);
         return;
       }
       noteIfRoot(at);
       last = at;
       if (at.type.causesWhatFollows() && isEvent(at)) {
         link(event(record), effect, Link.Kind.SAME_ACTOR);
-        queue.enqueue(record);
+        queue.add(new Cause(record, waiters));
         return;
       }
       record = at.kind() == RecordKind.WAIT ? at.previous : at.cause;
     }
   }
 
-  /** Any read of a polling thread may be the cause, and only the latest is shown. */
-  private static boolean arePolled(Vertex earlier, Vertex later) {
-    return CrossingRecord.isUntracedRead(earlier.type) && CrossingRecord.isUntracedRead(later.type);
+  /**
+   * The wait before a request is that of the thread's previous work. So a thread's latest wait gets
+   * no place for being the latest where one of its own waits has led here.
+   */
+  private void addWaits(
+      Vertex latest,
+      boolean ofThread,
+      @Nullable Event effect,
+      Queue<Cause> queue,
+      Set<Waits.Waiter> waiters) {
+    Set<Waits.Waiter> withThis = new HashSet<>(waiters);
+    Waits waits = new Waits(graph, clock, flow);
+    waits.choose(latest, ofThread, withThis.add(Waits.Waiter.of(latest)));
+    // A root may lie just before a wait that is left out.
+    latestRoot = Math.max(latestRoot, Math.max(waits.latestRoot, waits.leftOutAt));
+    if (waits.leftOutAt != 0 && effect != null) {
+      withWaitsLeftOut.add(effect.id());
+    }
+    Event earliest = addInTurn(waits.kept, effect, queue, withThis);
+    earliest = addInTurn(waits.inputs, earliest, queue, waiters);
+    addHead(latest, waits.before, earliest, queue, waiters);
+  }
+
+  /** Links each wait to the one before it in the list, and returns the last. */
+  private @Nullable Event addInTurn(
+      List<Vertex> waits, @Nullable Event effect, Queue<Cause> queue, Set<Waits.Waiter> waiters) {
+    Event later = effect;
+    for (Vertex wait : waits) {
+      Event shown = event(wait.id);
+      link(shown, later, Link.Kind.SAME_ACTOR);
+      queue.add(new Cause(wait.id, waiters));
+      later = shown;
+    }
+    return later;
   }
 
   /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */

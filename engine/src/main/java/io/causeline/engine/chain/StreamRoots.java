@@ -39,9 +39,9 @@ final class StreamRoots {
   private long latest;
 
   /** {@code clock} is that of the event whose causes pass through the streams. */
-  StreamRoots(Graph graph, long clock) {
+  StreamRoots(Graph graph, long clock, Flow flow) {
     this.graph = graph;
-    causes = new Chain(graph, clock);
+    causes = new Chain(graph, clock, flow);
   }
 
   /** The time of the latest root behind these places, or {@code known} if that is later. */

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.Flow;
 import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
 import io.causeline.engine.gap.Ids;
@@ -28,7 +29,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a violation's report from the records that show it. */
@@ -40,6 +43,9 @@ final class Evidence {
   private final Row row;
   private final Orders orders;
   private final Ways ways;
+
+  /** That of the report which is being made. */
+  private @Nullable Flow flow;
 
   /** Why the last report that could not be made was not. */
   Doubt lack = Doubt.EVIDENCE;
@@ -162,6 +168,14 @@ final class Evidence {
     graph.takeUndecidedInChain();
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
     List<LongArrayList> sequence = ways.ofSequence(trial);
+    flow = new Flow(check.rule, trial.bindings);
+    flow.needs(trial.record);
+    for (int cell : matches) {
+      flow.needs(row.id(cell));
+    }
+    Stream.concat(paths.stream(), sequence.stream())
+        .flatMapToLong(LongArrayList::longStream)
+        .forEach(flow::needs);
     Chain.fetch(
         graph,
         IntStream.concat(IntStream.of(trial.cell), matches.intStream())
@@ -170,11 +184,10 @@ final class Evidence {
         trial.clock);
     Ways.Way way =
         check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
-    Chain triggersCauses =
-        matches.isEmpty() ? new Chain(graph, trial.clock) : causesOf(trial.cell, trial);
+    Chain triggersCauses = matches.isEmpty() ? newChain(trial) : causesOf(trial.cell, trial);
     List<String> assumptions = assumptions(trial, ruling, matches, triggersCauses.latestRoot());
 
-    Chain chain = new Chain(graph, trial.clock);
+    Chain chain = newChain(trial);
     chain.recall(key.recalled(trial.use));
     Event trigger = chain.event(trial.record);
     if (trigger == null || (clause.negated() && !canShow(trial, matches, paths))) {
@@ -281,7 +294,7 @@ final class Evidence {
   }
 
   private boolean canShow(Trial trial, IntArrayList forbidden, List<LongArrayList> paths) {
-    Chain proof = new Chain(key.graph(), trial.clock);
+    Chain proof = newChain(trial);
     forbidden.forEach((int cell) -> proof.event(row.id(cell)));
     paths.forEach(proof::addPath);
     return !forbidden.isEmpty()
@@ -362,8 +375,12 @@ final class Evidence {
         || row.clock(earlier) < causesOf(later, trial).latestRoot();
   }
 
+  private Chain newChain(Trial trial) {
+    return new Chain(key.graph(), trial.clock, Objects.requireNonNull(flow));
+  }
+
   private Chain causesOf(int cell, Trial trial) {
-    Chain causes = new Chain(key.graph(), trial.clock);
+    Chain causes = newChain(trial);
     causes.addCauses(row.id(cell));
     return causes;
   }

@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
@@ -8,7 +7,6 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
 import io.causeline.wire.RecordKind;
-import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -83,22 +81,12 @@ public final class Causes {
         });
   }
 
-  /** A record and its nearest causes, as far as they can be found. */
+  /** A record and its nearest causes, as far as they can be found, up to a strand's waits. */
   public static List<Vertex> nearest(Graph graph, Vertex record, int limit) {
     Causes causes = new Causes(graph, null, record, null, limit);
     causes.expandAll();
     causes.followOverruns();
     return causes.walk.inOrder.stream().map(visit -> visit.record).toList();
-  }
-
-  /**
-   * Whether a thread read this result long before an event. A thread lives for as long as its
-   * process, and all that it ever waited for causes its later sends, so a chain stops there.
-   */
-  public static boolean isOldWait(Vertex record, long eventClock) {
-    return record.type.readsResult()
-        && record.type.role.nature() == Role.Nature.THREAD
-        && record.clock < eventClock - Timing.PROMISE;
   }
 
   /** A record and all that may cause it from a time on. Null unless every one is known. */
@@ -199,6 +187,9 @@ public final class Causes {
       }
       Reached.Visit visit = walk.inOrder.get(expanded);
       Vertex record = visit.record;
+      if (from == null && record.onStrand && record.kind() == RecordKind.JOIN) {
+        continue;
+      }
       // A stream's step may have begun before the first event, and polled its element since.
       whole &=
           record.onStrand
@@ -212,9 +203,7 @@ public final class Causes {
         noteIfRead(visit);
       }
       // What came before a read causes what is sent after it, but not the read itself.
-      if (record.type.readsResult()
-          && expanded != 0
-          && (from != null || !isOldWait(record, lastClock))) {
+      if (record.type.readsResult() && expanded != 0) {
         follow(record.previous, false, visit);
       }
     }

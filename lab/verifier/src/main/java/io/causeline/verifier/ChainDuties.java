@@ -36,13 +36,21 @@ final class ChainDuties {
   private final Chain chain;
   private final Inquiry inquiry;
   private final Desk desk;
+  private final OwedCauses owed;
   private final Run run;
   private final LongPredicate mayBeLost;
   private final int trigger;
   private final List<String> lacking = new ArrayList<>();
 
   /** {@code mayBeLost} says whether records of a time may never have reached the monitors. */
-  ChainDuties(Report report, Chain chain, Inquiry inquiry, Desk desk, LongPredicate mayBeLost) {
+  ChainDuties(
+      Report report,
+      Chain chain,
+      Inquiry inquiry,
+      Desk desk,
+      OwedCauses owed,
+      LongPredicate mayBeLost) {
+    this.owed = owed;
     this.report = report;
     this.chain = chain;
     this.inquiry = inquiry;
@@ -83,24 +91,19 @@ final class ChainDuties {
                     .noneMatch(
                         event -> event.causesCutShort() && chain.event(event.id()) == anchor));
     IntSet linked = chain.leadingTo(anchor);
-    var seen = new IntOpenHashSet();
-    var pending = IntArrayList.of(anchor);
-    IntConsumer visit =
+    return owed.of(
+        anchor,
         cause -> {
           boolean optional =
               run.kind(cause) == EventKind.ASIDE
                   || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
-          if (!optional && !linked.contains(cause)) {
+          boolean isShown = optional || linked.contains(cause);
+          if (!isShown) {
             lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
-          } else if (seen.add(cause)) {
-            pending.push(cause);
           }
-        };
-    while (!pending.isEmpty()) {
-      run.forEachCause(pending.popInt(), visit);
-    }
-    return seen;
+          return isShown;
+        });
   }
 
   private void requireUnordered(IntSet causesOfTrigger) {

@@ -1,8 +1,11 @@
 package io.causeline.verifier;
 
+import java.util.List;
+
 /**
  * One thread's view of the run. Only its order is its own.
  *
+ * @param shown the fields that every message of a chain shows
  * @param tolerance by how many microseconds the log and the monitors may differ about an interval
  */
 record Desk(
@@ -12,6 +15,7 @@ record Desk(
     Horizons horizons,
     Strands strands,
     Hashes hashes,
+    List<String> shown,
     long tolerance,
     Order order) {
   Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance) {
@@ -22,16 +26,25 @@ record Desk(
         horizons,
         new Strands(run),
         Hashes.NONE,
+        List.of(),
         tolerance,
         new Order(run, horizons));
   }
 
   Desk forAnotherThread() {
-    return with(hashes);
+    return with(hashes, shown);
   }
 
-  Desk with(Hashes others) {
+  Desk with(Hashes others, List<String> otherShown) {
     return new Desk(
-        run, fields, lives, horizons, strands, others, tolerance, new Order(run, horizons));
+        run,
+        fields,
+        lives,
+        horizons,
+        strands,
+        others,
+        otherShown,
+        tolerance,
+        new Order(run, horizons));
   }
 }

@@ -4,7 +4,6 @@ import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
 import io.causeline.verifier.ReportAudit.Fault;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ final class Explanations {
   private final Report report;
   private final Chain chain;
   private final Descriptions descriptions;
+  private final OwedCauses owed;
   private final Run run;
   private final Order order;
   private final int trigger;
@@ -23,7 +23,8 @@ final class Explanations {
   /** An unknown id is never taken to equal another, but how an id is hashed makes no difference. */
   private final IntSet nameless = new IntOpenHashSet();
 
-  Explanations(Report report, Chain chain, Descriptions descriptions) {
+  Explanations(Report report, Chain chain, OwedCauses owed, Descriptions descriptions) {
+    this.owed = owed;
     this.report = report;
     this.chain = chain;
     this.descriptions = descriptions;
@@ -117,15 +118,9 @@ final class Explanations {
   }
 
   private IntSet withCauses(int anchor) {
-    var seen = new IntOpenHashSet();
-    var pending = IntArrayList.of(anchor);
-    while (!pending.isEmpty()) {
-      int event = pending.popInt();
-      if (seen.add(event)) {
-        run.forEachCause(event, pending::add);
-      }
-    }
-    return seen;
+    IntSet events = owed.of(anchor, any -> true);
+    events.add(anchor);
+    return events;
   }
 
   private void untrue(String what, int event) {

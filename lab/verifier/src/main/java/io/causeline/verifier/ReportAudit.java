@@ -119,9 +119,11 @@ final class ReportAudit {
             new Fault(Failure.FALSE_LINK, "it lists " + id + " as a match, which it is not"));
       }
     }
+    var owed = new OwedCauses(report, chain, inquiry, desk, timeline::mayBeLost);
     faults.addAll(
-        new Explanations(report, chain, new Descriptions(desk, timeline.clusterAhead)).faults());
-    new ChainDuties(report, chain, inquiry, desk, timeline::mayBeLost)
+        new Explanations(report, chain, owed, new Descriptions(desk, timeline.clusterAhead))
+            .faults());
+    new ChainDuties(report, chain, inquiry, desk, owed, timeline::mayBeLost)
         .lacking(reading.breach).stream()
             .findFirst()
             .ifPresent(lack -> faults.add(new Fault(Failure.SHORT_CHAIN, lack)));

@@ -58,7 +58,7 @@ public final class Verifier {
   public Outcome check(
       RuleSet rules, Claims claims, @Nullable KeyedHash key, @Nullable Consumer<Verdict> verdicts) {
     var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
-    Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key));
+    Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key), rules.shown());
     var tally = new Tally();
     var timeline = new Timeline(desk.run(), claims);
     checkStillServed(claims, tally);

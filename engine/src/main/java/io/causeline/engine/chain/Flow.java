@@ -1,0 +1,73 @@
+package io.causeline.engine.chain;
+
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.rules.FieldPattern;
+import io.causeline.rules.Pattern;
+import io.causeline.rules.Rule;
+import io.causeline.rules.Term;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one report is about, which tells its own work from the other work of a thread. */
+public final class Flow {
+  /**
+   * Whose work a record shows itself to be. Of several records, the last of these that one has
+   * counts.
+   */
+  enum Owner {
+    UNKNOWN,
+    ANOTHER,
+    THIS
+  }
+
+  private final Set<Object> values = new HashSet<>();
+
+  /** The fields in which the rule expects those values. */
+  private final Set<String> fields = new HashSet<>();
+
+  private final LongSet needed = new LongOpenHashSet();
+
+  public Flow(Rule rule, @Nullable Object[] bindings) {
+    int count = Math.min(rule.whenVariableCount(), bindings.length);
+    for (int variable = 0; variable < count; variable++) {
+      Object value = bindings[variable];
+      if (value != null && value != Route.UNBOUND) {
+        values.add(value);
+      }
+    }
+    for (Pattern pattern : rule.patterns()) {
+      for (FieldPattern field : pattern.fields()) {
+        if (field.term() instanceof Term.Variable variable && variable.index() < count) {
+          fields.add(field.path());
+        }
+      }
+    }
+  }
+
+  /** Says that the verdict rests on a record. */
+  public void needs(long record) {
+    needed.add(record);
+  }
+
+  Owner ownerOf(Vertex record) {
+    if (needed.contains(record.id) || (record.causeIndex == 0 && needed.contains(record.cause))) {
+      return Owner.THIS;
+    }
+    Owner owner = Owner.UNKNOWN;
+    @Nullable Object[] read = record.values();
+    for (int field = 1; field < read.length; field++) {
+      if (values.contains(read[field])) {
+        return Owner.THIS;
+      } else if (read[field] != Values.UNREADABLE
+          && fields.contains(record.type.fields().get(field - 1))) {
+        owner = Owner.ANOTHER;
+      }
+    }
+    return owner;
+  }
+}
