@@ -118,7 +118,7 @@ public final class KafkaApp {
       write(producer, "unacknowledged", "blind");
       write(producer, "refused", "large".repeat(100));
     }
-    broker.failNextAnswer();
+    broker.failNextAnswer("retried");
     try (var producer = producer("enable.idempotence", "false")) {
       write(producer, "retried", "twice");
     }

@@ -10,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -45,7 +47,7 @@ final class MockBroker {
   private final Node self = new Node(1, "127.0.0.1", server.getLocalPort());
   private final Map<String, List<MutableRecordBatch>> topics = new HashMap<>();
   private final String clusterId;
-  private boolean failNextAnswer;
+  private final Set<String> failing = new HashSet<>();
   private long producers;
 
   MockBroker(String clusterId) throws IOException {
@@ -61,9 +63,9 @@ final class MockBroker {
     topics.remove(topic);
   }
 
-  /** The next batch is stored, but its producer is told to try again. */
-  synchronized void failNextAnswer() {
-    failNextAnswer = true;
+  /** The topic's next batch is stored, but its producer is told to try again. */
+  synchronized void failNextAnswer(String topic) {
+    failing.add(topic);
   }
 
   private void serveNext() {
@@ -159,8 +161,8 @@ final class MockBroker {
       batch.setLastOffset(next + batch.lastOffset());
       log.add(batch);
       var stored = new ProduceResponseData.PartitionProduceResponse().setBaseOffset(next);
-      stored.setErrorCode((failNextAnswer ? Errors.REQUEST_TIMED_OUT : Errors.NONE).code());
-      failNextAnswer = false;
+      stored.setErrorCode(
+          (failing.remove(topic.name()) ? Errors.REQUEST_TIMED_OUT : Errors.NONE).code());
       var result = new ProduceResponseData.TopicProduceResponse().setName(topic.name());
       answer.responses().add(result.setPartitionResponses(List.of(stored)));
     }
