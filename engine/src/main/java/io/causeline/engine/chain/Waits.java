@@ -87,7 +87,11 @@ final class Waits {
     long recent = Math.min(clock, latest.clock) - Timing.PROMISE;
     Vertex at = latest;
     for (int left = RECORDS_MAX; at != null; left--) {
-      if (at.kind() == RecordKind.JOIN) {
+      if (!all.isEmpty() && arePolled(at, all.get(all.size() - 1))) {
+        leftOutAt = at.clock;
+        before = Stamp.NONE;
+        return null;
+      } else if (at.kind() == RecordKind.JOIN) {
         all.add(at);
       } else if (at.kind() == RecordKind.ROOT) {
         latestRoot = Math.max(latestRoot, at.clock);
@@ -110,6 +114,11 @@ final class Waits {
       at = next;
     }
     return null;
+  }
+
+  /** A polling loop's earlier reads have no values to be kept for, and each slice costs a round. */
+  private static boolean arePolled(Vertex earlier, Vertex later) {
+    return CrossingRecord.isUntracedRead(earlier.type) && CrossingRecord.isUntracedRead(later.type);
   }
 
   /**

@@ -197,7 +197,7 @@ final class Orders {
     }
     long early =
         key.type(a).event() == EventKind.PERSIST ? key.readEarlyBy(asker.check, row.clock(a)) : 0;
-    return early == 0 || row.clock(a) - early > row.clock(b) + fall;
+    return early == 0 || a == b || row.clock(a) - early > row.clock(b) + fall;
   }
 
   private boolean isLaterOnNode(int a, int b) {
