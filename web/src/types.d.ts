@@ -36,7 +36,7 @@ interface Sighting {
 interface Link {
   from: string;
   to: string;
-  kind: "message" | "same-actor";
+  kind: "message" | "same-actor" | "found-gone";
 }
 
 interface Violation {

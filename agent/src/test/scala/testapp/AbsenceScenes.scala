@@ -1,12 +1,13 @@
 package testapp
 
 import java.util.concurrent.{Executors, LinkedBlockingQueue, TimeoutException}
-import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, ActorSelection, InvalidActorNameException, Props}
+import org.apache.pekko.actor.{Actor, ActorContext, ActorRef, ActorSelection, ActorSystem, DeadLetter, InvalidActorNameException, Props}
 import org.apache.pekko.actor.typed.ActorRefResolver
 import org.apache.pekko.actor.typed.scaladsl.AskPattern._
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
+import org.apache.pekko.routing.RoundRobinPool
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
 
@@ -27,6 +28,13 @@ final class AbsenceScenes(shared: Shared) {
     play("resolvedReference")(resolvedReference())
     play("adapterAsked")(adapterAsked())
     play("unrelatedTimeOut")(unrelatedTimeOut())
+    play("letterToActor") { val (actor, last) = ended(); lostAfter(last)(actor ! _) }
+    play("letterToPath") { val (actor, last) = ended(); awaitEnd(actor); lostAfter(last)(system.actorSelection(actor.path) ! _) }
+    play("letterToAdapter") { val (adapter, last) = endedAdapter(); lostAfter(last)(adapter ! _) }
+    play("letterToPool")(letterToRelay(RoundRobinPool(1).props(brief)))
+    play("letterInBackoff")(letterToRelay(backoff))
+    play("wildcard")(wildcard())
+    play("earlierNamesake")(earlierNamesake())
     play("stopsWhatHasEnded")(stopsWhatHasEnded())
     play("backingOff")(backingOff())
   }
@@ -76,8 +84,10 @@ final class AbsenceScenes(shared: Shared) {
     (actor, last)
   }
 
+  private def backoff = BackoffSupervisor.props(BackoffOpts.onStop(brief, "child", patience * 9, patience * 9, 0))
+
   private def backingOff(): Unit = {
-    val supervisor = step(system.actorOf(BackoffSupervisor.props(BackoffOpts.onStop(brief, "child", patience * 9, patience * 9, 0))))
+    val supervisor = step(system.actorOf(backoff))
     def child = Await.result(Patterns.ask(supervisor, BackoffSupervisor.GetCurrentChild, patience.toMillis), patience)
     Claims.before(take(lastWords), once(step(Option.when(child == BackoffSupervisor.CurrentChild(None))(mark()))))
   }
@@ -93,13 +103,9 @@ final class AbsenceScenes(shared: Shared) {
 
   private def refusal(actor: ActorRef) = Patterns.ask(actor, Note.root("question"), patience.toMillis)
 
-  private def readFromText(actor: ActorRef): ActorRef = {
-    val resolver = ActorRefResolver(system.toTyped)
-    resolver.resolveActorRef[Any](resolver.toSerializationFormat(actor.toTyped[Any])).toClassic
-  }
+  private def readFromText(actor: ActorRef) = AbsenceScenes.readFromText(system, actor)
 
-  /** Waits until its parent has let go of the actor, in a way that orders nothing. */
-  private def awaitEnd(actor: ActorRef): Unit = while (readFromText(actor) eq actor) Thread.sleep(1)
+  private def awaitEnd(actor: ActorRef): Unit = AbsenceScenes.awaitEnd(system, actor)
 
   private def refusalIsNoEffect(): Unit = {
     val actor = step(system.actorOf(Props(new Actor {
@@ -148,6 +154,45 @@ final class AbsenceScenes(shared: Shared) {
     thread.shutdown()
   }
 
+  /** What a listener does about a dead letter is caused by its send, and comes after the end. */
+  private def lostAfter(last: Note)(send: Note => Unit): Unit = {
+    val (letter, marks) = (Note.root("lost"), new LinkedBlockingQueue[Note])
+    val listener = step(system.actorOf(Props(new Actor {
+      def receive: Receive = { case DeadLetter(`letter`, _, _) => marks.add(mark()); case _ => }
+    })))
+    system.eventStream.subscribe(listener, classOf[DeadLetter])
+    step(send(letter))
+    val heard = take(marks)
+    system.eventStream.unsubscribe(listener)
+    Claims.causes(letter, heard)
+    Claims.precedes(last, heard)
+  }
+
+  private def letterToRelay(props: Props): Unit = {
+    val relay = step(system.actorOf(props))
+    val last = take(lastWords)
+    once(step(Option.when(fails(system.actorSelection(relay.path / "*").resolveOne(patience)))(mark())))
+    lostAfter(last)(relay.tell(_, sink))
+  }
+
+  private def wildcard(): Unit = {
+    def lastOf(name: String) = { awaitEnd(step(system.actorOf(brief, name))); take(lastWords) }
+    val (first, second, other) = (lastOf("wild-1"), lastOf("wild-2"), lastOf("wild-33"))
+    val found = step { fails(system.actorSelection(sink.path.parent / "wild-?").resolveOne(patience)); mark() }
+    Claims.precedes(first, found)
+    Claims.precedes(second, found)
+    Claims.notBefore(other, found)
+  }
+
+  /** The agent keeps only the last end at each path. */
+  private def earlierNamesake(): Unit = {
+    def life() = { val actor = step(system.actorOf(brief, "twice")); awaitEnd(actor); (actor, take(lastWords)) }
+    val ((first, itsLast), (_, later)) = (life(), life())
+    val found = step { fails(refusal(readFromText(first))); mark() }
+    Claims.precedes(itsLast, found)
+    Claims.notBefore(later, found)
+  }
+
   private def stopsWhatHasEnded(): Unit = {
     val marks = new LinkedBlockingQueue[Note]
     val parent = system.spawnAnonymous(Behaviors.setup[Note] { context =>
@@ -164,4 +209,14 @@ final class AbsenceScenes(shared: Shared) {
     Claims.notBefore(last, take(marks))
     Claims.notBefore(last, take(marks))
   }
+}
+
+object AbsenceScenes {
+  def readFromText(system: ActorSystem, actor: ActorRef): ActorRef = {
+    val resolver = ActorRefResolver(system.toTyped)
+    resolver.resolveActorRef[Any](resolver.toSerializationFormat(actor.toTyped[Any])).toClassic
+  }
+
+  /** Waits until its parent has let go of the actor, in a way that orders nothing. */
+  def awaitEnd(system: ActorSystem, actor: ActorRef): Unit = while (readFromText(system, actor) eq actor) Thread.sleep(1)
 }

@@ -4,7 +4,7 @@ import java.time.Duration
 import java.util.concurrent.{Callable, CompletableFuture, CompletionException, CompletionStage, ExecutionException, Executor}
 import java.util.concurrent.TimeUnit.MILLISECONDS
 import java.util.concurrent.locks.LockSupport
-import org.apache.pekko.actor.{ActorRef, Props}
+import org.apache.pekko.actor.{ActorRef, ActorSelection, Props}
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.Patterns
@@ -79,6 +79,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     "overflow" -> (() => overflow()),
     "pipe" -> (() => pipe()),
     "crash" -> (() => crash()),
+    "gone" -> (() => gone()),
     "scalaCallback" -> (() => scalaCallback()),
     "scalaCompose" -> (() => scalaCompose()),
     "scalaAll" -> (() => scalaAll()),
@@ -207,6 +208,52 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     program.keep(choose(
       "classicCrash" -> (() => system.actorOf(Props(new Runner(_ => run())), id)),
       "typedCrash" -> (() => system.spawn(Behaviors.receiveMessage[Note](_ => run()), id).toClassic))) ! message
+  }
+
+  /** Has a new actor take a step and stop. Another strand then finds it gone. */
+  private def gone(): Unit = {
+    val (step, finder) = (new Later(mayBlock = false), new Later(mayBlock = true))
+    say(s"${finder.name} will find the actor gone that runs ${step.name}")
+    val (message, sent) = note("")
+    val end = new Cell
+    val actor = system.spawn(Behaviors.receiveMessage[Note] { _ =>
+      step.inStep(sent) { strand => strand.play(); end.ending = Some(Ending(strand.past, message)) }
+      Behaviors.stopped
+    }, program.actorName()).toClassic
+    val task: Runnable = () => finder(Past.none) { strand =>
+      AbsenceScenes.awaitEnd(system, actor)
+      strand.findGone(actor, end.ending.get.past.withoutCauses)
+      strand.mark()
+    }
+    world.cached.execute(task)
+    actor ! message
+  }
+
+  private def findGone(actor: ActorRef, end: Past): Unit = {
+    def reference = choose("ownReference" -> (() => actor), "fromText" -> (() => AbsenceScenes.readFromText(system, actor)))
+    def selection = choose(
+      "wholePath" -> (() => system.actorSelection(actor.path)),
+      "relativePath" -> (() => ActorSelection(world.sink, s"../${actor.path.name}")),
+      "wildcard" -> (() => system.actorSelection(actor.path.parent / actor.path.name.replace('a', '?'))))
+    def refused(answer: Future[_]): Unit = {
+      val ending = Some(Ending(past ++ end, answer))
+      observe(new Pending(program.name("f"), answer, Result.Failure, Set(name), () => ending))
+      if (random.nextBoolean()) {
+        Await.ready(answer, Patience)
+        past ++= end
+      }
+    }
+    def lost(send: Note => Unit): Unit = {
+      val (letter, sent) = note("")
+      program.claim(sent ++ end, s"lost ${letter.id}")
+      send(letter)
+    }
+    choose[Unit](
+      "refusedAsk" -> (() => refused(Patterns.ask(reference, "question", Patience.toMillis))),
+      "notResolved" -> (() => refused(selection.resolveOne(Patience))),
+      "letterToReference" -> (() => lost(reference ! _)),
+      "letterToSelection" -> (() => lost(selection ! _)),
+      "sameName" -> { () => program.keep(system.actorOf(Props.empty, actor.path.name)); past ++= end })
   }
 
   // Futures in scope

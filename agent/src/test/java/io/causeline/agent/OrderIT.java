@@ -169,6 +169,7 @@ class OrderIT {
       Entry at = byId.get(next.pop());
       if (at != null && at.id() >= first.id() && seen.add(at.id())) {
         next.addAll(List.of(at.previous(), at.cause()));
+        next.addAll(FreedNames.foundBy(at, byId.values()));
       }
     }
     return seen.contains(first.id());

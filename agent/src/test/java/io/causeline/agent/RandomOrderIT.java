@@ -113,6 +113,7 @@ class RandomOrderIT {
   private static final class Pasts {
     private final Map<String, Long> sends = new HashMap<>();
     private final Map<String, Integer> steps = new HashMap<>();
+    private final List<Entry> freedNames = new ArrayList<>();
     private final Map<Long, Found> own = new HashMap<>();
     private final Map<Long, Found> before = new HashMap<>();
     private final Map<Long, Found> causes = new HashMap<>();
@@ -137,8 +138,16 @@ class RandomOrderIT {
         sends.put(entry.actorId(), entry.id());
       } else if (kind == RecordKind.STEP) {
         steps.merge(Records.idOf(entry), 1, Integer::sum);
+      } else if (kind == RecordKind.DEAD_LETTER) {
+        sends.put("lost " + Records.idOf(entry), entry.id());
+      } else if (entry.message().equals("(name freed)")) {
+        freedNames.add(entry);
       }
-      before.put(entry.id(), upTo(entry.previous()).and(upTo(entry.cause())));
+      before.put(
+          entry.id(),
+          FreedNames.foundBy(entry, freedNames).stream()
+              .map(this::upTo)
+              .reduce(upTo(entry.previous()).and(upTo(entry.cause())), Found::and));
 
       Found found = Found.NOTHING;
       if (kind == RecordKind.OVERRUN) {

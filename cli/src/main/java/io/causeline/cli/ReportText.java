@@ -162,7 +162,7 @@ final class ReportText {
       table.row(
           numbers.size(),
           chain.linksInto(event).stream()
-              .map(link -> numbers.get(link.from()) + (link.kind() == Link.Kind.MESSAGE ? ">" : ""))
+              .map(link -> numbers.get(link.from()) + sign(link))
               .collect(Collectors.joining(" ")),
           String.format(Locale.ROOT, "%+.1f", millis),
           event.node(),
@@ -171,6 +171,14 @@ final class ReportText {
           Chain.what(event) + notes(chain, event));
     }
     return table;
+  }
+
+  private static String sign(Link link) {
+    return switch (link.kind()) {
+      case MESSAGE -> ">";
+      case SAME_ACTOR -> "";
+      case FOUND_GONE -> "x";
+    };
   }
 
   private static String notes(Chain chain, Event event) {

@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Two real recorders and two monitors on a clock that the test moves. It plays the ledger too. */
 final class Scene {
+  /** The code of every actor's parent. */
+  private static final long PARENT = 1;
+
   private static final int MONITORS = 2;
   private static final long START = 1_000_000_000;
   private static final long ROUND_MICROS = 100_000;
@@ -558,6 +561,30 @@ final class Scene {
       return record(crossing, recorder, own);
     }
 
+    Strand findsGone(Sent end) {
+      now++;
+      recorder.gone().foundGone(own, end.id(), end.bits(), false);
+      return this;
+    }
+
+    Strand findsFree(String name) {
+      recorder.gone().foundFree(own, name.hashCode(), 0, now++, false);
+      return this;
+    }
+
+    Strand findsNone(String pattern) {
+      recorder.gone().foundNone(own, PARENT, pattern, now++, false);
+      return this;
+    }
+
+    /** Takes a message that has missed this end to dead letters, and returns their notice. */
+    Sent loses(Sent letter, Sent end) {
+      now++;
+      Runnable findGone = () -> recorder.gone().foundGone(own, end.id(), end.bits(), true);
+      recorder.deadLetter(own, letter.message(), letter.id(), letter.bits(), findGone);
+      return new Sent("lost", own.stampId(), own.stampBits());
+    }
+
     Strand overruns() {
       now++;
       recorder.overrun(own, "pool");
@@ -629,6 +656,17 @@ final class Scene {
       now++;
       agent.recorder().journal(context, mark, new JournalState(state, writer));
       return this;
+    }
+
+    /** Stops, and returns its death notice. */
+    Sent frees(String name) {
+      stops();
+      Sent end = sends(BuiltIn.DEATH_NOTICE);
+      agent
+          .recorder()
+          .gone()
+          .nameFreed(context, end.id(), end.bits(), name.hashCode(), PARENT, name, 1);
+      return end;
     }
 
     void stops() {

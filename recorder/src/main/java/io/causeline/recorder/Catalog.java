@@ -253,8 +253,10 @@ final class Catalog {
     Shape shape = message.mark.newShape();
     boolean[] hashed = new boolean[shape.fields().size()];
     for (int i = 0; i < hashed.length; i++) {
-      boolean fromId = List.of("state", "position", "place").contains(shape.fields().get(i));
-      hashed[i] = message.ofJournal && fromId && idScheme != 0;
+      boolean fromId =
+          List.of("state", "position", "place", "path", "parent", "name")
+              .contains(shape.fields().get(i));
+      hashed[i] = message.fromIds && fromId && idScheme != 0;
     }
     return new Reading(role, message.mark == Mark.WRITE, shape, new FieldPath[0], hashed);
   }

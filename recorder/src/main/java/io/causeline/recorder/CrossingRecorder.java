@@ -128,7 +128,7 @@ public final class CrossingRecorder {
 
     @Override
     void pack(Payload into, boolean idsWithheld) {
-      boolean withheld = ofJournal && idsWithheld;
+      boolean withheld = fromIds && idsWithheld;
       into.putWhole(withheld ? 0 : read.position());
       into.putWhole(read.proof());
       into.putWhole(read.transport().ordinal());
@@ -143,8 +143,8 @@ public final class CrossingRecorder {
   private static final class Numbers extends Marked {
     private final long[] values;
 
-    Numbers(Mark mark, boolean ofJournal, long... values) {
-      super(mark, ofJournal);
+    Numbers(Mark mark, boolean fromIds, long... values) {
+      super(mark, fromIds);
       this.values = values;
     }
 

@@ -6,12 +6,15 @@ import io.causeline.wire.Mark;
 abstract class Marked {
   final Mark mark;
 
-  /** Whether its position and place are made from a persistence id, which may be secret. */
-  final boolean ofJournal;
+  /**
+   * Whether some of its fields are made from a persistence id or an actor's name, which may be
+   * secret.
+   */
+  final boolean fromIds;
 
-  Marked(Mark mark, boolean ofJournal) {
+  Marked(Mark mark, boolean fromIds) {
     this.mark = mark;
-    this.ofJournal = ofJournal;
+    this.fromIds = fromIds;
   }
 
   /**

@@ -212,6 +212,10 @@ public final class Recorder implements AutoCloseable {
     scribe.mark(context, entered(context), mark, state);
   }
 
+  public GoneRecorder gone() {
+    return new GoneRecorder(this, scribe);
+  }
+
   public CrossingRecorder crossings() {
     return new CrossingRecorder(this, scribe);
   }
@@ -228,7 +232,14 @@ public final class Recorder implements AutoCloseable {
 
   /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */
   public void root(Context context, String thread, Object message) {
-    recordAlone(context, thread, RecordKind.ROOT, message, Stamp.NONE, 0);
+    context.push();
+    try {
+      Activity activity = enterStrand(context, thread(thread));
+      scribe.record(context, activity, RecordKind.ROOT, message, Stamp.NONE, 0);
+      context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
+    } finally {
+      context.pop();
+    }
   }
 
   /**
@@ -300,18 +311,23 @@ public final class Recorder implements AutoCloseable {
     conclude(context, actor, RecordKind.STOP, null);
   }
 
-  /** Records an undelivered message. Does not change what the thread is doing, or its stamp. */
-  public void deadLetter(Context context, Object message, long id, long bits) {
-    long stampId = context.stampId();
-    long stampBits = context.stampBits();
-    recordAlone(
-        context,
-        Thread.currentThread().getName(),
-        RecordKind.DEAD_LETTER,
-        message,
-        received(id),
-        bits);
-    context.leaveStamp(stampId, stampBits);
+  /**
+   * Records an undelivered message on a strand of its own, and leaves its stamp. Does not change
+   * what the thread is doing.
+   *
+   * @param findGone records on that strand whose end the message has missed, if anybody's
+   */
+  public void deadLetter(Context context, Object message, long id, long bits, Runnable findGone) {
+    context.push();
+    try {
+      thread(context, Thread.currentThread().getName());
+      findGone.run();
+      Activity activity = context.current();
+      scribe.record(context, activity, RecordKind.DEAD_LETTER, message, received(id), bits);
+      context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
+    } finally {
+      context.pop();
+    }
   }
 
   /** 0 until the node is registered. */
@@ -475,19 +491,6 @@ public final class Recorder implements AutoCloseable {
       bits = deferred ? activity.deferredBits : Stamp.tick(activity.clock, Stamp.OWN);
     }
     scribe.record(context, enter(context, actor), kind, failure, cause, bits);
-  }
-
-  /** Records an event that is in no order but its own, and leaves its stamp. */
-  private void recordAlone(
-      Context context, String thread, RecordKind kind, Object message, long id, long bits) {
-    context.push();
-    try {
-      Activity activity = enterStrand(context, thread(thread));
-      scribe.record(context, activity, kind, message, id, bits);
-      context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
-    } finally {
-      context.pop();
-    }
   }
 
   ActorState thread(String name) {

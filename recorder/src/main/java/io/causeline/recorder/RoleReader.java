@@ -96,7 +96,7 @@ final class RoleReader {
 
   @DontInline
   Reading mark(Marked message) {
-    int at = 2 * message.mark.ordinal() + (message.ofJournal ? 1 : 0);
+    int at = 2 * message.mark.ordinal() + (message.fromIds ? 1 : 0);
     Reading known = marked[at];
     if (known == null) {
       known = catalog.reading(this, message);

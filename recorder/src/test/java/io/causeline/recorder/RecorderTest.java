@@ -162,7 +162,7 @@ class RecorderTest {
     receive(saga);
     recorder.fail(context, saga, new IllegalStateException("secret"));
     recorder.stop(context, saga);
-    recorder.deadLetter(context, "late", id(0), 0);
+    recorder.deadLetter(context, "late", id(0), 0, () -> {});
     assertThat(entries())
         .extracting(Entry::kind, Entry::message, Entry::cause)
         .containsExactly(

@@ -8,13 +8,12 @@ import io.causeline.truth.EventIds;
 import io.causeline.truth.Field;
 import io.causeline.truth.MessageType;
 import io.causeline.truth.NodeLog;
+import io.causeline.truth.Surroundings;
 import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.Mark;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -38,24 +37,34 @@ public final class TruthPlayer {
     /** For each event so far, its record's seq and its send index, packed as a tick is. */
     final LongArrayList causes = new LongArrayList();
 
+    /** The latest lane that takes a message to dead letters. */
+    int deadLetters = TruthLog.NO_LANE;
+
     Node(int id) {
       this.id = id;
     }
   }
 
   private final ScriptedRun run;
+  private final ScriptedEnds ends;
   private final Map<Integer, Node> nodes = new HashMap<>();
   private final List<Message.Type> types;
 
-  private TruthPlayer(Truth truth, CapturePlan plan, BatchSink sink) {
+  private TruthPlayer(Truth truth, CapturePlan plan, boolean forgetsEnds, BatchSink sink) {
     run = new ScriptedRun(plan, truth.nodes().size(), startMicros(truth), sink);
+    ends = new ScriptedEnds(run, forgetsEnds);
     truth.nodes().forEach(log -> nodes.put(log.number(), new Node(nodes.size() + 1)));
     types = truth.schema().messages().stream().map(TruthPlayer::describe).toList();
   }
 
   /** Node {@code i} of the batches is {@code truth.nodes().get(i - 1)}. All exit at the end. */
   public static void play(Truth truth, CapturePlan plan, BatchSink sink) {
-    TruthPlayer player = new TruthPlayer(truth, plan, sink);
+    play(truth, plan, false, sink);
+  }
+
+  /** With {@code forgetsEnds}, the monitors must tell by its name which actor was found gone. */
+  public static void play(Truth truth, CapturePlan plan, boolean forgetsEnds, BatchSink sink) {
+    TruthPlayer player = new TruthPlayer(truth, plan, forgetsEnds, sink);
     truth.forEachInCausalOrder(player::tell);
     player.run.end();
   }
@@ -105,17 +114,21 @@ public final class TruthPlayer {
       case JOIN -> run.join(lane(event), cause(event, Cause.UNKNOWN), message);
       case WAIT -> {
         if (event.findsGone()) {
-          run.mark(RecordKind.WAIT, lane(event), cause(event, Cause.UNKNOWN), Mark.FOUND_GONE);
+          ends.findGone(lane(event), cause(event, Cause.UNKNOWN), event.lane() == node.deadLetters);
         } else {
           run.waited(lane(event), cause(event, Cause.UNKNOWN), message);
         }
       }
-      case THREAD -> node.lanes.add(run.thread(node.id));
+      case THREAD -> {
+        node.lanes.add(run.thread(node.id));
+        if (event.values().contains(Surroundings.DEAD_LETTERS)) {
+          node.deadLetters = event.lane();
+        }
+      }
       case ASIDE -> run.aside(lane(event), cause(event, Cause.NONE));
       case FAIL -> run.fail(lane(event));
       case STOP -> {
-        run.stop(lane(event));
-        return lane(event).end();
+        return ends.stop(lane(event));
       }
       case DEAD_LETTER -> {
         Lane lane = event.lane() == TruthLog.NO_LANE ? run.thread(node.id) : lane(event);

@@ -70,7 +70,13 @@ public enum Mark {
    * path, or a parent and a pattern for the name, in which null fits all. No such end has a later
    * clock than its last field.
    */
-  FOUND_FREE("found free", "pathBucket", "parentBucket", "path", "parent", "name", "uid", "until");
+  FOUND_FREE("found free", "pathBucket", "parentBucket", "path", "parent", "name", "uid", "until"),
+
+  /** As a {@link #FOUND_GONE}, by a relay: on the strand of a look-up or of a dead letter. */
+  RELAY_FOUND_GONE("found gone"),
+
+  /** As a {@link #FOUND_FREE}, by a relay. */
+  RELAY_FOUND_FREE("found free", FOUND_FREE.fields.toArray(String[]::new));
 
   private final String shapeName;
 

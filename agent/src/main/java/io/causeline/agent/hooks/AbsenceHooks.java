@@ -79,7 +79,17 @@ public final class AbsenceHooks {
   public static final class SelectChild {
     @OnMethodExit
     public static void exit(@This Object parent, @Argument(0) String name) {
-      Misses.selectChild(parent, name);
+      Misses.select(parent, name);
+    }
+  }
+
+  @Hook(
+      in = {"actor.LocalActorRef", "actor.RepointableActorRef"},
+      method = "children")
+  public static final class SelectChildren {
+    @OnMethodExit
+    public static void exit(@This Object parent) {
+      Misses.select(parent, null);
     }
   }
 

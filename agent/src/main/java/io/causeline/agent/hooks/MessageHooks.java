@@ -8,6 +8,7 @@ import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.Misses;
 import io.causeline.agent.trace.Notes;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
@@ -104,9 +105,9 @@ public final class MessageHooks {
   @Hook(in = "routing.RoutedActorCell", method = "sendMessage", arity = 1, probed = Probed.CLASSIC)
   public static final class Route extends Leaves {
     @OnMethodEnter
-    public static Frame enter(@Argument(0) Parcel envelope) {
+    public static Frame enter(@This Object pool, @Argument(0) Parcel envelope) {
       stamp(envelope);
-      return Frame.relay(envelope);
+      return Misses.pass(Frame.relay(envelope), pool);
     }
   }
 
@@ -125,11 +126,12 @@ public final class MessageHooks {
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(@Argument(0) @Nullable Object message) {
+    public static @Nullable Frame enter(
+        @This Object target, @Argument(0) @Nullable Object message) {
       return message == null
               || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))
           ? null
-          : Frame.sendAndRelay(message);
+          : Misses.pass(Frame.sendAndRelay(message), target);
     }
   }
 
@@ -137,8 +139,8 @@ public final class MessageHooks {
   @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
   public static final class Publish extends Leaves {
     @OnMethodEnter
-    public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
-      return Tell.enter(event);
+    public static @Nullable Frame enter(@This Object stream, @Argument(0) @Nullable Object event) {
+      return Tell.enter(stream, event);
     }
   }
 

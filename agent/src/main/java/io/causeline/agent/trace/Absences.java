@@ -89,26 +89,32 @@ public final class Absences {
   }
 
   private static void learn(Frame frame, @Nullable Gone gone) {
-    if (gone == null
-        || (gone instanceof Gone.End end && !Waits.isNews(frame, end.stamp(), end.tick(), false))) {
+    if (gone == null || !isNews(frame, gone)) {
       return;
     } else if (frame.mode == Frame.Mode.ACTOR) {
       frame.absences().unrecorded.add(gone);
     } else {
       frame.untouchedRequest = false;
       frame.open();
-      gone.record(frame.context);
+      gone.record(frame.context, false);
     }
+  }
+
+  /** A parent often looks for a child, and then spawns it. */
+  private static boolean isNews(Frame frame, Gone gone) {
+    if (gone instanceof Gone.Forgotten name) {
+      return frame.stack.isNews(frame.turn(), name.address().key(), name.until());
+    }
+    return !(gone instanceof Gone.End end) || Waits.isNews(frame, end.stamp(), end.tick(), false);
   }
 
   /** Records all so far, because the actor is about to send or its step has ended. */
   void record(Frame frame, Cell cell) {
     if (!cell.stopped) {
-      Completion children = listedChildren ? Ending.takeChildren(cell) : null;
-      for (; children != null; children = children.also) {
-        new Gone.End(children.record, children.tick, 0).record(frame.context);
+      if (listedChildren) {
+        unrecorded.add(new Gone.Children(Ending.takeChildren(cell)));
       }
-      unrecorded.forEach(gone -> gone.record(frame.context));
+      unrecorded.forEach(gone -> gone.record(frame.context, false));
     }
     unrecorded.clear();
     listedChildren = false;

@@ -52,13 +52,7 @@ final class Answers {
       frame.causelineCarry(context.stampId(), context.stampBits(), frame.payload);
     }
     open(frame, relay);
-    waitFor(sends, context);
-  }
-
-  private static void waitFor(@Nullable Completion sends, Context context) {
-    for (Completion send = sends; send != null; send = send.also) {
-      Node.recorder().waited(context, BuiltIn.COMPLETIONS, send.record, send.tick);
-    }
+    new Gone.Children(sends).record(context, true);
   }
 
   /** Stamps a message that the framework has made. */
@@ -115,7 +109,7 @@ final class Answers {
       recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
       // All that a backoff supervisor says depends on whether its child has ended.
       if (cell.role == Role.BACKOFF || Conduct.asksForChildren(frame.payload)) {
-        waitFor(Ending.children(cell), context);
+        new Gone.Children(Ending.children(cell)).record(context, true);
       }
       return;
     }

@@ -1,12 +1,18 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.Context;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the application's messages that end in dead letters. */
 public final class DeadLetters {
+  /** The application sends these, and may hear that they are lost, but no rule sees them. */
+  private static final Set<String> REQUESTS =
+      Set.of("actor.Identify", "actor.PoisonPill$", "actor.Kill$");
+
   private DeadLetters() {}
 
   /**
@@ -33,15 +39,23 @@ public final class DeadLetters {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
       }
-      Node.recorder().deadLetter(frame.context, payload, frame.record, frame.tick);
+      record(frame, payload, recipient == null ? null : Misses.of(sending, lost, recipient));
     } else if (recipient != null
-        && Framework.nameOf(Messages.unwrap(lost).getClass()).equals("actor.Identify")) {
+        && REQUESTS.contains(Framework.nameOf(Messages.unwrap(lost).getClass()))) {
       Gone gone = Misses.of(sending, lost, recipient);
       if (gone != null) {
         Refusals.putAfter(gone, frame);
       }
     }
     return frame;
+  }
+
+  /** Listeners then receive the dead letter, and so come after all that it does. */
+  private static void record(Frame letter, Object payload, @Nullable Gone missed) {
+    Context context = letter.context;
+    Runnable findGone = missed == null ? () -> {} : () -> missed.record(context, true);
+    Node.recorder().deadLetter(context, payload, letter.record, letter.tick, findGone);
+    letter.causelineCarry(context.stampId(), context.stampBits(), letter.payload);
   }
 
   /** A typed group router says only on the event stream that it has dropped a message. */

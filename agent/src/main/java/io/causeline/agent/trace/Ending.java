@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an actor's end comes after, though nothing else that it does need: the ends of its children,
- * and for a relay, which keeps no other past, the request to stop. Only its own thread uses this.
+ * and for a relay, which keeps no other past, the request to stop. Only its own thread changes
+ * this.
  */
 public final class Ending {
   /**
@@ -47,14 +48,14 @@ public final class Ending {
     if (cell == null || ending == null) {
       return;
     }
-    Completion all = takeChildren(cell);
     if (frame.mode == Mode.ACTOR) {
-      for (; all != null; all = all.also) {
+      for (Completion all = takeChildren(cell); all != null; all = all.also) {
         frame.activation.follow(all.record, all.tick);
       }
     } else if (frame.mode == Mode.FRAMEWORK && cell.conduct == Conduct.RELAY) {
       frame.causelineCarry(ending.requestRecord, ending.requestTick, BuiltIn.REQUEST);
-      Answers.answerAfter(frame, cell, all);
+      // A pool keeps them, for the messages that it can no longer route.
+      Answers.answerAfter(frame, cell, children(cell));
     }
   }
 
@@ -73,6 +74,17 @@ public final class Ending {
       }
     }
     return all;
+  }
+
+  /** The end of the child that ended last, or a send that stands for it and earlier ones. */
+  static @Nullable Completion lastChild(Cell cell) {
+    for (int level = 0; cell.ending != null && level < cell.ending.ends.length; level++) {
+      Completion list = cell.ending.ends[level];
+      if (list != null) {
+        return list.before(null);
+      }
+    }
+    return null;
   }
 
   private static boolean needsPast(Cell cell) {

@@ -11,29 +11,58 @@ import org.jspecify.annotations.Nullable;
  * own looks, {@link Refusals} the framework's answers, and {@link DeadLetters} the lost messages.
  */
 sealed interface Gone {
-  /** Puts what the context has entered after the end. */
-  void record(Context context);
+  /**
+   * Puts what the context has entered after the end.
+   *
+   * @param byRelay whether that is the framework's own strand
+   */
+  void record(Context context, boolean byRelay);
 
   /** An end by the stamp of its death notice, and the number that tells it from its namesakes. */
   record End(long stamp, long tick, int uid) implements Gone {
     @Override
-    public void record(Context context) {
-      Node.recorder().waited(context, BuiltIn.COMPLETIONS, stamp, tick);
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundGone(context, stamp, tick, byRelay);
     }
   }
 
-  /** Null unless this is a local reference whose actor has ended, and has a recorded past. */
-  static @Nullable Gone of(Object reference) {
-    if (isEmpty(reference)) {
-      return Graves.find(Address.of(Reflect.call(reference, "path")));
+  /** The children whose death notices an actor has had. */
+  record Children(@Nullable Completion notices) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      for (Completion notice = notices; notice != null; notice = notice.also) {
+        Node.recorder().gone().foundGone(context, notice.record, notice.tick, byRelay);
+      }
     }
+  }
+
+  /** Whoever had ended at an address by a time, if anybody had. Only the monitors can tell. */
+  record Forgotten(Address address, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundFree(context, address.key(), address.uid(), until, byRelay);
+    }
+  }
+
+  /** The same for a parent's children that fit a wildcard. */
+  record Fitting(long parent, String pattern, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundNone(context, parent, pattern, until, byRelay);
+    }
+  }
+
+  /** Null unless this is a local reference whose actor has ended, and had a past. */
+  static @Nullable Gone of(Object reference) {
     // A reference with no cell, such as a message adapter, is stamped itself when it ends.
     Object ended = Deaths.cellOf(reference) instanceof Cell cell ? cell : reference;
-    return ended instanceof Carrier end
-            && end.causelinePayload() == BuiltIn.DEATH_NOTICE
-            && Stamp.isRecord(end.causelineRecord())
-        ? new End(end.causelineRecord(), end.causelineTick(), 0)
-        : null;
+    Carrier end =
+        ended instanceof Carrier it && it.causelinePayload() == BuiltIn.DEATH_NOTICE ? it : null;
+    if (end != null && Stamp.isRecord(end.causelineRecord())) {
+      return new End(end.causelineRecord(), end.causelineTick(), 0);
+    }
+    boolean byPath = end == null ? isEmpty(reference) : end.causelineRecord() == Stamp.UNKNOWN;
+    return byPath ? Graves.find(Address.of(Reflect.call(reference, "path"))) : null;
   }
 
   /** Whether the framework made this reference for a path at which it found no actor. */

@@ -7,17 +7,23 @@ import org.jspecify.annotations.Nullable;
  * frame of that one message's transport, and ends with it.
  */
 public final class Misses {
-  /** A selection's latest step down a path. */
-  private record Selected(Object parent, String name) {}
+  /** A selection's latest step down a path. A wildcard's has no name. */
+  private record Selected(Object parent, @Nullable String name) {}
 
   private Misses() {}
 
-  /** Notes that a selection asks this reference for one child. */
-  public static void selectChild(Object parent, String name) {
+  /** Notes that a selection asks this reference for one child, or with no name, for all. */
+  public static void select(Object parent, @Nullable String name) {
     Frame frame = Frames.current().top();
     if (frame.isFrameworks()) {
       frame.via = new Selected(parent, name);
     }
+  }
+
+  /** Notes the pool or message adapter to which the frame takes its message, and returns it. */
+  public static Frame pass(Frame transport, Object relay) {
+    transport.via = relay;
+    return transport;
   }
 
   /**
@@ -30,8 +36,35 @@ public final class Misses {
     if (sending.via instanceof Selected step
         && Messages.kindOf(message) == Messages.Kind.SELECTION
         && Gone.isEmpty(recipient)) {
-      return Graves.find(Address.ofChild(Reflect.call(step.parent, "path"), step.name));
+      Object parent = Reflect.call(step.parent, "path");
+      return step.name != null
+          ? Graves.find(Address.ofChild(parent, step.name))
+          : Graves.findAll(Address.codeOf(parent), firstWildcard(message));
     }
-    return Gone.of(recipient);
+    return Framework.isA(recipient.getClass(), "actor.DeadLetterActorRef")
+        ? behindRelay(sending)
+        : Gone.of(recipient);
+  }
+
+  /** The framework goes on with a new selection after each wildcard. */
+  private static String firstWildcard(Object selection) {
+    return Reflect.elements(Reflect.call(selection, "elements")).stream()
+        .filter(step -> Framework.nameOf(step.getClass()).equals("actor.SelectChildPattern"))
+        .findFirst()
+        .orElseThrow()
+        .toString();
+  }
+
+  /** A relay that has nobody left to pass a message to names no recipient. */
+  private static @Nullable Gone behindRelay(Frame sending) {
+    if (sending.via instanceof ActorHolder pool && pool.causelineHeld() instanceof Cell cell) {
+      return new Gone.Children(Ending.children(cell));
+    } else if (sending.via instanceof Carrier adapter) {
+      return Gone.of(adapter);
+    }
+    Cell relay = sending.cell;
+    return relay != null && relay.role == Cell.Role.BACKOFF
+        ? new Gone.Children(Ending.lastChild(relay))
+        : null;
   }
 }

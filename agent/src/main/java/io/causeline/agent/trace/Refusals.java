@@ -2,7 +2,6 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
-import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.concurrent.TimeoutException;
@@ -48,24 +47,12 @@ public final class Refusals {
 
   /** Turns the stamp of a request into that of its answer, which a strand of its own sends. */
   static void putAfter(Gone gone, Slot request) {
-    boolean root = Stamps.hasNoPast(request.record, request.tick);
-    if (!root && !Stamp.isRecord(request.record)) {
-      return;
-    }
-    Recorder recorder = Node.recorder();
-    Context context = Frames.current().context;
-    context.push();
-    try {
-      if (root) {
-        recorder.thread(context, Thread.currentThread().getName());
-      } else {
-        recorder.strand(context, null, BuiltIn.COMPLETIONS, request.record, request.tick);
-      }
-      gone.record(context);
-      recorder.send(context, BuiltIn.COMPLETIONS);
+    if (Stamp.isRecord(request.record) || Stamps.hasNoPast(request.record, request.tick)) {
+      Context context = Frames.current().context;
+      Node.recorder()
+          .gone()
+          .answer(context, request.record, request.tick, () -> gone.record(context, true));
       request.causelineCarry(context.stampId(), context.stampBits(), request.payload);
-    } finally {
-      context.pop();
     }
   }
 }

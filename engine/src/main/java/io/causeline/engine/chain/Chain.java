@@ -388,19 +388,31 @@ public final class Chain {
   /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */
   public void addPath(LongArrayList path) {
     Event last = path.isEmpty() ? null : event(path.getLong(0));
+    Link.Kind onward = Link.Kind.SAME_ACTOR;
     for (int at = 1; at < path.size(); at++) {
       Vertex to = find(path.getLong(at));
       long before = path.getLong(at - 1);
-      if (to != null && ((to.receivesMessage() && to.cause == before) || crosses(before, to))) {
+      if (to != null && to.type.followsEnd() && to.cause == before) {
+        // A relay that ends with its children has nothing to show but their ends.
+        Vertex end = find(before);
+        if (end == null || !end.type.followsEnd()) {
+          link(last, event(before), onward);
+          last = event(before);
+        }
+        onward = Link.Kind.FOUND_GONE;
+      } else if (to != null
+          && ((to.receivesMessage() && to.cause == before) || crosses(before, to))) {
         Event send =
             to.cause != before
                 ? event(shownFor(before, to))
                 : to.causeIndex == 0 ? event(before) : plainSend(to);
-        link(last, send, Link.Kind.SAME_ACTOR);
+        link(last, send, onward);
+        onward = Link.Kind.SAME_ACTOR;
         last = event(to.id);
         link(send, last, Link.Kind.MESSAGE);
-      } else if (at == path.size() - 1) {
-        link(last, event(path.getLong(at)), Link.Kind.SAME_ACTOR);
+      }
+      if (at == path.size() - 1) {
+        link(last, event(path.getLong(at)), onward);
       }
     }
   }
@@ -482,6 +494,10 @@ public final class Chain {
     if (CrossingRecord.isWrite(message.type) || CrossingRecord.isRead(message.type)) {
       name = CrossingFields.nameOf(message);
       fields = CrossingFields.of(message);
+    }
+    if (record.kind() == RecordKind.STOP && message.type.gathersCompletions()) {
+      // A parent has gathered the notices of many children.
+      name = "(death notice)";
     }
     Event event =
         new Event(

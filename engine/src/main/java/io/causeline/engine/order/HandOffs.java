@@ -36,19 +36,26 @@ public final class HandOffs {
 
   private final Graph graph;
   private final KeyedRecords records;
+  private final FreeNames names;
 
   HandOffs(Graph graph) {
     this.graph = graph;
     records = new KeyedRecords(graph);
+    names = new FreeNames(graph);
   }
 
   /** Asks at once what {@link #across} needs for all these. Returns whether it is here. */
   boolean want(Stream<Vertex> edges, long from, long to) {
-    return records.want(edges.mapToLong(HandOffs::keyOf), from, to);
+    List<Vertex> all = edges.toList();
+    boolean namesAreHere = names.want(all.stream().filter(it -> it.type.isOfName()), from, to);
+    Stream<Vertex> rest = all.stream().filter(it -> !it.type.isOfName());
+    return records.want(rest.mapToLong(HandOffs::keyOf), from, to) && namesAreHere;
   }
 
   boolean isHere(Vertex edge, long from, long to) {
-    return records.isHere(keyOf(edge), from, to);
+    return edge.type.isOfName()
+        ? names.isHere(edge, from, to)
+        : records.isHere(keyOf(edge), from, to);
   }
 
   private static long keyOf(Vertex edge) {
@@ -60,6 +67,9 @@ public final class HandOffs {
    * none shows nothing until {@link #mayMissPredecessor} or {@link #mayMissSuccessor} has said no.
    */
   Crossing across(Vertex edge, long from, long to) {
+    if (edge.type.isOfName()) {
+      return names.across(edge, from, to);
+    }
     return edge.type.mark != null ? acrossJournal(edge, from, to) : acrossLives(edge, from, to);
   }
 
@@ -69,7 +79,7 @@ public final class HandOffs {
    */
   Crossing everyWayAcross(Vertex edge, long from, long to) {
     Crossing crossing = across(edge, from, to);
-    if (edge.type.mark != null || !crossing.unsure) {
+    if (!edge.type.boundsIncarnation() || !crossing.unsure) {
       return crossing;
     }
     long skew = graph.skewSince(from);

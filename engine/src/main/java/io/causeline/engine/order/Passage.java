@@ -73,7 +73,7 @@ final class Passage {
   }
 
   private boolean admits(Vertex record, boolean mayAsk) {
-    if (through == null || record.type.gathersCompletions()) {
+    if (through == null || record.type.isTransport()) {
       return true;
     }
     Answer own =

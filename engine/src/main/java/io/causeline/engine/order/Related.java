@@ -163,7 +163,7 @@ public final class Related {
       doubt(Doubt.ORDER);
     }
     if (!relation.causal()
-        && (future != null ? record.type.handsOver() : record.type.takesOver())) {
+        && (future != null ? record.type.handsOver() : record.takesOverSince(from))) {
       edges.add(visit);
     }
     if (future != null) {
@@ -236,7 +236,7 @@ public final class Related {
       HandOffs.Crossing crossing =
           graph.handOffs.everyWayAcross(edge.record, from - skew, to + skew);
       if (crossing.unsure()) {
-        doubt(Doubt.HAND_OFF);
+        doubt(edge.record.type.isOfName() ? Doubt.ID : Doubt.HAND_OFF);
       } else if (crossing.partial() || (future == null && graph.coverage.lacksLinks(from, to))) {
         doubt(Doubt.ORDER);
       }

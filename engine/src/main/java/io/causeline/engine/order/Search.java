@@ -87,7 +87,8 @@ public final class Search {
   private final List<Reached.Visit> edges = new ArrayList<>();
 
   /**
-   * Few writes are ever recovered in the searched time, so these wait until the sides have passed.
+   * Few writes are recovered in the searched time, and few names found free, so these wait until
+   * the sides have passed.
    */
   private final List<Reached.Visit> writes = new ArrayList<>();
 
@@ -202,7 +203,7 @@ public final class Search {
       meet(visit, backward, true);
       crossings.noteIfWrite(visit);
       if (visit.record.type.handsOver()) {
-        (visit.record.type.mark != null ? writes : edges).add(visit);
+        (visit.record.type.boundsIncarnation() ? edges : writes).add(visit);
       }
     }
   }
@@ -233,7 +234,7 @@ public final class Search {
     Reached.Visit visit = backward.add(record, via);
     meet(visit, forward.reached, false);
     crossings.noteIfRead(visit);
-    if (record.type.takesOver()) {
+    if (record.takesOverSince(since)) {
       // An earlier incarnation may lie in whatever was lost.
       pastIsWhole = false;
       edges.add(visit);
@@ -280,7 +281,11 @@ public final class Search {
         all.remove();
         HandOffs.Crossing crossing =
             graph.handOffs.everyWayAcross(edge.record, since, to.clock + skew);
-        handOffInDoubt |= crossing.unsure();
+        if (!edge.record.type.isOfName()) {
+          handOffInDoubt |= crossing.unsure();
+        } else if (crossing.unsure()) {
+          passage.doubt = Doubt.first(passage.doubt, Doubt.ID);
+        }
         lostLink |= crossing.partial();
         for (Vertex other : crossing.others()) {
           crossed = true;

@@ -4,6 +4,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -101,22 +102,55 @@ public final class RecordType {
     return shape != null && shape.name().equals("(completions)");
   }
 
+  /** Whether this is no actor's and no thread's doing, so that every {@code through} passes it. */
+  public boolean isTransport() {
+    return gathersCompletions()
+        || kind == RecordKind.DEAD_LETTER
+        || freesName()
+        || is(Mark.LOOK_UP)
+        || is(Mark.RELAY_FOUND_GONE)
+        || is(Mark.RELAY_FOUND_FREE);
+  }
+
+  /** Whether this is no event, and only leads from an actor's end to one who found it gone. */
+  public boolean followsEnd() {
+    return is(Mark.FOUND_GONE) || is(Mark.RELAY_FOUND_GONE) || isOfName();
+  }
+
+  public boolean freesName() {
+    return is(Mark.NAME_FREED);
+  }
+
+  public boolean findsNameFree() {
+    return is(Mark.FOUND_FREE) || is(Mark.RELAY_FOUND_FREE);
+  }
+
+  public boolean isOfName() {
+    return freesName() || findsNameFree();
+  }
+
+  private boolean is(Mark builtIn) {
+    return shape != null && shape.mark() == builtIn;
+  }
+
   /** Whether this shows where an incarnation begins or ends, or with what state. */
   public boolean describesLife() {
     return boundsIncarnation()
         || (mark != null && mark != JournalMark.WRITING && role.outlivesIncarnations());
   }
 
-  /** Whether an order may go on from this to another incarnation, with no message. */
+  /** Whether an order may go on from this to another incarnation or actor, with no message. */
   public boolean handsOver() {
     return mark != null
         ? mark != JournalMark.RECOVERED
-        : kind == RecordKind.STOP && boundsIncarnation();
+        : (kind == RecordKind.STOP && boundsIncarnation()) || freesName();
   }
 
-  /** Whether an order may come to this from another incarnation, with no message. */
+  /** Whether an order may come to this from another incarnation or actor, with no message. */
   public boolean takesOver() {
-    return mark == JournalMark.RECOVERED || (kind == RecordKind.START && boundsIncarnation());
+    return mark == JournalMark.RECOVERED
+        || (kind == RecordKind.START && boundsIncarnation())
+        || findsNameFree();
   }
 
   /**

@@ -99,7 +99,15 @@ public final class Vertex {
     if (CrossingRecord.isIndexed(type)) {
       new CrossingRecord(this).addKeys(keys);
     }
+    if (type.isOfName()) {
+      NameRecord.keys(type.freesName(), this, keys::add);
+    }
     return keys;
+  }
+
+  /** Whether an order may come to this with no message, from something of that time or later. */
+  public boolean takesOverSince(long time) {
+    return type.findsNameFree() ? NameRecord.until(this) >= time : type.takesOver();
   }
 
   public @Nullable Object actorId() {

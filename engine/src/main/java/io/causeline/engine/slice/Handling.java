@@ -21,6 +21,7 @@ final class Handling {
 
   final String[] steppedKinds;
   final boolean boundsIncarnation;
+  final boolean isOfName;
   final boolean outlivesIncarnations;
   final boolean isOfCrossing;
 
@@ -43,6 +44,7 @@ final class Handling {
             .mapToLong(Route::placesRead)
             .reduce(0, (one, other) -> one | other);
     tellsFate = type.isUndecided() || type.kind.isOutcome();
+    isOfName = type.isOfName();
     boundsIncarnation = type.boundsIncarnation();
     outlivesIncarnations = type.role.outlivesIncarnations();
     isOfCrossing = CrossingRecord.isIndexed(type);

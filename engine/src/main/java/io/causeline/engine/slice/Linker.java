@@ -11,6 +11,7 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.NameRecord;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
@@ -233,6 +234,8 @@ final class Linker {
         cells.addIncarnationEdge(records, position);
       } else if (handling.type.mark != null) {
         indexMark(records, position, handling);
+      } else if (handling.isOfName) {
+        indexName(records, position, handling.type);
       }
       if (handling.outlivesIncarnations && !records.onStrand(position)) {
         indexActivity(records, position);
@@ -332,6 +335,11 @@ final class Linker {
     for (int at = first; at < farKeys.size(); at++) {
       index(farKeys.getLong(at), position);
     }
+  }
+
+  private void indexName(Records records, int position, RecordType type) {
+    NameRecord.keys(
+        type.freesName(), records.seekFields(position, in), key -> indexFar(key, position));
   }
 
   private void indexStep(Records records, int position, Handling handling) {

@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -273,7 +274,10 @@ final class Agents {
         entry.onStrand,
         sentAs(entry.previous));
     writer.cause(sentAs(entry.cause), entry.causeIndex);
-    if (oldPlan && entry.shape != null) {
+    if (entry.shape != null && entry.shape.mark() != Mark.NONE) {
+      writer.message(entry.shape);
+      entry.values.forEach(writer::value);
+    } else if (oldPlan && entry.shape != null) {
       writer.message(
           oldShapes.computeIfAbsent(
               entry.shape.name(), name -> new Shape(name, List.of(), List.of(), PLAN_VERSION - 1)));

@@ -53,6 +53,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addSituation(seed, twists);
     Twist.addUntidyLives(seed, twists);
     Twist.addSlowSteps(seed, twists);
+    Twist.addActorsFoundGone(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -94,7 +95,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var dice = new Dice(seed, "faults");
     var recording =
         new Recording(
-            truth, edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll);
+            truth,
+            edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll,
+            twists.contains(Twist.FORGOTTEN_ENDS));
     SlowSteps.addTo(recording, twists, seed);
     var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
     var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);

@@ -60,6 +60,7 @@ final class RandomRun {
   private final Map<Long, Life> latestLives = new HashMap<>();
   private final Map<Integer, Long> lastEventTimes = new HashMap<>();
   private final List<Life> workers = new ArrayList<>();
+  private final List<Life> stoppedLives = new ArrayList<>();
   private final List<Long> openKeys = new ArrayList<>();
 
   /** Things that can happen next. Each returns false if it has to wait. */
@@ -88,6 +89,7 @@ final class RandomRun {
     long startedAt;
     boolean busy;
     boolean stopped;
+    long stop;
 
     Life(TruthLog log, int lane) {
       this.log = log;
@@ -347,8 +349,7 @@ final class RandomRun {
       return home;
     }
     for (Life life : lives) {
-      life.log.stop(life.lane);
-      life.stopped = true;
+      stop(life);
     }
     homes.put(shard, drawn);
     return drawn;
@@ -382,12 +383,40 @@ final class RandomRun {
       return true;
     } else if (to.busy) {
       return false;
+    } else if (to.stopped && twists.contains(Twist.FOUND_GONE)) {
+      publish(to.log, to.log.deadLetter(send, to.stop), key);
     } else if (to.stopped) {
       to.log.deadLetter(send);
     } else {
       act(to, to.log.receive(to.lane, send), key, dice.pick(0, 1, 1, 1, 2, 2, 3));
     }
     return true;
+  }
+
+  private void stop(Life life) {
+    life.stop = life.log.stop(life.lane);
+    life.stopped = true;
+    stoppedLives.add(life);
+  }
+
+  /** A worker of the same node may listen for dead letters. */
+  private void publish(TruthLog log, long deadLetter, long key) {
+    Life listener = dice.pick(workers.stream().filter(it -> it.log.equals(log)).toList());
+    later(
+        log,
+        () -> {
+          if (!listener.busy && !listener.stopped) {
+            act(listener, log.receive(listener.lane, deadLetter), key, dice.pick(1, 2));
+          }
+        });
+  }
+
+  /** Finds one of the last three actors gone that have stopped on this node. */
+  private void findGone(TruthLog log, int lane) {
+    List<Life> gone = stoppedLives.stream().filter(life -> life.log.equals(log)).toList();
+    if (!gone.isEmpty()) {
+      log.foundGone(lane, gone.get(gone.size() - 1 - dice.below(Math.min(3, gone.size()))).stop);
+    }
   }
 
   /** Other actors may run between the actions of one step. */
@@ -407,8 +436,7 @@ final class RandomRun {
     if (choice < 4) {
       actor.log.fail(actor.lane);
     } else if (choice < 11 && !actor.equals(hub)) {
-      actor.log.stop(actor.lane);
-      actor.stopped = true;
+      stop(actor);
     } else if (choice < 14) {
       spawn(actor, key);
     } else if (choice < 18) {
@@ -444,6 +472,9 @@ final class RandomRun {
   private void emit(TruthLog log, int lane, @Nullable Life actor, long inherited) {
     if (!results.isEmpty() && waits(15)) {
       read(log, lane, results.get(results.size() - 1 - dice.below(Math.min(3, results.size()))));
+    }
+    if (twists.contains(Twist.FOUND_GONE) && dice.percent(20)) {
+      findGone(log, lane);
     }
     if (waits(12)) {
       results.add(log.send(lane, Schema.COMPLETION));

@@ -6,6 +6,7 @@ import io.causeline.wire.Actor;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -68,7 +69,7 @@ final class Recording {
     }
   }
 
-  Recording(Truth truth, CapturePlan plan) {
+  Recording(Truth truth, CapturePlan plan, boolean forgetsEnds) {
     for (int i = 0; i < truth.nodes().size(); i++) {
       nodes.add(new ArrayList<>());
       readers.add(new BatchReader());
@@ -76,6 +77,7 @@ final class Recording {
     TruthPlayer.play(
         truth,
         plan,
+        forgetsEnds,
         (batches, watermark) -> {
           lastWatermark = watermark;
           for (int node = 0; node < batches.size(); node++) {
@@ -130,7 +132,8 @@ final class Recording {
     if (Stamp.isRecord(reader.previous())) {
       return entry(reader.previous()).who;
     }
-    if (reader.kind() == RecordKind.STRAND) {
+    Shape shape = reader.shape();
+    if (reader.kind() == RecordKind.STRAND && (shape == null || shape.mark() != Mark.NAME_FREED)) {
       return entry(reader.cause()).who;
     }
     bytes.seek(reader.idOffset());

@@ -111,13 +111,22 @@ enum Twist {
   /** Some of those take up to 140 s. */
   STUCK_STEPS(true),
   /** Some of those never end. */
-  ENDLESS_STEPS(true);
+  ENDLESS_STEPS(true),
+  /**
+   * Actors that have stopped are found gone, by looks and by dead letters, which have listeners.
+   */
+  FOUND_GONE(false),
+  /** The agents remember no end, so they give only the name that was found free. */
+  FORGOTTEN_ENDS(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
 
   /** Seeds from here on may draw slow steps too. */
   static final long FIRST_SLOW = 40_000_000_000L;
+
+  /** Seeds from here on may draw actors that are found gone. */
+  static final long FIRST_GONE = 70_000_000_000L;
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -135,6 +144,8 @@ enum Twist {
           ENTITY_RULES,
           CROWDED,
           SLOW_STEPS,
+          FOUND_GONE,
+          FORGOTTEN_ENDS,
           CLUSTERS);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
@@ -280,6 +291,14 @@ enum Twist {
       }
       twists.add(SLOW_STEPS);
       twists.add(dice.pick(List.of(SLOW_STEPS, SLOW_STEPS, STUCK_STEPS, ENDLESS_STEPS)));
+    }
+  }
+
+  static void addActorsFoundGone(long seed, Set<Twist> twists) {
+    var dice = new Dice(seed, "gone");
+    if (seed >= FIRST_GONE && dice.percent(40)) {
+      twists.add(FOUND_GONE);
+      twists.add(dice.pick(List.of(FOUND_GONE, FORGOTTEN_ENDS)));
     }
   }
 

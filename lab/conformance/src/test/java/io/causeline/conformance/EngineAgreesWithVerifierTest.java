@@ -38,6 +38,18 @@ class EngineAgreesWithVerifierTest {
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
   }
 
+  @Test
+  void onActorsFoundGone() {
+    Campaign campaign =
+        Campaign.run(
+            LongStream.iterate(Twist.FIRST_GONE, seed -> seed + 1)
+                .filter(seed -> Case.twistsOf(seed).contains(Twist.FOUND_GONE))
+                .limit(150));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
   /** A change to how cases are drawn gives these seeds other meanings. */
   @ParameterizedTest
   @ValueSource(

@@ -90,8 +90,12 @@ class VerifierAgreesWithClosureTest {
     var compiled = RuleCompiler.compile("closure", text.toString());
     long[] violations = new long[rules.size()];
     long[] triggers = new long[rules.size()];
-    for (long seed = 0; seed < 300; seed++) {
-      Truth truth = RandomRun.of(seed, seed % 2 == 0 ? Set.of() : Set.of(Twist.WAITS), 1_000, 300);
+    for (long seed = 0; seed < 400; seed++) {
+      Set<Twist> twists =
+          seed >= 300
+              ? Set.of(Twist.WAITS, Twist.FOUND_GONE)
+              : seed % 2 == 0 ? Set.of() : Set.of(Twist.WAITS);
+      Truth truth = RandomRun.of(seed, twists, 1_000, 300);
       var closure = new Closure(truth);
       var outcomes = new Verifier(truth, Duration.ZERO).check(compiled, NOTHING).rules();
       int i = 0;
@@ -196,11 +200,17 @@ class VerifierAgreesWithClosureTest {
 
     boolean beforeThroughHub(int e, int f) {
       List<String> allowed = List.of("Hub/0", actor(e), actor(f));
+      List<Integer> deadLetters =
+          IntStream.range(0, events.size())
+              .filter(g -> events.get(g).kind() == EventKind.DEAD_LETTER)
+              .boxed()
+              .toList();
       IntPredicate passable =
           g ->
               g == e
                   || sameLane(g, e)
                   || sameLane(g, f)
+                  || deadLetters.stream().anyMatch(letter -> sameLane(g, letter))
                   || (!actor(g).isEmpty() && allowed.contains(actor(g)));
       return before(e, f) && close(edges, passable).get(f).get(e);
     }

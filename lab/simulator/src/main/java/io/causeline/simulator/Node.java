@@ -99,7 +99,8 @@ final class Node {
       holdBack(() -> deliver(envelope));
     } else if (envelope.kind() == Kind.PRINTER) {
       truth.deadLetter(envelope.truthId());
-      recorder.deadLetter(thread, envelope.message(), envelope.stampId(), envelope.stampBits());
+      recorder.deadLetter(
+          thread, envelope.message(), envelope.stampId(), envelope.stampBits(), () -> {});
     } else {
       handle(cellFor(envelope.kind(), envelope.id()), envelope);
     }

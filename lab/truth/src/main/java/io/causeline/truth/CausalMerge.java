@@ -111,6 +111,9 @@ final class CausalMerge {
         values.add(field.value(send.value(values.size())));
       }
     }
+    if (at.kind() == EventKind.THREAD) {
+      values.add(Surroundings.values()[at.type()]);
+    }
     long cause = sender == null ? EventIds.NONE : at.cause();
     return new TruthEvent(
         at.id(),

@@ -7,5 +7,7 @@ public enum Surroundings {
   /** A pool or a server does. A chain may show its events, which the application cannot see. */
   FRAMEWORK,
   /** A stream's interpreter does, so the monitors cannot know what causes the strand's sends. */
-  STREAM
+  STREAM,
+  /** The strand only takes one message to dead letters. */
+  DEAD_LETTERS
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause the send that it receives, or for an aside the receive that it resumes; {@link
  *     EventIds#NONE} if there is none or no log holds it
  * @param message what was sent or received
- * @param values one value for each of the message's fields
+ * @param values one value for each of the message's fields; for a thread, its {@link Surroundings}
  */
 public record TruthEvent(
     long id,

@@ -189,7 +189,7 @@ public final class TruthLog implements AutoCloseable {
 
   /** A message is lost because its recipient has made this stop. It takes up a lane's number. */
   public synchronized long deadLetter(long send, long stop) {
-    int lane = thread(Surroundings.NONE);
+    int lane = thread(Surroundings.DEAD_LETTERS);
     foundGone(lane, stop);
     return caused(EventKind.DEAD_LETTER, lane, send);
   }
