@@ -68,6 +68,7 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
     Claims.before(asked, heard)
     Claims.before(heard, ended)
     val (_, servedNext, heardNext, _) = once()
+    apart(asked, servedNext)
     apart(served, servedNext)
     apart(served, heardNext)
   }

@@ -94,7 +94,8 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     val (served, heard) = (atServer.next(), atClient.next())
     apart(answered, served)
     apart(answered, heard)
-    Claims.notBefore(first, heard)
+    apart(first, served)
+    apart(first, heard)
   }
 
   private def sendRest(): Note = { val send = take(rest); markAnd(send()) }

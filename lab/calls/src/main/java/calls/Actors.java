@@ -31,12 +31,13 @@ final class Actors {
 
   /** A payment calls the first, acknowledges, and calls the second. */
   CompletionStage<String> pay(String key, Endpoint first, Endpoint afterwards) {
-    return begin(Props.create(Payment.class, () -> new Payment(first, afterwards)), key);
+    var props = Props.create(Payment.class, () -> new Payment(first, afterwards));
+    return begin(system.actorOf(props), key);
   }
 
   /** A shipment calls this, and releases. */
   CompletionStage<String> ship(String key, Endpoint first) {
-    return begin(Props.create(Shipment.class, () -> new Shipment(first)), key);
+    return begin(system.actorOf(Props.create(Shipment.class, () -> new Shipment(first)), key), key);
   }
 
   void release(String key) {
@@ -47,9 +48,8 @@ final class Actors {
     return Patterns.after(Duration.ofMillis(millis), system, () -> NOBODY.call(key));
   }
 
-  private CompletionStage<String> begin(Props props, String key) {
-    return Patterns.ask(system.actorOf(props), new Begin(key), Duration.ofSeconds(30))
-        .thenApply(reply -> key);
+  private static CompletionStage<String> begin(ActorRef actor, String key) {
+    return Patterns.ask(actor, new Begin(key), Duration.ofSeconds(30)).thenApply(reply -> key);
   }
 
   private abstract static class Caller extends AbstractActor {

@@ -59,15 +59,20 @@ public final class Main {
       case "ship" -> actors.ship(key, other);
       case "pay" -> actors.pay(key, other, Actors.NOBODY);
       case "payAndNotify" -> actors.pay(key, other, other);
-      case "order" -> {
-        actors.ship(key, other);
-        yield actors.pay(key, Actors.NOBODY, other);
-      }
+      case "order" -> order(key, other, Actors.NOBODY);
+      case "orderAndNotify" -> order(key, other, other);
       default -> throw new IllegalArgumentException(request);
     };
   }
 
+  private CompletionStage<String> order(String key, Endpoint carrier, Endpoint notified) {
+    actors.ship(key, carrier);
+    return actors.pay(key, Actors.NOBODY, notified);
+  }
+
   private Endpoint client(String pair) {
-    return pair.equals("timer") ? key -> actors.after(10, key) : Clients.of(pair, system, calledPort);
+    return pair.equals("timer")
+        ? key -> actors.after(10, key)
+        : Clients.of(pair, system, calledPort);
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.TestFactory;
 class CallsIT {
   private final Map<Long, Entry> byId = new HashMap<>();
   private final Map<String, Entry> sends = new HashMap<>();
+  private final Map<Long, Long> answeredAt = new HashMap<>();
   private List<Entry> exits = List.of();
 
   @TestFactory
@@ -36,6 +37,8 @@ class CallsIT {
         byId.put(entry.id(), entry);
         if (entry.kind() == RecordKind.SEND || entry.kind() == RecordKind.ROOT) {
           sends.put(Records.idOf(entry), entry);
+        } else if (markOf(entry) == Mark.ANSWERED) {
+          answeredAt.put(entry.cause(), entry.clock());
         }
       }
       exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
@@ -65,16 +68,14 @@ class CallsIT {
       boolean outside = pastOf(first, false).stream().anyMatch(it -> markOf(it) == Mark.OUTSIDE);
       found = claim[2] + " " + outside;
     } else {
-      found = relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];
+      found = relation(first, requireNonNull(sends.get(claim[3]))) + " " + claim[3];
     }
     assertThat(claim[1] + " " + found).isEqualTo(claim[1] + " " + claim[2] + " " + claim[3]);
   }
 
-  private String relation(Entry first, String claimed, Entry second) {
+  private String relation(Entry first, Entry second) {
     if (pastOf(second, false).contains(first)) {
       return "is before";
-    } else if (claimed.equals("is not before")) {
-      return claimed;
     }
     return pastOf(second, true).contains(first) ? "crosses to" : "is apart from";
   }
@@ -95,10 +96,11 @@ class CallsIT {
     return past.values();
   }
 
-  private static boolean fits(Entry exit, Entry entrance) {
+  private boolean fits(Entry exit, Entry entrance) {
     Transport written = Transport.values()[(int) number(exit, "transport")];
     return written.mayArriveAs(Transport.values()[(int) number(entrance, "transport")])
         && exit.clock() <= entrance.clock()
+        && entrance.clock() <= answeredAt.getOrDefault(exit.id(), Long.MAX_VALUE)
         && number(exit, "requestClock") >= number(entrance, "requestClock");
   }
 

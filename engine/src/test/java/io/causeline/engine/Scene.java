@@ -10,6 +10,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.JournalState;
 import io.causeline.recorder.MemoryNode;
+import io.causeline.recorder.Read;
 import io.causeline.recorder.Recorder;
 import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
@@ -30,6 +31,7 @@ import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -549,6 +551,23 @@ final class Scene {
       recorder.step(
           own, Objects.requireNonNull(own.actor()), sent.message(), sent.id(), sent.bits());
       return this;
+    }
+
+    Sent exits(Transport transport, long requestClock) {
+      now++;
+      recorder.crossings().write(own, transport, null, requestClock);
+      return new Sent("exit", own.stampId(), own.stampBits());
+    }
+
+    Strand enters(Transport transport, long requestClock) {
+      now++;
+      recorder.crossings().read(own, Read.ofCall(transport, null, requestClock), true);
+      return this;
+    }
+
+    void hasAnswerTo(Sent request) {
+      now++;
+      recorder.crossings().answered(own, request.id(), request.bits());
     }
 
     Strand pollsTheOutside() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CrossingRecorder {
   private static final Marked OUTSIDE = new Numbers(Mark.OUTSIDE, false);
+  private static final Marked ANSWERED = new Numbers(Mark.ANSWERED, false);
 
   private final Recorder recorder;
   private final Scribe scribe;
@@ -60,16 +61,25 @@ public final class CrossingRecorder {
   /** Says where the write with this stamp went. Does not change what the thread is doing. */
   public void placed(
       Context context, long id, long bits, long position, long proof, WriteOutcome outcome) {
+    Marked placed =
+        new Numbers(Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits));
+    noteOfWrite(context, placed, id, bits);
+  }
+
+  /** Says that the request with this stamp has been answered. Nor does this change anything. */
+  public void answered(Context context, long id, long bits) {
+    noteOfWrite(context, ANSWERED, id, bits);
+  }
+
+  private void noteOfWrite(Context context, Marked note, long id, long bits) {
     if (!Stamp.isRecord(id)) {
       return;
     }
-    Marked placed =
-        new Numbers(Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits));
     context.push();
     try {
       Activity activity =
           Recorder.enterStrand(context, recorder.thread(Thread.currentThread().getName()));
-      scribe.record(context, activity, RecordKind.STRAND, placed, id, bits);
+      scribe.record(context, activity, RecordKind.STRAND, note, id, bits);
     } finally {
       context.pop();
     }

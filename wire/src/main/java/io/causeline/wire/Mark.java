@@ -76,7 +76,12 @@ public enum Mark {
   RELAY_FOUND_GONE("found gone"),
 
   /** As a {@link #FOUND_FREE}, by a relay. */
-  RELAY_FOUND_FREE("found free", FOUND_FREE.fields.toArray(String[]::new));
+  RELAY_FOUND_FREE("found free", FOUND_FREE.fields.toArray(String[]::new)),
+
+  /**
+   * Says that a request's response has begun. It is a strand, whose cause is the {@link #WRITE}.
+   */
+  ANSWERED("answered");
 
   private final String shapeName;
 

@@ -93,6 +93,15 @@ public final class GrpcHooks {
     }
   }
 
+  /** A call that fails at once has only trailers. */
+  @Hook(in = CLIENTS_LISTENER, method = "headersRead", library = Library.GRPC)
+  public static final class HearServer {
+    @OnMethodEnter
+    public static void enter(@This Object listener) {
+      Calls.noteStatus(listener, Call.OK);
+    }
+  }
+
   @Hook(
       in = {
         CLIENTS_LISTENER + "$1HeadersRead",

@@ -10,6 +10,7 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.HttpConnection;
 import io.causeline.agent.trace.Interpreter;
 import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.PooledRequest;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -118,7 +119,7 @@ public final class HttpHooks {
   public static final class SendToPool {
     @OnMethodEnter(replacesArgument = 2)
     public static Object enter(@Argument(0) Object pool, @Argument(2) Object promise) {
-      return HttpConnection.sendToPool(pool, promise);
+      return PooledRequest.send(pool, promise);
     }
   }
 

@@ -13,6 +13,7 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import java.net.URLConnection;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,15 @@ public final class JdkClientHooks {
     @OnMethodEnter
     public static void enter(@FieldValue("this$0") Object request) {
       Calls.write(request);
+    }
+  }
+
+  /** The other constructor calls this one. */
+  @Hook(in = HTTP + "Response", method = Hook.CONSTRUCTOR, arity = 7, library = Library.JDK_HTTP)
+  public static final class ParseHeaders {
+    @OnMethodEnter
+    public static void enter(@Argument(1) @Nullable Object exchange, @Argument(4) int status) {
+      Calls.noteStatus(exchange, status);
     }
   }
 
@@ -167,9 +177,13 @@ public final class JdkClientHooks {
     }
 
     @OnMethodExit(onThrow = true)
-    public static void exit(@This Object connection, @Enter boolean first) {
+    public static void exit(
+        @This Object connection, @Enter boolean first, @Thrown @Nullable Throwable failure) {
       if (first) {
         Calls.read(connection);
+      }
+      if (failure == null) {
+        Calls.noteStatus(connection, Call.OK);
       }
     }
   }

@@ -52,7 +52,21 @@ public final class PlayHooks {
   public static final class ExecuteAgain {
     @OnMethodEnter
     public static void enter(@This Object future) {
-      Calls.write(future);
+      Call call = Calls.heldBy(future);
+      if (call != null) {
+        call.makeAgain();
+      }
+    }
+  }
+
+  @Hook(
+      in = {CLIENT + "handler.HttpHandler", PLAYS_CLIENT + "handler.HttpHandler"},
+      method = "handleHttpResponse",
+      library = Library.PLAY)
+  public static final class HandleStatus {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object response, @Argument(2) Object future) {
+      Calls.noteStatus(future, (Integer) Reflect.call(response, "status", "code"));
     }
   }
 

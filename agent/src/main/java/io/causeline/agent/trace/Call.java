@@ -31,6 +31,10 @@ public final class Call {
     }
   }
 
+  public static final int OK = 200;
+  private static final int TIMED_OUT = 408;
+  private static final int SERVER_ERROR = 500;
+
   private final Protocol protocol;
   private final boolean ofClient;
   private final @Nullable String host;
@@ -40,6 +44,9 @@ public final class Call {
 
   /** The client's first exit, which causes every part of the response. */
   private @Nullable Slot request;
+
+  /** The exit of the latest request's headers, until its response has come. */
+  private volatile @Nullable Slot unanswered;
 
   /** The end of the latest callback. The library runs one call's callbacks one after another. */
   private volatile @Nullable Completion lastCallback;
@@ -61,7 +68,25 @@ public final class Call {
   public static Call make(Protocol protocol, @Nullable String host) {
     Call call = madeSince(protocol, host, Node.recorder().now());
     call.request = call.recordExit();
+    call.unanswered = call.request;
     return call;
+  }
+
+  /** Records a redirected or repeated request. */
+  public void makeAgain() {
+    unanswered = recordExit();
+  }
+
+  /**
+   * Notes a response's status. The server has then taken the request, so no later entrance can be
+   * that request. But a proxy that gives up waiting may have passed it on.
+   */
+  public void noteStatus(int status) {
+    Slot exit = unanswered;
+    if (exit != null && status >= OK && status < SERVER_ERROR && status != TIMED_OUT) {
+      unanswered = null;
+      Node.recorder().crossings().answered(Frames.current().context, exit.record, exit.tick);
+    }
   }
 
   /** The client's end of a call of which only a time before its request is known, or not even 0. */

@@ -31,6 +31,13 @@ public final class Calls {
     }
   }
 
+  public static void noteStatus(@Nullable Object holder, int status) {
+    Call call = heldBy(holder);
+    if (call != null) {
+      call.noteStatus(status);
+    }
+  }
+
   /** See {@link Call#beginCallback}. */
   public static @Nullable Running beginCallback(Object holder, boolean reads) {
     Call call = heldBy(holder);

@@ -19,7 +19,6 @@ public final class HttpConnection {
   private static final String HTTP2_OUTGOING = "substream-in-";
 
   private static final IdentityTable<Boolean> POOLS = new IdentityTable<>();
-  private static final Listeners PROMISES = new Listeners("scala.concurrent.Promise", "complete");
 
   private static final ClassFacts<MethodHandle> IS_SERVER =
       ClassFacts.from(HttpConnection::findIsServer);
@@ -49,15 +48,6 @@ public final class HttpConnection {
   private static boolean isInPool() {
     Cell running = Frames.current().top().cell;
     return running != null && POOLS.get(running) != null;
-  }
-
-  /**
-   * Records a request to a pool, and returns the promise for the pool to complete. The response
-   * then follows its own request, and not all others that the pool has seen.
-   */
-  public static Object sendToPool(Object pool, Object promise) {
-    Call call = Call.make(Protocol.HTTP, (String) Reflect.call(pool, "hcps", "host"));
-    return PROMISES.wrap(promise.getClass(), promise, call);
   }
 
   public void noteHandler() {

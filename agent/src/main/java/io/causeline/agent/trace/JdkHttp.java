@@ -36,7 +36,7 @@ public final class JdkHttp {
   /** Records a request. A redirect or a retry is a further one of the same call. */
   public static Call send(Holder exchanges, Object request) throws ReflectiveOperationException {
     if (exchanges.causelineHeld() instanceof Call call) {
-      call.write();
+      call.makeAgain();
       return call;
     }
     URI address = (URI) URIS.get(request.getClass()).invoke(request);

@@ -36,8 +36,9 @@ final class Listeners {
                 : forward(listener, method, arguments));
   }
 
-  private static @Nullable Object callBack(
-      Call call, Object listener, Method method, Object[] arguments) throws Throwable {
+  /** Calls the method as one of the call's callbacks. */
+  static @Nullable Object callBack(Call call, Object listener, Method method, Object[] arguments)
+      throws Throwable {
     Frame frame = null;
     try {
       frame = call.beginCallback(true);

@@ -62,13 +62,21 @@ final class Exits {
     boolean otherTopic =
         Math.min(exit.channel(), entrance.channel()) > Channels.ANY_TOPIC
             && !Objects.equals(exit.place(), entrance.place());
-    // A response to a request that came before this call left is not this call's.
-    boolean otherCall =
-        exit.requestClock() != 0 && exit.requestClock() + skew < entrance.requestClock();
     return exit.transport.mayArriveAs(entrance.transport)
         && !otherTopic
-        && !otherCall
-        && positions.mayPrecede(exit.record.id, exit.record.clock, entrance.record);
+        && positions.mayPrecede(exit.record.id, exit.record.clock, entrance.record)
+        && !areOfTwoCalls(exit, entrance);
+  }
+
+  /** A server's part of a call lies within the client's. One node's clock never goes back. */
+  private boolean areOfTwoCalls(CrossingRecord exit, CrossingRecord entrance) {
+    boolean oneNode = exit.record.node() == entrance.record.node();
+    if (exit.transport.isResponse()) {
+      return exit.requestClock() != 0
+          && exit.requestClock() + (oneNode ? 0 : skew) < entrance.requestClock();
+    }
+    CrossingRecord answer = exit.transport.isRequest() ? positions.outcomeOf(exit) : null;
+    return answer != null && answer.record.clock + skew < entrance.record.clock;
   }
 
   /** A write to Kafka mostly learns its position within moments, so a verdict waits for that. */
@@ -77,7 +85,7 @@ final class Exits {
         exit.transport == Transport.KAFKA
             && graph.coverage.awaitsWrite(
                 exit.record.id, exit.record.clock, graph.moment.frontier())
-            && positions.placingOf(exit) == null;
+            && positions.outcomeOf(exit) == null;
     return awaited ? Doubt.UNDECIDED : Doubt.CROSSING;
   }
 

@@ -108,7 +108,7 @@ final class Positions {
   }
 
   private boolean mayHavePartner(CrossingRecord one) {
-    if (one.mark == Mark.WRITE ? one.transport != Transport.KAFKA : one.position == 0) {
+    if (one.mark == Mark.WRITE ? one.transport.isResponse() : one.position == 0) {
       return false;
     }
     long clock = one.record.clock;
@@ -167,19 +167,19 @@ final class Positions {
     if (write.transport != Transport.KAFKA) {
       return write.transport != Transport.JOURNAL;
     }
-    CrossingRecord placing = placingOf(write);
+    CrossingRecord placing = outcomeOf(write);
     return placing == null || placing.leavesExit();
   }
 
-  /** Null if the write has none so far, or if no read can fit it. */
-  @Nullable CrossingRecord placingOf(CrossingRecord write) {
+  /** A record's placing, or a request's answer. Null if it has none so far, or no read can fit. */
+  @Nullable CrossingRecord outcomeOf(CrossingRecord write) {
     return write.mark == Mark.WRITE && mayHavePartner(write)
         ? found(CrossingRecord.outcomeKey(write.record.id)).findFirst().orElse(null)
         : null;
   }
 
   private long positionOf(CrossingRecord write) {
-    CrossingRecord placing = placingOf(write);
+    CrossingRecord placing = outcomeOf(write);
     return placing != null ? placing.position : mayHavePartner(write) ? write.position : 0;
   }
 
@@ -202,8 +202,9 @@ final class Positions {
 
   /** Whether some slice could not tell of a write's reads. */
   boolean mayLackReads(CrossingRecord write) {
-    return LongStream.concat(firstKeys(write), keysOfReads(write))
-        .anyMatch(key -> records.isPartial(key, since, end));
+    return !write.transport.isRequest()
+        && LongStream.concat(firstKeys(write), keysOfReads(write))
+            .anyMatch(key -> records.isPartial(key, since, end));
   }
 
   /** The confirmations of the journal's event that a read may have read. */

@@ -77,7 +77,7 @@ public final class CrossingRecord {
   /** Whether a slice must index such records, or remark on them. */
   public static boolean isIndexed(RecordType type) {
     return switch (markOf(type)) {
-      case WRITE, PLACED, AWAITED_WRITING, CONFIRMED, READ, READ_UNTRACED -> true;
+      case WRITE, PLACED, ANSWERED, AWAITED_WRITING, CONFIRMED, READ, READ_UNTRACED -> true;
       default -> false;
     };
   }
@@ -122,7 +122,7 @@ public final class CrossingRecord {
     }
     if (mark == Mark.CONFIRMED) {
       keys.add(outcomeKey(record.previous));
-    } else if (mark == Mark.PLACED) {
+    } else if (mark == Mark.PLACED || mark == Mark.ANSWERED) {
       keys.add(outcomeKey(record.cause));
     }
     if (read && transport != Transport.JOURNAL) {

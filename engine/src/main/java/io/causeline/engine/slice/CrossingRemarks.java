@@ -48,6 +48,7 @@ final class CrossingRemarks {
           use(Remark.Kind.CHANNEL_EXITED, Channels.ANY_TOPIC, crossing.writeClock());
         }
       }
+      case ANSWERED -> {}
       case CONFIRMED -> {
         settle(journalKey(crossing), record.clock);
         longestConfirmation = Math.max(longestConfirmation, record.clock - crossing.writeClock());
