@@ -1,6 +1,6 @@
 # mix-1 and mix-2: finding an actor gone was not after its end
 
-**Found by** the tester of the core.
+**Found by** the tester of the core. This is the fix of 0.5.0. [Finding an actor gone](finding-an-actor-gone.md) and [free names](free-names.md) have what replaced it.
 
 **How it showed.** A parent with `child(name).getOrElse(spawn)` and no watch made a second child once the first had ended. The two were reported as concurrent, 20 of 20.
 So was, 60 of 60, what followed a failed `resolveOne`, an `ActorIdentity(None)`, an ask to a stopped actor, a dead letter, or the reuse of a top-level name.
