@@ -27,11 +27,15 @@ final class Contents {
   /** {@link Member#ABSENT} if the class is no wrapper. */
   Member contentOf(Class<?> type) {
     Member known = wrappers.get(type);
-    return known != null ? known : wrappers.put(type, Wrappers.contentOf(type));
+    return known != null
+        ? known
+        : wrappers.put(type, Privileged.get(() -> Wrappers.contentOf(type)));
   }
 
   private Member nameOf(Class<?> type) {
     Member known = constants.get(type);
-    return known != null ? known : constants.put(type, Constants.nameOf(type));
+    return known != null
+        ? known
+        : constants.put(type, Privileged.get(() -> Constants.nameOf(type)));
   }
 }

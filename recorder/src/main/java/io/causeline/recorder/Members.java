@@ -12,6 +12,10 @@ final class Members {
   private Members() {}
 
   static Member find(Class<?> type, String part) {
+    return Privileged.get(() -> reflect(type, part));
+  }
+
+  private static Member reflect(Class<?> type, String part) {
     try {
       if (part.endsWith("()")) {
         return method(type, part.substring(0, part.length() - 2));

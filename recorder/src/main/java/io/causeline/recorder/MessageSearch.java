@@ -45,7 +45,7 @@ final class MessageSearch {
   /** Maybe, while the search goes on. */
   Fit isMessage(String name) {
     if (!isLarge(name)) {
-      return answers.computeIfAbsent(name, this::search);
+      return Privileged.get(() -> answers.computeIfAbsent(name, this::search));
     }
     Fit known = answers.putIfAbsent(name, Fit.MAYBE);
     if (known != null) {

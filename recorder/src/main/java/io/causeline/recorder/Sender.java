@@ -177,6 +177,10 @@ public final class Sender implements AutoCloseable {
    * It is in the JVM's own group, since a launcher may wait for all threads of the application's.
    */
   public static Thread daemon(Runnable task, String name) {
+    return Privileged.get(() -> newDaemon(task, name));
+  }
+
+  private static Thread newDaemon(Runnable task, String name) {
     ThreadGroup top = Thread.currentThread().getThreadGroup();
     while (top.getParent() != null) {
       top = top.getParent();

@@ -13,6 +13,7 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.OwnProcess;
+import io.causeline.recorder.Privileged;
 import io.causeline.wire.GateRoll;
 import java.time.Duration;
 import java.util.Collections;
@@ -53,7 +54,7 @@ public final class SystemHooks {
     @OnMethodEnter
     public static void enter(@Argument(2) ClassLoader loader) {
       for (String name : Framework.qualify("persistence.Persistence")) {
-        if (loader.getResource(name.replace('.', '/') + ".class") != null) {
+        if (Privileged.get(() -> loader.getResource(name.replace('.', '/') + ".class") != null)) {
           Node.recorder().canPersist();
         }
       }
@@ -80,13 +81,13 @@ public final class SystemHooks {
         String product = system.getClass().getName().startsWith("akka.") ? "Akka " : "Pekko ";
         String version = product + Reflect.call(system, "settings", "ConfigVersion");
         if (KNOWN.matcher(version).matches()) {
-          ProbeRunner.probe(system.getClass(), AllHooks.list());
+          Privileged.run(() -> ProbeRunner.probe(system.getClass(), AllHooks.list()));
         } else {
           Node.blind(version + " is not a version that the agent knows");
         }
       }
       if (!ProbeRunner.isProbing() && FIRST.getAndSet(false)) {
-        GateRoll.sign();
+        Privileged.run(GateRoll::sign);
         if (!Node.recorder().awaitPlan(RULES_WAIT)) {
           Node.warn("no monitor has answered yet; this node is unchecked until one does");
         }

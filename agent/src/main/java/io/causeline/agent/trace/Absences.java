@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Privileged;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Absences {
   private static final StackWalker CALLERS =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+      Privileged.get(() -> StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE));
 
   private static final Pattern LOOK = Pattern.compile("(c|getC|findC)hild(ren)?\\$?|isTerminated");
 

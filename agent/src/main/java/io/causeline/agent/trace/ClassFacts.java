@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.Stable;
 import java.util.List;
@@ -39,6 +40,6 @@ public final class ClassFacts<V> {
 
   @DontInline
   private V learn(Class<?> type) {
-    return known.put(type, workOut.apply(type));
+    return known.put(type, Privileged.get(() -> workOut.apply(type)));
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Privileged;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.SerializedLambda;
@@ -84,7 +85,8 @@ final class Forecast {
     }
     Set<Class<?>> made = known.made.get(receivers);
     if (made == null) {
-      made = new Forecast(setUp.getClass().getClassLoader(), receivers).read(setUp, author);
+      Forecast forecast = new Forecast(setUp.getClass().getClassLoader(), receivers);
+      made = Privileged.get(() -> forecast.read(setUp, author));
       known.made.put(receivers, made);
     }
     return made;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Privileged;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public final class Reflect {
     Map<String, Method> known = GETTERS.get(target.getClass());
     Method method = known.get(getter);
     if (method == null) {
-      method = find(target.getClass(), getter);
+      method = Privileged.get(() -> find(target.getClass(), getter));
       known.put(getter, method);
     }
     try {

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.ActorState;
+import io.causeline.recorder.Privileged;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stages {
   /** A subclass may override or refuse every public way to read it. */
-  private static final VarHandle RESULT = resultHandle();
+  private static final VarHandle RESULT = Privileged.get(Stages::resultHandle);
 
   private static final @Nullable Object NULL = resultOf(CompletableFuture.completedFuture(null));
 

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Privileged;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
@@ -10,7 +11,10 @@ import java.util.Set;
 public final class Threads {
   /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
   private static final StackWalker CALLERS =
-      StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+      Privileged.get(
+          () ->
+              StackWalker.getInstance(
+                  Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES)));
 
   /** Libraries that start their workers themselves, when somebody first needs one. */
   private static final List<String> OWN_WORKERS =

@@ -2,6 +2,7 @@ package io.causeline.agent.weave;
 
 import static org.objectweb.asm.commons.InstructionAdapter.OBJECT_TYPE;
 
+import io.causeline.recorder.Privileged;
 import java.util.List;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -26,7 +27,8 @@ public final class ScalaFunctions extends ClassLoader {
     Class<?> type = Class.forName(FUNCTION.getClassName(), false, loader);
     byte[] woven = new ClassWeaver(plainWrapper(), null, List.of(new Site(0, hook))).weave();
     Class<?> wrapper =
-        new ScalaFunctions(type.getClassLoader()).defineClass(null, woven, 0, woven.length);
+        Privileged.get(() -> new ScalaFunctions(type.getClassLoader()))
+            .defineClass(null, woven, 0, woven.length);
     Object wrapped = wrapper.getConstructor().newInstance();
     wrapper.getField(FIELD).set(wrapped, function);
     return wrapped;
