@@ -73,6 +73,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     "task" -> (() => task()),
     "thread" -> (() => thread()),
     "timer" -> (() => timer()),
+    "periodic" -> (() => periodic()),
     "promise" -> (() => promise()),
     "tell" -> (() => tell(pick(program.workers), held = false, None)),
     "stash" -> (() => stash()),
@@ -384,6 +385,24 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
         val real = org.apache.pekko.pattern.after(1.milli, system.scheduler)(body.future(Past.none)(_.asScala(_)).asInstanceOf[Future[AnyRef]])(on)
         made(real, body.name)(body.composed())
       })
+  }
+
+  /** A periodic task, which cancels itself after a few runs. */
+  private def periodic(): Unit = {
+    val runs = Vector.fill(2 + random.nextInt(3))(new Later(mayBlock = false))
+    val left = runs.iterator
+    var earlier = Past.none
+    @volatile var cancel = () => false
+    val task: Runnable = () =>
+      if (left.hasNext) left.next()(earlier.withoutCauses) { run => run.play(); earlier = run.past } else cancel()
+    def onJdk(it: java.util.concurrent.Future[_]) = () => it.cancel(false)
+    def onFramework(it: org.apache.pekko.actor.Cancellable) = () => it.cancel()
+    say(runs.map(_.name).mkString(" then "))
+    cancel = choose(
+      "poolRate" -> (() => onJdk(world.scheduled.scheduleAtFixedRate(task, 1, 1, MILLISECONDS))),
+      "poolDelay" -> (() => onJdk(world.scheduled.scheduleWithFixedDelay(task, 1, 1, MILLISECONDS))),
+      "schedulerRate" -> (() => onFramework(system.scheduler.scheduleAtFixedRate(1.milli, 1.milli)(task)(context()._1))),
+      "schedulerDelay" -> (() => onFramework(system.scheduler.scheduleWithFixedDelay(1.milli, 1.milli)(task)(context()._1))))
   }
 
   /** A promise that a task completes in the middle of its moves. */
