@@ -39,7 +39,16 @@ class BatchTest {
 
   @Test
   void aBatchIsWrittenAsItAlwaysWas() {
-    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("03" + FORMAT_2.substring(2));
+    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("04" + FORMAT_2.substring(2));
+  }
+
+  @Test
+  void aBatchOfFormat3IsStillRead() {
+    byte[] old = HexFormat.of().parseHex("03" + FORMAT_2.substring(2));
+
+    assertThat(BatchHeader.read(old))
+        .usingRecursiveComparison()
+        .isEqualTo(BatchHeader.read(secondBatch()));
   }
 
   @Test
