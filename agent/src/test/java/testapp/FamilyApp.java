@@ -13,8 +13,11 @@ public final class FamilyApp {
   private FamilyApp() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    ActorSystem.create("family", Scene.config("")).actorOf(Props.create(Customer.class), "secret");
+    ActorSystem system = ActorSystem.create("family", Scene.config(""));
+    system.actorOf(Props.create(Customer.class), "secret");
     BORN.await();
+    system.terminate();
+    system.getWhenTerminated().toCompletableFuture().join();
     System.exit(0);
   }
 

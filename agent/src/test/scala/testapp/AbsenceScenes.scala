@@ -35,6 +35,7 @@ final class AbsenceScenes(shared: Shared) {
     play("letterInBackoff")(letterToRelay(backoff))
     play("wildcard")(wildcard())
     play("earlierNamesake")(earlierNamesake())
+    play("systemAsked")(systemAsked())
     play("stopsWhatHasEnded")(stopsWhatHasEnded())
     play("backingOff")(backingOff())
   }
@@ -125,6 +126,7 @@ final class AbsenceScenes(shared: Shared) {
     awaitEnd(actor)
     Claims.notBefore(last, step { readFromText(actor); mark() })
     Claims.before(last, step { fails(refusal(readFromText(actor))); mark() })
+    Claims.before(last, step { fails(Patterns.gracefulStop(readFromText(actor), patience)); mark() })
   }
 
   /** The message adapter of an actor that has ended, and that actor's last words. */
@@ -191,6 +193,13 @@ final class AbsenceScenes(shared: Shared) {
     val found = step { fails(refusal(readFromText(first))); mark() }
     Claims.precedes(itsLast, found)
     Claims.notBefore(later, found)
+  }
+
+  private def systemAsked(): Unit = {
+    val guardian = Behaviors.setup[Note] { _ => lastWords.add(mark()); Behaviors.stopped }
+    val other = step(org.apache.pekko.actor.typed.ActorSystem(guardian, "brief", system.settings.config))
+    while (!other.whenTerminated.isCompleted) Thread.sleep(1)
+    Claims.precedes(take(lastWords), step { fails(other.ask[Any](_ => Note.root("late"))(patience, system.toTyped.scheduler)); mark() })
   }
 
   private def stopsWhatHasEnded(): Unit = {

@@ -31,6 +31,10 @@ class FootprintIT {
       assertThat(monitor.records().of(RecordKind.START))
           .hasSize(5)
           .noneMatch(start -> start.actorId().contains("secret"));
+      assertThat(monitor.records().all())
+          .filteredOn(record -> record.message().equals("(name freed)"))
+          .hasSizeGreaterThanOrEqualTo(5)
+          .noneMatch(freed -> freed.fields().toString().contains("secret"));
     }
   }
 

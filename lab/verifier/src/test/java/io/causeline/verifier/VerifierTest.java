@@ -92,6 +92,12 @@ class VerifierTest {
   }
 
   @Test
+  void failsALinkFromAnActorThatNobodyFoundGone() throws RuleException {
+    links.add(new Link("request", "release", Link.Kind.FOUND_GONE));
+    assertFails(check(report("r1", 1)), Outcome::falseLinks, 1);
+  }
+
+  @Test
   void failsAnInventedEvent() throws RuleException {
     events.add(event("extra", Event.Kind.SEND, "east", "Dock/D-7", 1L, "Ack", 1, 0));
     assertFails(check(report("r1", 1)), Outcome::falseLinks, 1);
