@@ -1,5 +1,6 @@
 package io.causeline.replay;
 
+import io.causeline.truth.MessageType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,11 @@ record Message(Type type, List<? extends @Nullable Object> values) {
 
   static Message builtIn(String name) {
     return new Message(new Type(List.of("(" + name + ")"), List.of()), List.of());
+  }
+
+  /** A write to a crossing always has a record of its own. */
+  boolean isCrossing() {
+    return type.classNames().contains(MessageType.CROSSING);
   }
 
   boolean isBuiltIn() {

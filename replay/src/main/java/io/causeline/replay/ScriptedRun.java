@@ -152,10 +152,12 @@ final class ScriptedRun {
 
   Cause send(Lane lane, Message message) {
     // A thread sets up a continuation with no record of its own, once it has a record to name.
-    if (lane.sendsRoots && (lane.last == Stamp.NONE || !message.isBuiltIn())) {
+    if (lane.sendsRoots
+        && (lane.last == Stamp.NONE || !message.isBuiltIn() || message.isCrossing())) {
       return new Cause(write(RecordKind.ROOT, lane, lane.head(), message), 0);
     }
-    if (!reader.shape(message.type(), EventKind.SEND, lane.owner.role).types().isEmpty()) {
+    if (message.isCrossing()
+        || !reader.shape(message.type(), EventKind.SEND, lane.owner.role).types().isEmpty()) {
       return new Cause(write(RecordKind.SEND, lane, lane.head(), message), 0);
     }
     if (lane.sendsSinceLast == Stamp.INDEX_MAX) {
@@ -197,10 +199,12 @@ final class ScriptedRun {
   }
 
   /** The actor persists a message, or leaves one unhandled. */
-  void note(Lane lane, EventKind event, Message message) {
-    if (!reader.shape(message.type(), event, lane.owner.role).types().isEmpty()) {
-      write(RecordKind.SEND, event, lane, lane.head(), message);
+  Cause note(Lane lane, EventKind event, Message message) {
+    if (message.isCrossing()
+        || !reader.shape(message.type(), event, lane.owner.role).types().isEmpty()) {
+      return new Cause(write(RecordKind.SEND, event, lane, lane.head(), message), 0);
     }
+    return Cause.NONE;
   }
 
   void fail(Lane lane) {

@@ -96,9 +96,8 @@ public final class TruthPlayer {
     switch (event.kind()) {
       case SEND -> {
         if (type != null && (type.isPersisted() || type.isUnhandled())) {
-          run.note(
+          return run.note(
               lane(event), type.isPersisted() ? EventKind.PERSIST : EventKind.UNHANDLED, message);
-          return Cause.NONE;
         }
         return run.send(lane(event), message);
       }

@@ -158,7 +158,7 @@ final class TriggerLifecycle {
       due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
-      watches |= ruling.steps != null;
+      watches |= ruling.steps != null && ruling.steps.doubt() != Doubt.UNDECIDED;
       if (ruling.steps != null && ruling.steps.undecided() == Doubt.UNDECIDED && next != DONE) {
         outcomes.lookAgain();
       }

@@ -231,11 +231,6 @@ public final class Coverage {
             && known.ties.hasSpoken(viewer) == known.ties.hasSpoken(other.viewer));
   }
 
-  /** Whether this view has the losses of a node, and of all that are tied to it. */
-  public boolean seesAllTiedTo(int node) {
-    return viewer == EVERYWHERE || areTied(viewer, node);
-  }
-
   private boolean areTied(int one, int other) {
     return known.ties.groupOf(one) == known.ties.groupOf(other);
   }

@@ -261,7 +261,7 @@ public final class Related {
     } else if (crossings.lacksReads
         || crossings.lacksGuesses()
         || crossings.mayHaveLostWrite()
-        || (crossings.hasCrossed && graph.coverage.anyNodeLacksRecords(from, to))) {
+        || crossings.hasReachedLoss(from, to)) {
       doubt(Doubt.ORDER);
     }
     return doubt == null && crossings.guess();

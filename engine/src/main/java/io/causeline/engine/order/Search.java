@@ -332,7 +332,8 @@ public final class Search {
     boolean noLoss =
         !lostLink
             && !graph.coverage.lacksLinks(begins, to.clock)
-            && !(lossElsewhere && (crossings.hasCrossed || !isInViewersGroup(to)));
+            && !(lossElsewhere
+                && (crossings.hasReachedLoss(begins, to.clock) || lossCountsFor(to)));
     boolean nothingLost =
         noLoss
             && !forward.partial
@@ -398,11 +399,11 @@ public final class Search {
     return !crossings.metWrite
         && !persisted.mayLeadBack()
         && forwardFront() == Long.MAX_VALUE
-        && isInViewersGroup(from);
+        && !lossCountsFor(from);
   }
 
-  private boolean isInViewersGroup(Vertex record) {
-    return graph.coverage.seesAllTiedTo(record.node());
+  private boolean lossCountsFor(Vertex end) {
+    return graph.coverage.seenFrom(end.node()).lacksRecords(begins, to.clock);
   }
 
   /** A path by exits and entrances must leave the forward side before it enters the other. */

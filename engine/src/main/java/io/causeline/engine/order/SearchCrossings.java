@@ -3,7 +3,10 @@ package io.causeline.engine.order;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -42,12 +45,12 @@ final class SearchCrossings {
   private final List<End> unlinked = new ArrayList<>(0);
 
   private final List<Runnable> unsureLinks = new ArrayList<>(0);
+  private final IntSet nodesReached = new IntArraySet(0);
   private long latestEntrance = Long.MIN_VALUE;
 
   /** Why a path is only possible. It is null until {@link #guess} has been called. */
   @Nullable Doubt doubt;
 
-  boolean hasCrossed;
   boolean metWrite;
   boolean metJournalRead;
 
@@ -58,8 +61,16 @@ final class SearchCrossings {
 
   SearchCrossings(Graph graph, long since, long until, Ahead ahead, Behind behind) {
     this.graph = graph;
-    this.ahead = ahead;
-    this.behind = behind;
+    this.ahead =
+        (read, write) -> {
+          nodesReached.add(read.node());
+          ahead.reachRead(read, write);
+        };
+    this.behind =
+        (write, read) -> {
+          nodesReached.add(Stamp.node(write));
+          behind.reachWrite(write, read);
+        };
     this.since = since;
     skew = graph.skewSince(since);
     positions = new Positions(graph, since, until);
@@ -113,7 +124,6 @@ final class SearchCrossings {
 
   private void crossForward(End write) {
     for (Vertex read : positions.readsOf(write.fields, true)) {
-      hasCrossed = true;
       ahead.reachRead(read, write.visit);
     }
     positions.readsOf(write.fields, false).forEach(read -> addPossibleRead(read, write.visit));
@@ -124,7 +134,6 @@ final class SearchCrossings {
     Positions.Sources sources = positions.sourcesOf(read.fields);
     for (Positions.Write write : sources.writes()) {
       if (sources.sure()) {
-        hasCrossed = true;
         behind.reachWrite(write.id(), read.visit);
       } else {
         unsureLinks.add(() -> behind.reachWrite(write.id(), read.visit));
@@ -134,6 +143,14 @@ final class SearchCrossings {
       latestEntrance = Math.max(latestEntrance, read.visit.record.clock);
       lacksWrites |= sources.partial();
     }
+  }
+
+  /** Whether a crossing has led to a node for which some loss counts. */
+  boolean hasReachedLoss(long from, long to) {
+    return !nodesReached.isEmpty()
+        && nodesReached
+            .intStream()
+            .anyMatch(it -> graph.coverage.seenFrom(it).lacksRecords(from, to));
   }
 
   /** Whether an entrance that was reached may have a write that is lost, on whatever node. */
@@ -196,7 +213,6 @@ final class SearchCrossings {
     List<List<CrossingRecord>> partners =
         unlinked.stream().map(end -> exits.partnersOf(end.fields)).toList();
     doubt = Doubt.first(doubt, Doubt.CROSSING);
-    hasCrossed = true;
     List<End> ends = List.copyOf(unlinked);
     List<Runnable> links = List.copyOf(unsureLinks);
     unlinked.clear();

@@ -41,7 +41,9 @@ final class ThroughCrossings {
       return byThreads;
     }
     Order strict = search.apply(through);
-    if (strict.answer() != Answer.NO
+    if (strict.answer() != Answer.YES && widest.doubt() == Doubt.UNDECIDED) {
+      return widest;
+    } else if (strict.answer() != Answer.NO
         || (!Persisted.of(graph, from).mayLeadBack()
             && !Related.mayReach(
                 graph,
@@ -59,7 +61,7 @@ final class ThroughCrossings {
             record -> CrossingRecord.isRead(record.type))) {
       return strict;
     }
-    return Order.unknown(widest.doubt() == Doubt.UNDECIDED ? Doubt.UNDECIDED : Doubt.CROSSING);
+    return Order.unknown(Doubt.CROSSING);
   }
 
   /**

@@ -3,7 +3,6 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
-import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -108,8 +107,11 @@ final class Agents {
       skewClocks();
     }
     if (twists.contains(Twist.UNREADABLE_FIELDS)) {
-      all.forEach(e -> e.values.replaceAll(value -> dice.percent(3) ? Values.UNREADABLE : value));
+      all.stream()
+          .filter(e -> !Crossings.isMarked(e))
+          .forEach(e -> e.values.replaceAll(value -> dice.percent(3) ? Values.UNREADABLE : value));
     }
+    all.forEach(e -> e.values.replaceAll(value -> value instanceof Entry of ? of.clock : value));
     for (int node = 1; node <= recording.nodes.size(); node++) {
       dropRecords(node);
     }
@@ -274,7 +276,7 @@ final class Agents {
         entry.onStrand,
         sentAs(entry.previous));
     writer.cause(sentAs(entry.cause), entry.causeIndex);
-    if (entry.shape != null && entry.shape.mark() != Mark.NONE) {
+    if (Crossings.isMarked(entry)) {
       writer.message(entry.shape);
       entry.values.forEach(writer::value);
     } else if (oldPlan && entry.shape != null) {

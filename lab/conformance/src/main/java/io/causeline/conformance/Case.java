@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.engine.loss.Doubt;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -54,6 +55,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addUntidyLives(seed, twists);
     Twist.addSlowSteps(seed, twists);
     Twist.addActorsFoundGone(seed, twists);
+    Twist.addCrossings(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -98,6 +100,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
             truth,
             edits == null ? ruleSet.capturePlan(Agents.PLAN_VERSION) : edits.planOfAll,
             twists.contains(Twist.FORGOTTEN_ENDS));
+    Crossings.addTo(recording, twists, seed, tickMicros);
     SlowSteps.addTo(recording, twists, seed);
     var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
     var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
@@ -113,7 +116,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           new Claims(
               claims.reports(), claims.gaps(), claims.sightings(), true, claims.installedAt());
     }
-    Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
+    Duration tolerance =
+        Duration.of(
+            2L * agents.clockError + Crossings.longestConfirmation(twists, tickMicros),
+            ChronoUnit.MICROS);
     List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
     var verifier = new Verifier(truth, tolerance);
     Outcome outcome =
@@ -137,7 +143,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
-    if (Twist.areHarmlessButForStuckSteps(twists)) {
+    if (Twist.areHarmlessButForStuckSteps(twists)
+        && claims.gaps().stream().noneMatch(this::mayConfuseThreads)) {
       monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
@@ -199,7 +206,17 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (twists.contains(Twist.OLD_EVENTS) && gap.reason().contains("ran over its budget")) {
       return false;
     }
+    // A known limit: a path along other threads leaves it unknown whether one of a crossing exists.
+    if (mayConfuseThreads(gap)) {
+      return false;
+    }
     return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());
+  }
+
+  private boolean mayConfuseThreads(Gap gap) {
+    return twists.contains(Twist.WAITS)
+        && gap.reason().equals(Doubt.CROSSING.text)
+        && rules.stream().anyMatch(rule -> rule.contains(" through "));
   }
 
   /** A pattern that expects a plain id cannot tell whether an actor with a hashed one matches. */

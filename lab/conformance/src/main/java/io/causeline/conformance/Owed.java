@@ -32,6 +32,10 @@ final class Owed {
   private static final long BATCH_MICROS_MAX = 1_100_000;
 
   private final Set<Twist> harmful;
+
+  /** A lost node may have written or read any of them, so it is unrelated to none. */
+  private final boolean crossings;
+
   private final RuleSet rules;
   private final @Nullable Edits edits;
   private final String lostNode;
@@ -47,6 +51,7 @@ final class Owed {
     suspects = claims.gaps().stream().flatMap(gap -> gap.suspects().stream()).toList();
     harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
+    crossings = twists.contains(Twist.CROSSINGS);
     this.rules = rules;
     edits = agents.edits;
     end = agents.end;
@@ -91,7 +96,7 @@ final class Owed {
                   && (edits.keeps(rule.name(), broken)
                       || beginsAfter(edits.settledAt(), rule, broken, verdict));
       return owed ? "lost to a change of rules" : null;
-    } else if (verdict.node().equals(lostNode)) {
+    } else if (verdict.node().equals(lostNode) || crossings) {
       return null;
     } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH)) && lostFrom > Agents.JOINED_AT) {
       // A node that died before its first batch has not said that it is unrelated.

@@ -1,6 +1,7 @@
 package io.causeline.conformance;
 
 import io.causeline.truth.EventIds;
+import io.causeline.truth.MessageType;
 import io.causeline.truth.Schema;
 import io.causeline.truth.Surroundings;
 import io.causeline.truth.Truth;
@@ -286,6 +287,27 @@ final class RandomRun {
     }
   }
 
+  /** A write's position can be lost long after the write itself has reached the monitors. */
+  private MessageType linkedOrNot(List<MessageType> both) {
+    return both.get(twists.stream().anyMatch(twist -> twist.cutsChains) ? 1 : 0);
+  }
+
+  /** A write may be read on any node, linked or not, by a thread or in a step that is under way. */
+  private void cross(long write, long key) {
+    for (int left = dice.pick(0, 1, 1, 1, 1, 2); left > 0; left--) {
+      TruthLog log = dice.pick(living);
+      later(
+          log,
+          () -> {
+            boolean inStep = hub.busy && hub.log.equals(log);
+            int lane =
+                inStep ? hub.lane : dice.percent(30) ? thread(log) : log.thread(Surroundings.NONE);
+            log.join(lane, write);
+            emit(log, lane, null, key);
+          });
+    }
+  }
+
   private Life entity(long id) {
     if (twists.contains(Twist.OTHER_SERVICE) && dice.percent(30)) {
       TruthLog last = logs.get(logs.size() - 1);
@@ -430,7 +452,21 @@ final class RandomRun {
       return;
     }
     if (twists.contains(Twist.NOTES) && openKeys.contains(key) && dice.percent(25)) {
-      actor.log.send(actor.lane, dice.pick(words.notes()), key, dice.below(3), serial++);
+      MessageType note = dice.pick(words.notes());
+      // Where journals are queried, every persists needs its write.
+      if (!(note.isPersisted() && twists.contains(Twist.CROSSINGS))) {
+        actor.log.send(actor.lane, note, key, dice.below(3), serial++);
+      }
+    }
+    boolean isEntity = !actor.equals(hub) && !workers.contains(actor);
+    if (twists.contains(Twist.CROSSINGS)
+        && isEntity
+        && openKeys.contains(key)
+        && dice.percent(15)) {
+      cross(
+          actor.log.send(
+              actor.lane, linkedOrNot(words.queriedEvents()), key, dice.below(3), serial++),
+          key);
     }
     int choice = dice.below(100);
     if (choice < 4) {
@@ -478,6 +514,15 @@ final class RandomRun {
     }
     if (waits(12)) {
       results.add(log.send(lane, Schema.COMPLETION));
+    }
+    if (twists.contains(Twist.CROSSINGS) && dice.percent(25)) {
+      boolean calls = twists.contains(Twist.EXITS) && dice.percent(50);
+      cross(
+          log.send(lane, calls ? dice.pick(words.calls()) : linkedOrNot(words.kafkaRecords())),
+          inherited);
+      if (dice.percent(60)) {
+        return;
+      }
     }
     int choice = dice.below(100);
     if (choice < 7) {

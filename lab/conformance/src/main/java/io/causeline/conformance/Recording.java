@@ -44,7 +44,7 @@ final class Recording {
     long previous;
     long cause;
     int causeIndex;
-    final @Nullable Shape shape;
+    @Nullable Shape shape;
     final List<@Nullable Object> values = new ArrayList<>();
     long clock;
     boolean provisional;

@@ -117,7 +117,13 @@ enum Twist {
    */
   FOUND_GONE(false),
   /** The agents remember no end, so they give only the name that was found free. */
-  FORGOTTEN_ENDS(false);
+  FORGOTTEN_ENDS(false),
+  /** Order passes through journals' queries and Kafka, whose writes learn their positions late. */
+  CROSSINGS(false),
+  /** It passes through calls too, and some positions, proofs and reads' effects are unknown. */
+  EXITS(true),
+  /** A query may read an event before its actor has heard that it is stored. */
+  EARLY_READS(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -127,6 +133,9 @@ enum Twist {
 
   /** Seeds from here on may draw actors that are found gone. */
   static final long FIRST_GONE = 70_000_000_000L;
+
+  /** Seeds from here on draw crossings. */
+  static final long FIRST_CROSSING = 100_000_000_000L;
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -146,6 +155,8 @@ enum Twist {
           SLOW_STEPS,
           FOUND_GONE,
           FORGOTTEN_ENDS,
+          CROSSINGS,
+          EARLY_READS,
           CLUSTERS);
 
   /** These lose nothing for good, so every violation must become a report in the end. */
@@ -299,6 +310,21 @@ enum Twist {
     if (seed >= FIRST_GONE && dice.percent(40)) {
       twists.add(FOUND_GONE);
       twists.add(dice.pick(List.of(FOUND_GONE, FORGOTTEN_ENDS)));
+    }
+  }
+
+  static void addCrossings(long seed, Set<Twist> twists) {
+    if (seed < FIRST_CROSSING) {
+      return;
+    }
+    var dice = new Dice(seed, "crossing");
+    if (dice.percent(60)) {
+      twists.retainAll(HARMLESS);
+      twists.add(dice.pick(List.of(NOTES, SKEWED_CLOCKS, FEW_LINKS, UNRELATED_DEATH)));
+    }
+    twists.addAll(List.of(CROSSINGS, dice.pick(List.of(NOTES, EXITS, EXITS, EARLY_READS))));
+    if (twists.contains(EARLY_READS)) {
+      twists.add(NOTES);
     }
   }
 

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** The messages and actors of a {@link RandomRun}. {@code key} is the form of keys and of ids. */
+/**
+ * The messages and actors of a {@link RandomRun}. {@code key} is the form of keys and of ids. The
+ * second of the queried events, and of the Kafka records, may be an exit.
+ */
 record Vocabulary(
     Schema schema,
     Field key,
@@ -16,10 +19,18 @@ record Vocabulary(
     MessageType open,
     MessageType close,
     List<MessageType> notes,
+    List<MessageType> queriedEvents,
+    List<MessageType> kafkaRecords,
+    List<MessageType> calls,
     ActorKind entity,
     ActorKind namesake,
     ActorKind hub,
     ActorKind worker) {
+  static final String QUERIED_EVENT = "Queried";
+  static final String KAFKA_RECORD = "(Kafka record)";
+  static final String REQUEST = "(HTTP request)";
+  static final String RESPONSE = "(HTTP response)";
+
   private static final String LAST_BUT_ONE_LONG = Long.toString(Long.MAX_VALUE - 1);
   private static final Vocabulary PLAIN =
       of(Field.number("k"), Field.prefixed("v", ""), Field.number("id"));
@@ -39,6 +50,8 @@ record Vocabulary(
     Function<String, MessageType> plain = name -> schema.message("app." + name, List.of(), fields);
     Function<String, MessageType> derived =
         name -> schema.message("app." + name, List.of("app.Base"), fields);
+    Function<String, MessageType> crossing =
+        name -> schema.message(name, List.of(MessageType.CROSSING, MessageType.EXIT), List.of());
     return new Vocabulary(
         schema,
         key,
@@ -55,6 +68,24 @@ record Vocabulary(
             schema.message("app.C", List.of("app.Base", MessageType.PERSISTED), fields),
             schema.message("app.B", List.of(MessageType.UNHANDLED), fields),
             schema.message("app.C", List.of("app.Base", MessageType.UNHANDLED), fields)),
+        List.of(
+            schema.message(
+                "app." + QUERIED_EVENT,
+                List.of("app.A", "app.Base", MessageType.PERSISTED, MessageType.CROSSING),
+                fields),
+            schema.message(
+                "app." + QUERIED_EVENT,
+                List.of(
+                    "app.A",
+                    "app.Base",
+                    MessageType.PERSISTED,
+                    MessageType.CROSSING,
+                    MessageType.EXIT),
+                fields)),
+        List.of(
+            schema.message(KAFKA_RECORD, List.of(MessageType.CROSSING), List.of()),
+            crossing.apply(KAFKA_RECORD)),
+        List.of(crossing.apply(REQUEST), crossing.apply(RESPONSE)),
         schema.entity("E", entityId),
         schema.actor("E", entityId),
         schema.actor("Hub", Field.number("id")),

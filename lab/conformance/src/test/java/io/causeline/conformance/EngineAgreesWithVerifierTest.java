@@ -50,6 +50,14 @@ class EngineAgreesWithVerifierTest {
     assertThat(campaign.reported).isGreaterThan(campaign.cases);
   }
 
+  @Test
+  void onCrossings() {
+    Campaign campaign = Campaign.run(LongStream.range(0, 150).map(at -> Twist.FIRST_CROSSING + at));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
   /** A change to how cases are drawn gives these seeds other meanings. */
   @ParameterizedTest
   @ValueSource(

@@ -18,6 +18,23 @@ public record MessageType(
   /** Likewise for a message that a step left unhandled. Nobody receives either kind of send. */
   public static final String UNHANDLED = "(unhandled)";
 
+  /**
+   * Among the supertypes, it says that the type goes through a journal's query, a topic or a call.
+   * Its readers join it, even if it is persisted.
+   */
+  public static final String CROSSING = "(crossing)";
+
+  /** Likewise for a crossing whose records may not show what was read, or what a read caused. */
+  public static final String EXIT = "(exit)";
+
+  public boolean isExit() {
+    return supertypes.contains(EXIT);
+  }
+
+  public boolean isCrossing() {
+    return supertypes.contains(CROSSING);
+  }
+
   public boolean isPersisted() {
     return supertypes.contains(PERSISTED);
   }

@@ -99,11 +99,25 @@ final class ChainDuties {
                   || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
           boolean isShown = optional || linked.contains(cause);
-          if (!isShown) {
+          if (!isShown && !run.isExit(cause) && (claimsAll || !precedesUnlinkedRead(cause))) {
             lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
           }
           return isShown;
         });
+  }
+
+  /** A chain may leave out a polling thread's earlier reads. */
+  private boolean precedesUnlinkedRead(int event) {
+    for (int later = event + 1; later < run.laneEnd(run.lane(event)); later++) {
+      if (run.kind(later) == EventKind.RECEIVE) {
+        break;
+      } else if (run.kind(later) == EventKind.JOIN
+          && run.link[later] != Run.NONE
+          && run.isExit(run.link[later])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void requireUnordered(IntSet causesOfTrigger) {
@@ -312,7 +326,7 @@ final class ChainDuties {
     var queue = IntArrayList.of(trigger);
     IntConsumer visit =
         effect -> {
-          if (run.time(effect) < until && seen.add(effect)) {
+          if (run.time(effect) < until && !run.isExit(effect) && seen.add(effect)) {
             queue.add(effect);
           }
         };

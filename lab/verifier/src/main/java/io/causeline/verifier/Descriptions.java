@@ -90,10 +90,20 @@ record Descriptions(Desk desk, long clusterAhead) {
 
   /** A continuation's step is not compared: it races with its actor. */
   boolean fits(Event described, int event) {
-    return described.kind() == reportedKind(event)
-        && messageFits(described, event)
+    return (isQueriedEvent(described, event)
+            || (described.kind() == reportedKind(event) && messageFits(described, event)))
         && actorFits(described, event)
         && desk.run().nodeName(event).equals(described.node());
+  }
+
+  /** The records of a journal's write, and of a query's read, do not have the event's class. */
+  private boolean isQueriedEvent(Event described, int event) {
+    int send = desk.run().message(event);
+    return "(journal event)".equals(described.message())
+        && send != Run.NONE
+        && desk.run().isSend(send)
+        && desk.fields().typeOf(send).isPersisted()
+        && described.kind() == (send == event ? Event.Kind.SEND : Event.Kind.RECEIVE);
   }
 
   /** Whether the named actor received this send. One whose kind no log has cannot be checked. */

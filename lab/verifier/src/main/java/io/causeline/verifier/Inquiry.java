@@ -187,13 +187,19 @@ final class Inquiry {
     Order order = desk.order();
     IntPredicate lanes = passable(event, match.bindings());
     return switch (clause.relation()) {
-      case PRECEDED_BY -> order.before(event, trigger.event(), lanes);
-      case CAUSED_BY -> order.causes(event, trigger.event(), lanes);
-      case FOLLOWED_BY -> order.before(trigger.event(), event, lanes);
-      case CAUSES -> order.causes(trigger.event(), event, lanes);
+      case PRECEDED_BY -> leads(event, trigger.event(), lanes, false);
+      case CAUSED_BY -> leads(event, trigger.event(), lanes, true);
+      case FOLLOWED_BY -> leads(trigger.event(), event, lanes, false);
+      case CAUSES -> leads(trigger.event(), event, lanes, true);
       case CONCURRENT_WITH ->
           !order.before(event, trigger.event()) && !order.before(trigger.event(), event);
     };
+  }
+
+  private boolean leads(int first, int second, IntPredicate lanes, boolean causal) {
+    Order order = desk.order();
+    return (causal ? order.causes(first, second, lanes) : order.before(first, second, lanes))
+        || (!plan.through().isEmpty() && CrossingPaths.join(run, first, second, lanes, causal));
   }
 
   private boolean isBeyondSteps(StepWindow steps, int event) {

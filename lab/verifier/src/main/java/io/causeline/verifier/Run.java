@@ -129,6 +129,11 @@ final class Run {
     return isOneOf(SENDS, event);
   }
 
+  /** Whether this is a write that a chain need not follow. */
+  boolean isExit(int event) {
+    return isSend(event) && schema.messages().get(type(event)).isExit();
+  }
+
   /** Whether the event begins a stretch of activity, and may have a predecessor in another lane. */
   boolean opens(int event) {
     return isOneOf(OPENERS, event);

@@ -1,0 +1,320 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.chain;
+import static io.causeline.engine.Services.PROOF;
+import static io.causeline.engine.Services.enters;
+import static io.causeline.engine.Services.event;
+import static io.causeline.engine.Services.leaves;
+import static io.causeline.engine.Services.persists;
+import static io.causeline.engine.Services.placed;
+import static io.causeline.engine.Services.polls;
+import static io.causeline.engine.Services.publishes;
+import static io.causeline.engine.Services.reads;
+import static io.causeline.engine.Services.record;
+import static io.causeline.engine.Services.stores;
+import static io.causeline.wire.Transport.HTTP_REQUEST;
+import static io.causeline.wire.Transport.HTTP_RESPONSE;
+import static io.causeline.wire.WriteOutcome.ONCE;
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.Scene.Strand;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.report.Outage;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Payments are in the east and docks in the west. No message passes between the two. */
+@SuppressWarnings("NullAway.Init") // Each test begins with begin().
+class CrossingsTest {
+  private static final List<String> RELATIONS =
+      List.of("be preceded by", "be caused by", "be followed by", "cause", "through");
+
+  private Scene scene;
+  private Entity payment;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aReadFollowsItsWriteEvenIfTheProducerLearnsTheOffsetLater(int seconds) throws RuleException {
+    begin("sends");
+    Sent write = acks(publishes("paid"));
+    releaseAfter(reads(record("paid", 17, PROOF)));
+    releaseAfter(reads(record("paid", 17, PROOF)));
+    scene.pass(ofSeconds(seconds));
+    scene.east.thread("producer").records(placed(write, 17, ONCE));
+    assertVerdicts("HHHHH");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // Another record; a topic that was made anew; a timestamp that is unknown.
+    "ONCE, 17, paid, 16, 99, VVVVV",
+    "ONCE, 17, paid, 17, 98, VVVVV",
+    "ONCE, 17, paid, 17, 0, ?????",
+    "AT_LEAST_ONCE, 17, paid, 17, 99, HHHHH",
+    "AT_LEAST_ONCE, 17, paid, 16, 99, ?????",
+    "UNKNOWN, 0, paid, 17, 99, ?????",
+    "UNKNOWN, 0, booked, 17, 99, VVVVV",
+    "NEVER, 0, paid, 17, 99, VVVVV"
+  })
+  void onlyAPositionAndItsProofLink(
+      WriteOutcome outcome, long written, String topic, long read, long proof, String verdicts)
+      throws RuleException {
+    begin("sends");
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), written, outcome));
+    releaseAfter(reads(record(topic, read, proof)));
+    assertVerdicts(verdicts);
+  }
+
+  @Test
+  void anOffsetThatComesVeryLateClearsItsSuspects() throws RuleException {
+    begin("sends");
+    Sent write = acks(publishes("paid"));
+    releaseAfter(reads(record("paid", 17, PROOF)));
+    scene.pass(ofSeconds(15));
+    assertThat(scene.suspects()).hasSize(RELATIONS.size());
+
+    scene.east.thread("producer").records(placed(write, 17, ONCE));
+    scene.pass(ofSeconds(3));
+    assertThat(scene.suspects()).isEmpty();
+    assertThat(scene.reports()).isEmpty();
+  }
+
+  @Test
+  void twoWritesThatLookAlikeAreNoLink() throws RuleException {
+    begin("sends");
+    Strand other = scene.east.thread("other");
+    other.records(placed(other.records(publishes("paid")), 17, ONCE));
+    other.records(placed(acks(publishes("paid")), 17, ONCE));
+    releaseAfter(reads(record("paid", 17, PROOF)));
+    assertVerdicts("?????");
+  }
+
+  @Test
+  void aRaceShowsItsCrossingAndAssumesNothing() throws RuleException {
+    begin("sends");
+    Sent write = payment.wakes().records(publishes("paid"));
+    scene.east.thread("producer").records(placed(write, 17, ONCE));
+    scene.pass(ofMillis(300));
+    // An exit cannot be a read whose write is known.
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 0, WriteOutcome.UNKNOWN));
+    Entity dock = scene.west.start("Dock", 1);
+    dock.records(reads(record("paid", 17, PROOF)));
+    dock.sends(new Release(7));
+    assertVerdicts("VVVVV");
+
+    var report =
+        scene.reports().stream().filter(it -> it.rule().equals("r0")).findAny().orElseThrow();
+    assertThat(chain(report))
+        .containsSubsequence("Payment/7 SEND (Kafka record)", "Dock/1 RECEIVE (Kafka record)");
+    assertThat(report.events())
+        .anyMatch(
+            it -> it.fields().equals(Map.of("topic", "paid", "partition", 1L, "offset", 17L)));
+    assertThat(report.complete()).isTrue();
+    assertThat(report.assumptions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, H?H?H", "true, H?H??"})
+  void aPollingThreadHidesCausesAndAStreamHidesItsElementsWay(boolean stream, String verdicts)
+      throws RuleException {
+    begin("sends");
+    Strand reader = stream ? scene.west.streamStart() : scene.west.thread("poller");
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    reader.records(polls(record("paid", 17, PROOF)));
+    releaseFrom(reader);
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 99, HHHHH", "3, 99, HHHHH", "3, 98, VVVVV", "3, 0, ?????"})
+  void aPersistsPrecedesAQueryThatReadItBeforeItWasConfirmed(
+      int seconds, long writer, String verdicts) throws RuleException {
+    begin("persists");
+    Sent write = payment.wakes().records(stores(2));
+    releaseAfter(reads(event(2, writer)));
+    scene.pass(ofSeconds(seconds));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    assertVerdicts(verdicts);
+  }
+
+  @Test
+  void anOpenWriteSurvivesARestartOfTheMonitors() throws RuleException {
+    begin("sends");
+    Sent write = acks(publishes("paid"));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    releaseAfter(reads(record("paid", 17, PROOF)));
+    scene.pass(ofSeconds(2));
+    scene.east.thread("producer").records(placed(write, 17, ONCE));
+    assertVerdicts("HHHHH");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, 1, 0", "16, 0, 1"})
+  void aReplayIsLinkedInTheArchives(long offset, int held, int reports) throws RuleException {
+    scene = new Scene(Freight.PAID);
+    payment = scene.east.start("Payment", 7);
+    scene
+        .east
+        .thread("producer")
+        .records(placed(payment.wakes().records(publishes("paid")), 16, ONCE));
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    scene.pass(ofHours(1));
+    releaseAfter(reads(record("paid", offset, PROOF)));
+    scene.pass(ofSeconds(3));
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.counts("paid").held()).isEqualTo(held);
+    assertThat(scene.reports())
+        .hasSize(reports)
+        .allMatch(it -> chain(it).contains("Payment/7 SEND (Kafka record)"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP_REQUEST, HTTP_REQUEST, ?????",
+    "GRPC_RESPONSE, HTTP_RESPONSE, ?????",
+    "HTTP_REQUEST, HTTP_RESPONSE, VVVVV",
+    "HTTP_RESPONSE, HTTP_REQUEST, VVVVV"
+  })
+  void anExitMayBeALaterEntranceOfItsTransport(Transport out, Transport in, String verdicts)
+      throws RuleException {
+    begin("sends");
+    acks(leaves(out, 0));
+    releaseAfter(enters(in, 0));
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, VVVVV", "false, ?????"})
+  void anAnswerIsNotThatOfACallWhichLeftAfterItsRequestCame(boolean cameFirst, String verdicts)
+      throws RuleException {
+    begin("sends");
+    long earlier = Times.micros(scene.now());
+    scene.pass(ofMillis(100));
+    long later = Times.micros(scene.now());
+    acks(leaves(HTTP_RESPONSE, cameFirst ? earlier : later));
+    releaseAfter(enters(HTTP_RESPONSE, cameFirst ? later : earlier));
+    assertVerdicts(verdicts);
+  }
+
+  @Test
+  void aGatewayMayTurnAResponseIntoARequest() throws RuleException {
+    begin("sends");
+    Strand gateway = scene.join("gateway").thread("client");
+    acks(leaves(HTTP_RESPONSE, 0));
+    gateway.records(enters(HTTP_RESPONSE, 0));
+    gateway.records(leaves(HTTP_REQUEST, 0));
+    releaseAfter(enters(HTTP_REQUEST, 0));
+    assertVerdicts("?????");
+  }
+
+  @Test
+  void otherFlowsCallsLeaveNoDoubt() throws RuleException {
+    begin("sends");
+    payment.wakes().sends(new Ack(7));
+    scene.east.start("Payment", 8).wakes().records(leaves(HTTP_REQUEST, 0));
+    releaseAfter(enters(HTTP_REQUEST, 0));
+    assertVerdicts("VVVVV");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 16, VV??V", "false, 15, ?????", "true, 16, VV??V", "true, 15, ?????"})
+  void aLostNodeMayHaveWrittenAnUnknownRecordOrReadAny(
+      boolean unheard, long offset, String verdicts) throws RuleException {
+    begin("sends");
+    var job = scene.join("job");
+    scene.pass(ofSeconds(6));
+    long lostAt = Times.micros(scene.now());
+    if (unheard) {
+      scene.engine.outages(List.of(new Outage(lostAt, lostAt + 7_000_000)));
+    } else {
+      job.fallsSilent();
+    }
+    scene.pass(ofSeconds(6));
+    scene
+        .east
+        .thread("producer")
+        .records(placed(payment.wakes().records(publishes("paid")), 16, ONCE));
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    releaseAfter(reads(record("paid", offset, PROOF)));
+    scene.pass(ofSeconds(15));
+    assertThat(verdicts()).isEqualTo(verdicts);
+  }
+
+  /** Installs one rule for each of the {@link #RELATIONS}. */
+  private void begin(String verb) throws RuleException {
+    String ack = "Payment(s) " + verb + " Ack(shipment: s)";
+    String release = "Dock sends Release(shipment: s)";
+    var rules = new StringBuilder();
+    for (String relation : RELATIONS) {
+      String clause =
+          switch (relation) {
+            case "through" -> release + " must be preceded by " + ack + " through Shipment(s)";
+            case "be followed by", "cause" -> ack + " must " + relation + " " + release;
+            default -> release + " must " + relation + " " + ack;
+          };
+      rules.append(
+          "rule r%d { when %s within 5s }%n".formatted(RELATIONS.indexOf(relation), clause));
+    }
+    scene = new Scene(rules.toString());
+    scene.pass(ofSeconds(6));
+    payment = scene.east.start("Payment", 7);
+  }
+
+  private Sent acks(BiConsumer<Recorder, Context> write) {
+    return scene
+        .east
+        .start("Shipment", 7)
+        .receives(payment.wakes().sends(new Ack(7)))
+        .records(write);
+  }
+
+  private void releaseAfter(BiConsumer<Recorder, Context> read) {
+    Strand reader = scene.west.thread("reader");
+    reader.records(read);
+    releaseFrom(reader);
+  }
+
+  private void releaseFrom(Strand reader) {
+    scene.west.start("Dock", 1).receives(reader.sends("paid")).sends(new Release(7));
+  }
+
+  private void assertVerdicts(String expected) {
+    scene.pass(ofSeconds(15));
+    assertThat(verdicts())
+        .as("%s", scene.gaps().stream().map(it -> it.reason()).toList())
+        .isEqualTo(expected);
+    assertThat(scene.gaps().isEmpty()).isEqualTo(!expected.contains("?"));
+    assertThat(scene.suspects()).hasSize(expected.replaceAll("[HV]", "").length());
+  }
+
+  /** A letter for each rule: Held, Violated, or unchecked. */
+  private String verdicts() {
+    var letters = new StringBuilder();
+    for (int rule = 0; rule < RELATIONS.size(); rule++) {
+      RuleCounts counts = scene.counts("r" + rule);
+      letters.append(counts.held() > 0 ? "H" : "").append(counts.violated() > 0 ? "V" : "");
+      letters.append(counts.unchecked() > 0 ? "?" : "");
+    }
+    return letters.toString();
+  }
+}

@@ -1,0 +1,217 @@
+package io.causeline.conformance;
+
+import io.causeline.conformance.Recording.Entry;
+import io.causeline.conformance.Recording.Who;
+import io.causeline.wire.Actor;
+import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes a recording to that of agents which cannot stamp a crossing. The ground truth knows each
+ * read's write. The records have only positions, or nothing. A value that is an entry stands for
+ * that entry's clock.
+ */
+final class Crossings {
+  private static final int CONFIRMED_WITHIN_TICKS = 20;
+
+  private final Recording recording;
+  private final Set<Twist> twists;
+  private final Dice dice;
+  private final long longestConfirmation;
+  private final Map<Mark, Shape> shapes = new EnumMap<>(Mark.class);
+  private final Shape writing = JournalMark.WRITING.newShape();
+  private final List<List<Entry>> inOrder;
+  private final List<Who> producers;
+  private long positions;
+
+  private Crossings(Recording recording, Set<Twist> twists, long seed, long tickMicros) {
+    this.recording = recording;
+    this.twists = twists;
+    dice = new Dice(seed, "crossings");
+    longestConfirmation = longestConfirmation(twists, tickMicros);
+    inOrder = recording.nodes.stream().map(ArrayList::new).collect(Collectors.toList());
+    producers = inOrder.stream().map(node -> new Who(new Actor(), Role.THREAD, "kafka")).toList();
+  }
+
+  static void addTo(Recording recording, Set<Twist> twists, long seed, long tickMicros) {
+    if (twists.contains(Twist.CROSSINGS)) {
+      var crossings = new Crossings(recording, twists, seed, tickMicros);
+      crossings.all().forEach(crossings::takeStampOff);
+      recording.reorder(crossings.inOrder);
+    }
+  }
+
+  /**
+   * The ground truth has a {@code persists} at its write, and the records at most this much later.
+   */
+  static long longestConfirmation(Set<Twist> twists, long tickMicros) {
+    return twists.contains(Twist.EARLY_READS) ? CONFIRMED_WITHIN_TICKS * tickMicros : 0;
+  }
+
+  static boolean isMarked(Entry entry) {
+    return entry.shape != null
+        && (entry.shape.mark() != Mark.NONE || JournalMark.of(entry.kind, entry.shape) != null);
+  }
+
+  private List<Entry> all() {
+    return recording.nodes.stream().flatMap(List::stream).toList();
+  }
+
+  private void takeStampOff(Entry send) {
+    if (send.shape != null && (send.kind == RecordKind.SEND || send.kind == RecordKind.ROOT)) {
+      switch (send.shape.name()) {
+        case Vocabulary.KAFKA_RECORD -> toKafka(send);
+        case Vocabulary.REQUEST -> toCall(send, Transport.HTTP_REQUEST);
+        case Vocabulary.RESPONSE -> toCall(send, Transport.HTTP_RESPONSE);
+        case Vocabulary.QUERIED_EVENT -> toJournal(send);
+        default -> {}
+      }
+    }
+  }
+
+  private List<Entry> readsOf(Entry send) {
+    long id = idOf(send);
+    return all().stream().filter(read -> read.cause == id && read.causeIndex == 0).toList();
+  }
+
+  private boolean goesAwry() {
+    return twists.contains(Twist.EXITS) && dice.percent(12);
+  }
+
+  private void toCall(Entry send, Transport transport) {
+    long requested = transport.isResponse() ? dice.between(RandomRun.START_MICROS, send.clock) : 0;
+    readsOf(send).forEach(read -> markRead(read, 0, 0, transport, null, requested));
+    mark(send, Mark.WRITE, transport.ordinal(), "host", requested);
+  }
+
+  private void toKafka(Entry send) {
+    String topic = dice.pick(List.of("paid", "booked"));
+    // A topic that is made anew has its positions again.
+    long position = dice.percent(20) ? Math.max(1, positions) : ++positions;
+    long proof = idOf(send);
+    List<Entry> reads = readsOf(send);
+    WriteOutcome outcome =
+        goesAwry()
+            ? dice.pick(List.of(WriteOutcome.UNKNOWN, WriteOutcome.AT_LEAST_ONCE))
+            : reads.isEmpty() && dice.percent(50) ? WriteOutcome.NEVER : WriteOutcome.ONCE;
+    for (Entry read : reads) {
+      boolean isCopy = outcome == WriteOutcome.AT_LEAST_ONCE && dice.percent(60);
+      markRead(read, isCopy ? position << 32 : position, proof, Transport.KAFKA, topic, 0);
+    }
+    mark(send, Mark.WRITE, Transport.KAFKA.ordinal(), topic, 0);
+    var placing = new Entry(RecordKind.STRAND, producers.get(nodeOf(send)), 0, true, null);
+    placing.cause = idOf(send);
+    boolean placed = outcome == WriteOutcome.ONCE || outcome == WriteOutcome.AT_LEAST_ONCE;
+    mark(
+        placing,
+        Mark.PLACED,
+        placed ? position : 0,
+        goesAwry() ? 0 : proof,
+        outcome.ordinal(),
+        send);
+    recording.nodes.get(nodeOf(send)).add(placing);
+    put(placing, send, Math.min(endOf(send), send.clock + dice.pick(0, 2, 150, 3_000) * 1_000L));
+  }
+
+  /** The send's own record becomes the write. A {@code persists} that a rule names follows it. */
+  private void toJournal(Entry send) {
+    long id = idOf(send);
+    // Another journal has the same persistence id and number, from another writer.
+    long position = dice.percent(20) ? Math.max(1, positions) : ++positions;
+    for (Entry read : readsOf(send)) {
+      markRead(read, ~position, goesAwry() ? 0 : id, Transport.JOURNAL, "E|1", 0);
+    }
+    boolean named = !Objects.requireNonNull(send.shape).types().isEmpty();
+    if (named) {
+      var event = new Entry(RecordKind.SEND, send.who, send.step, false, send.shape);
+      event.values.addAll(send.values);
+      var confirmation = new Entry(RecordKind.ASIDE, send.who, send.step, false, null);
+      mark(confirmation, Mark.CONFIRMED, ~position, id, WriteOutcome.ONCE.ordinal(), send);
+      follow(send, event, dice.between(0, longestConfirmation));
+      follow(event, confirmation, 0);
+    }
+    mark(send, Mark.AWAITED_WRITING, ~position, id, 0);
+    send.kind = RecordKind.ASIDE;
+    send.shape = named ? send.shape : writing;
+  }
+
+  /** Adds a record to an actor's order, as late as what comes next allows. */
+  private void follow(Entry last, Entry added, long delay) {
+    long id = idOf(last);
+    List<Entry> later = all().stream().filter(it -> it.previous == id || it.cause == id).toList();
+    recording.nodes.get(nodeOf(last)).add(added);
+    long clock = Math.min(endOf(last), last.clock + delay);
+    for (Entry entry : later) {
+      entry.previous = entry.previous == id ? idOf(added) : entry.previous;
+      entry.cause = entry.cause == id ? idOf(added) : entry.cause;
+      clock = Math.min(clock, entry.clock);
+    }
+    added.previous = id;
+    added.cause = last.cause;
+    added.causeIndex = last.causeIndex;
+    put(added, last, clock);
+  }
+
+  private void put(Entry entry, Entry after, long clock) {
+    entry.clock = clock;
+    List<Entry> entries = inOrder.get(nodeOf(after));
+    int at = entries.indexOf(after) + 1;
+    while (at < entries.size() && entries.get(at).clock < clock) {
+      at++;
+    }
+    entries.add(at, entry);
+  }
+
+  /** A node that is removed records nothing after its last event. */
+  private long endOf(Entry entry) {
+    List<Entry> entries = inOrder.get(nodeOf(entry));
+    return twists.contains(Twist.REMOVED_NODE)
+        ? entries.get(entries.size() - 1).clock
+        : Long.MAX_VALUE;
+  }
+
+  private void markRead(
+      Entry read,
+      long position,
+      long proof,
+      Transport transport,
+      @Nullable String place,
+      long requested) {
+    Mark mark = goesAwry() ? Mark.READ_UNTRACED : Mark.READ;
+    mark(read, mark, position, proof, transport.ordinal(), place, 0, position, 0, requested);
+    read.cause = Stamp.NONE;
+  }
+
+  private void mark(Entry entry, Mark mark, @Nullable Object... values) {
+    entry.shape = shapes.computeIfAbsent(mark, Mark::newShape);
+    entry.values.clear();
+    entry.values.addAll(Arrays.asList(values));
+  }
+
+  private int nodeOf(Entry entry) {
+    int node = 0;
+    while (!recording.nodes.get(node).contains(entry)) {
+      node++;
+    }
+    return node;
+  }
+
+  private long idOf(Entry entry) {
+    return Stamp.record(nodeOf(entry) + 1, recording.nodes.get(nodeOf(entry)).indexOf(entry));
+  }
+}
