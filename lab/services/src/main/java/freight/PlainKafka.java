@@ -90,6 +90,8 @@ final class PlainKafka {
     settings.put("group.id", group + "-" + System.getProperty("group", setup.variant()));
     settings.put("auto.offset.reset", "earliest");
     settings.put("isolation.level", "read_committed");
+    settings.put("session.timeout.ms", "6000");
+    settings.put("heartbeat.interval.ms", "1000");
     var text = new StringDeserializer();
     try (var consumer = new KafkaConsumer<>(settings, text, text)) {
       consumer.subscribe(List.of(setup.variant()));

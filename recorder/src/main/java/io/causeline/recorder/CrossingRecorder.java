@@ -46,13 +46,6 @@ public final class CrossingRecorder {
     leaveStamp(context, activity);
   }
 
-  /** Enters a new strand of a thread, which a read causes. The stamp is 0 unless one came. */
-  public void readOnNewStrand(Context context, String thread, Read read, long id, long bits) {
-    Activity activity = Recorder.enterStrand(context, recorder.thread(thread));
-    scribe.record(context, activity, RecordKind.STRAND, new Taken(read, true), id, bits);
-    leaveStamp(context, activity);
-  }
-
   /** Records that something has come in that may bring order from outside, by no crossing. */
   public void outside(Context context) {
     scribe.take(context, recorder.entered(context), RecordKind.WAIT, OUTSIDE, Stamp.NONE, 0);

@@ -103,7 +103,9 @@ class HashedIdsTest {
 
   private Entry query() {
     Read read = new Read(Transport.JOURNAL, "Customer|" + SECRET, 71, 5, 0, 1, 0, 0);
-    node.recorder().crossings().readOnNewStrand(new Context(), "reader", read, 0, 0);
+    Context context = new Context();
+    node.recorder().thread(context, "reader");
+    node.recorder().crossings().read(context, read, false);
     node.flush();
     return transcript.entries().get(transcript.entries().size() - 1);
   }
