@@ -9,12 +9,19 @@ object CallsApp {
     val shared = new Shared(ActorSystem("calls", Scene.config("")))
     new HttpCallScenes(shared).playAll()
     new GrpcScenes(shared).playAll()
-    new SourceScenes(shared).playAll()
+    new HeaderScenes(shared).playAll()
+    if (!CallClaims.linked) new SourceScenes(shared).playAll()
   }
 }
 
 /** What the application knows of two sends and the calls between them. */
 object CallClaims {
+
+  /** Whether the agent has `link-hosts=127.0.0.1`. */
+  val linked: Boolean = java.lang.Boolean.getBoolean("linked")
+
+  /** The headers of a call put the first before the second. */
+  def byHeaders(first: Note, second: Note): Unit = if (linked) Claims.before(first, second) else crosses(first, second)
 
   /** Only a call puts the first before the second. */
   def crosses(first: Note, second: Note): Unit = claim(first, "crosses to", second.id)

@@ -63,8 +63,8 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
   private def async(channel: Channel): Unit = {
     def once() = (markAnd(ClientCalls.asyncUnaryCall(call(channel), "x", marking(atClient))), atServer.next(), atClient.next(), atClient.next())
     val (asked, served, heard, ended) = once()
-    crosses(asked, served)
-    crosses(served, heard)
+    byHeaders(asked, served)
+    byHeaders(served, heard)
     Claims.before(asked, heard)
     Claims.before(heard, ended)
     val (_, servedNext, heardNext, _) = once()
@@ -80,15 +80,15 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
   private def waits(answer: => String): Unit = {
     val (asked, _, heard) = step((mark(), answer, mark()))
     val served = atServer.next()
-    crosses(asked, served)
-    crosses(served, heard)
+    byHeaders(asked, served)
+    byHeaders(served, heard)
   }
 
   private def streams(channel: Channel): Unit = {
     val requests = ClientCalls.asyncBidiStreamingCall(channel.newCall(streamed, CallOptions.DEFAULT), marking(atClient))
     crosses(markAnd(requests.onNext("x")), atServer.next())
     val response = take(responses)
-    crosses(markAnd(response.onNext("x")), atClient.next())
+    byHeaders(markAnd(response.onNext("x")), atClient.next())
     crosses(markAnd(response.onNext("y")), atClient.next())
     crosses(markAnd(requests.onNext("y")), atServer.next())
     crosses(markAnd(requests.onCompleted()), atServer.next())

@@ -58,22 +58,24 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
         "url" -> new UrlClient)
       val ofHttp2 = Map("http2" -> through(connection.http2WithPriorKnowledge()), "jdk2" -> new JdkClient(HttpClient.Version.HTTP_2))
       for ((name, client) <- if (server == "http2") clients ++ ofHttp2 else clients)
-        play(s"$name-calls-$server")(calls(client, s"http://127.0.0.1:$port"))
+        if (!linked || (server != "flow" && (name == "pool" || name.startsWith("jdk"))))
+          play(s"$name-calls-$server")(calls(client, s"http://127.0.0.1:$port", stampsResponse = server != "route"))
     }
     for (server <- List("function", "jdk"); (name, client) <- List("pool" -> pool, "jdk" -> jdk))
       play(s"$name-shares-$server")(sharesAConnection(client, s"http://127.0.0.1:${servers(server)}"))
   }
 
-  private def calls(client: Client, url: String): Unit = {
+  private def calls(client: Client, url: String, stampsResponse: Boolean): Unit = {
     val asked = markAnd(client.get(s"$url/late"))
-    crosses(asked, atServer.next())
+    val respondsTo = if (stampsResponse) byHeaders _ else crosses _
+    byHeaders(asked, atServer.next())
     val answered = sendRest()
     val heard = atClient.next()
-    crosses(answered, heard)
+    respondsTo(answered, heard)
     Claims.before(asked, heard)
 
     client.get(s"$url/prompt")
-    crosses(atServer.next(), atClient.next())
+    respondsTo(atServer.next(), atClient.next())
 
     client.download(s"$url/download")
     atClient.next()

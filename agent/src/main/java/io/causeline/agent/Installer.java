@@ -1,11 +1,13 @@
 package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
+import io.causeline.agent.trace.Call;
 import io.causeline.agent.trace.CallSites;
 import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
 import io.causeline.agent.weave.Weaver;
+import io.causeline.recorder.CallStamps;
 import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
 import java.io.IOException;
@@ -36,6 +38,7 @@ public final class Installer {
     Modules.openWith(instrumentation);
     // This must load none of the JDK's futures, which gain a field only when they are loaded.
     Node.use(ShipperKeeper.prepare(options, ownJar()));
+    Call.stampWith(CallStamps.of(options));
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
     Node.recorder().findSendsWith(new Sends());

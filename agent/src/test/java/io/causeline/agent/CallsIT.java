@@ -7,6 +7,8 @@ import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Transport;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,18 +19,33 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Checks what an application says of its calls and its streams' sources against the records. */
 class CallsIT {
+  @TempDir Path folder;
+
   private final Map<Long, Entry> byId = new HashMap<>();
   private final Map<String, Entry> sends = new HashMap<>();
   private final Map<Long, Long> answeredAt = new HashMap<>();
   private List<Entry> exits = List.of();
 
   @TestFactory
-  Stream<DynamicTest> everyClaimHolds() throws Exception {
+  Stream<DynamicTest> byDefault() throws Exception {
+    return claims(false);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> withListedHosts() throws Exception {
+    return claims(true);
+  }
+
+  private Stream<DynamicTest> claims(boolean linked) throws Exception {
+    Path key = Files.writeString(folder.resolve("hash.key"), "a key of sixteen bytes or more");
+    String options = ",hash-key=" + key + (linked ? ",link-hosts=127.0.0.1" : "");
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
-      App.Result result = App.run(List.of(App.agent(monitor, "calls")), "CallsApp");
+      App.Result result =
+          App.run(List.of(App.agent(monitor, "calls") + options, "-Dlinked=" + linked), "CallsApp");
       Records records = monitor.records();
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(records.losses()).isEmpty();
@@ -43,7 +60,7 @@ class CallsIT {
       }
       exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
       assertThat(records.all().stream().map(entry -> entry.fields().get("place")).distinct())
-          .isSubsetOf(null, "127.0.0.1");
+          .isSubsetOf(null, "127.0.0.1", "localhost");
       Map<String, List<String[]>> byScenario =
           result.output().stream()
               .filter(line -> line.startsWith("CLAIM\t"))
@@ -52,7 +69,10 @@ class CallsIT {
                   Collectors.groupingBy(
                       claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
       assertThat(byScenario)
-          .containsKeys("jdk2-calls-http2", "grpc-streams-later-direct", "source-hub");
+          .containsKeys(
+              "jdk2-calls-http2",
+              "grpc-streams-later-direct",
+              linked ? "jdk-forged" : "source-hub");
       return byScenario.entrySet().stream()
           .map(
               claims ->

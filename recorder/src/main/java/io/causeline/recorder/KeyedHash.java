@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.function.Consumer;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class KeyedHash {
 
   private final byte @Nullable [] key;
   private final ByteWriter canonical = new ByteWriter();
-  private @Nullable Mac mac;
+  private volatile @Nullable Mac mac;
 
   KeyedHash(byte @Nullable [] key) {
     this.key = key;
@@ -32,6 +34,10 @@ final class KeyedHash {
 
   /** A key that cannot be used is no key, which leaves unchecked only what the rules hash. */
   static KeyedHash load(@Nullable Path keyFile) {
+    return load(keyFile, Log::warn);
+  }
+
+  static KeyedHash load(@Nullable Path keyFile, Consumer<String> warn) {
     if (keyFile == null || !Files.exists(keyFile)) {
       return NONE;
     }
@@ -40,9 +46,9 @@ final class KeyedHash {
       if (key.length >= KEY_BYTES_MIN) {
         return new KeyedHash(key);
       }
-      Log.warn(keyFile + " must hold at least " + KEY_BYTES_MIN + " random bytes");
+      warn.accept(keyFile + " must hold at least " + KEY_BYTES_MIN + " random bytes");
     } catch (IOException e) {
-      Log.warn("cannot read the hash key: " + e);
+      warn.accept("cannot read the hash key: " + e);
     }
     return NONE;
   }
@@ -82,6 +88,18 @@ final class KeyedHash {
     }
     canonical.clear();
     return ByteBuffer.wrap(mac(key).doFinal(canonical.int64(clear).toArray())).getLong() | 1;
+  }
+
+  /** Any thread may call this, as long as none hashes with this object. It needs a key. */
+  byte[] sign(byte[] message) {
+    try {
+      Mac own = (Mac) mac(Objects.requireNonNull(key)).clone();
+      // No short value's encoding begins so, and thus no hash in a report is a signature.
+      own.update((byte) 0xff);
+      return own.doFinal(message);
+    } catch (CloneNotSupportedException e) {
+      throw new IllegalStateException("this JVM cannot copy its " + ALGORITHM, e);
+    }
   }
 
   /** Made at first use, since most applications hash nothing and the providers load slowly. */

@@ -35,7 +35,7 @@ public record RecorderConfig(
   private static final long ROOMY_HEAP_BYTES = 240L << 20;
   private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final List<String> OPTIONS =
-      List.of("monitors", "name", "credentials", "hash-key", "spool", "spool-mb");
+      List.of("monitors", "name", "credentials", "hash-key", "spool", "spool-mb", "link-hosts");
 
   public RecorderConfig {
     monitors = List.copyOf(monitors);
@@ -64,18 +64,8 @@ public record RecorderConfig(
    * @throws IllegalArgumentException with a message for the user
    */
   public static RecorderConfig parse(String options) {
-    Map<String, String> given = new HashMap<>();
-    for (String option : options.isBlank() ? new String[0] : options.split(",")) {
-      String[] parts = option.split("=", 2);
-      require(
-          parts.length == 2 && OPTIONS.contains(parts[0].strip()),
-          "unknown agent option '"
-              + option
-              + "': write NAME=VALUE with a name from "
-              + OPTIONS
-              + ", and join monitors with +");
-      given.put(parts[0].strip(), parts[1].strip());
-    }
+    Map<String, String> given = given(options);
+    var unused = LinkHosts.parse(given.get("link-hosts"));
     String monitors = given.getOrDefault("monitors", "");
     String name = given.get("name");
     RecorderConfig defaults =
@@ -94,6 +84,22 @@ public record RecorderConfig(
             megabytes == null ? defaults.spoolBytes : Integer.parseInt(megabytes) << 20,
             0)
         .withCredentials(path(given.get("credentials")));
+  }
+
+  static Map<String, String> given(String options) {
+    Map<String, String> given = new HashMap<>();
+    for (String option : options.isBlank() ? new String[0] : options.split(",")) {
+      String[] parts = option.split("=", 2);
+      require(
+          parts.length == 2 && OPTIONS.contains(parts[0].strip()),
+          "unknown agent option '"
+              + option
+              + "': write NAME=VALUE with a name from "
+              + OPTIONS
+              + ", and join monitors with +");
+      given.put(parts[0].strip(), parts[1].strip());
+    }
+    return given;
   }
 
   /**

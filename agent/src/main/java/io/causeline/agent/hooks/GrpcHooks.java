@@ -8,6 +8,7 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Library;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.StampHeaders;
 import io.causeline.agent.trace.Tasks;
 import io.causeline.agent.trace.Waits;
 import io.causeline.agent.weave.Advice.Argument;
@@ -18,6 +19,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,26 +48,53 @@ public final class GrpcHooks {
     }
   }
 
+  @Hook(
+      in = "io.grpc.internal.ManagedChannelImpl$ChannelStreamProvider",
+      method = Hook.CONSTRUCTOR,
+      library = Library.GRPC)
+  public static final class MakeChannel {
+    @OnMethodExit
+    public static void exit(@This Holder streams, @FieldValue("this$0") Object channel) {
+      streams.causelineHold(channel);
+    }
+  }
+
   @Hook(in = CLIENT, method = "start", library = Library.GRPC)
   public static final class StartCall {
     @OnMethodEnter
     public static void enter(
         @This Holder client,
         @Argument(0) @Nullable Object listener,
+        @Argument(1) @Nullable Object headers,
+        @FieldValue("clientStreamProvider") Object streams,
         @FieldValue("callOptions") Object options) {
+      String host = hostOf(streams);
       Call delayed = Calls.heldBy(listener);
-      Call call = delayed == null ? Call.make(Protocol.GRPC, null) : delayed;
+      Call call = delayed == null ? Call.make(Protocol.GRPC, host) : delayed;
       Object executor = Reflect.callNullable(options, "getExecutor");
       if (executor != null && executor.getClass().getName().startsWith(THREADLESS)) {
         call.markBlocking();
       }
       client.causelineHold(call);
+      if (headers != null) {
+        StampHeaders.putInGrpc(headers, call.stampRequest(host, false));
+      }
+    }
+
+    private static @Nullable String hostOf(Object streams) {
+      Object channel = streams instanceof Holder holder ? holder.causelineHeld() : null;
+      if (channel == null) {
+        return null;
+      }
+      String authority = (String) Reflect.call(channel, "authority");
+      int port = authority.lastIndexOf(':');
+      return port > authority.lastIndexOf(']') ? authority.substring(0, port) : authority;
     }
   }
 
   @Hook(
       in = {CLIENT, SERVER},
-      method = {"sendHeaders", "sendMessage", "halfClose", "close", "cancel"},
+      method = {"sendMessage", "halfClose", "close", "cancel"},
       library = Library.GRPC)
   public static final class WriteCall {
     @OnMethodEnter
@@ -97,8 +126,12 @@ public final class GrpcHooks {
   @Hook(in = CLIENTS_LISTENER, method = "headersRead", library = Library.GRPC)
   public static final class HearServer {
     @OnMethodEnter
-    public static void enter(@This Object listener) {
-      Calls.noteStatus(listener, Call.OK);
+    public static void enter(@This Object listener, @Argument(0) Object headers) {
+      Call call = Calls.heldBy(listener);
+      if (call != null) {
+        call.noteStatus(Call.OK);
+        call.hear(call.isStamped() ? StampHeaders.takeFromGrpc(headers) : null);
+      }
     }
   }
 
@@ -174,7 +207,7 @@ public final class GrpcHooks {
   public static final class AcceptCall {
     @OnMethodExit
     public static void exit(@This Holder parameters, @FieldValue("call") Holder server) {
-      server.causelineHold(Call.serve(Protocol.GRPC));
+      server.causelineHold(Call.serve(Protocol.GRPC, null));
       parameters.causelineHold(server.causelineHeld());
     }
   }
@@ -182,8 +215,21 @@ public final class GrpcHooks {
   @Hook(in = TRANSPORT, method = "startWrappedCall", arity = 3, library = Library.GRPC)
   public static final class ServeCall extends CallsBack {
     @OnMethodEnter
-    public static @Nullable Running enter(@Argument(1) Object parameters) {
+    public static @Nullable Running enter(
+        @Argument(1) Object parameters, @Argument(2) Object headers) {
+      Objects.requireNonNull(Calls.heldBy(parameters)).hear(StampHeaders.takeFromGrpc(headers));
       return Calls.beginCallback(parameters, true);
+    }
+  }
+
+  @Hook(in = SERVER, method = "sendHeaders", library = Library.GRPC)
+  public static final class Answer {
+    @OnMethodEnter
+    public static void enter(@This Object server, @Argument(0) @Nullable Object headers) {
+      Call call = Calls.heldBy(server);
+      if (call != null && headers != null) {
+        StampHeaders.putInGrpc(headers, call.respond(false));
+      }
     }
   }
 

@@ -12,10 +12,13 @@ import io.causeline.agent.trace.Interpreter;
 import io.causeline.agent.trace.Library;
 import io.causeline.agent.trace.PooledRequest;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.ScalaFunctions;
@@ -44,15 +47,18 @@ public final class HttpHooks {
     }
 
     @Hook(in = "scala.Function1", method = "apply")
-    public static final class Request extends Handles {
-      @OnMethodEnter
-      public static Handling enter(@Argument(0) Object request)
+    public static final class Request {
+      @OnMethodEnter(replacesArgument = 0)
+      public static Object[] enter(@Argument(0) Object request)
           throws ReflectiveOperationException {
-        HttpConnection connection = Interpreter.knownConnection(request);
-        if (connection != null) {
-          connection.noteHandler();
-        }
-        return new Handling();
+        return Handling.ofFunction(request);
+      }
+
+      @OnMethodExit(onThrow = true, replacesResult = true)
+      public static @Nullable Object exit(
+          @Enter Object @Nullable [] entered, @Return @Nullable Object response)
+          throws ReflectiveOperationException {
+        return entered == null ? null : ((Handling) entered[1]).end(response);
       }
     }
   }
@@ -67,20 +73,25 @@ public final class HttpHooks {
       optional = true)
   public static final class Route extends Handles {
     @OnMethodEnter
-    public static @Nullable Handling enter() {
-      return Frames.current().top().takeUntouchedRequest() ? new Handling() : null;
+    public static @Nullable Handling enter(@AllArguments Object[] arguments)
+        throws ReflectiveOperationException {
+      if (!Frames.current().top().takeUntouchedRequest()) {
+        return null;
+      }
+      HttpConnection connection = Interpreter.knownConnection(arguments[arguments.length - 1]);
+      return new Handling(connection == null ? null : connection.takeStamp(), false);
     }
   }
 
   @Hook(in = ENGINE + "parsing.ParserOutput$RequestStart", method = Hook.CONSTRUCTOR)
   public static final class ParseRequest {
-    @OnMethodExit
-    public static void exit(@This Object request) throws ReflectiveOperationException {
-      HttpConnection connection = Interpreter.runningConnection(request);
-      if (connection != null) {
-        connection.readRequest();
-      }
+    @OnMethodEnter(replacesArgument = 4)
+    public static Object enter(@Argument(0) Object method, @Argument(4) Object headers)
+        throws ReflectiveOperationException {
+      HttpConnection connection = Interpreter.runningConnection(method);
+      Object bare = connection == null ? headers : connection.readRequest(headers);
       Frames.current().top().noteRequest();
+      return bare;
     }
   }
 
@@ -105,11 +116,23 @@ public final class HttpHooks {
   public static final class StartPool {
     @OnMethodEnter
     public static void enter() {
-      HttpConnection.startPool();
+      HttpConnection.noteUse(HttpConnection.Use.POOL);
     }
   }
 
-  /** The caller's own thread makes this, for {@code singleRequest} and for a pool's flow. */
+  /** The caller's own thread comes here, for {@code singleRequest} and for a pool's flow. */
+  @Hook(
+      in = ENGINE + "client.PoolMaster",
+      method = "dispatchRequest",
+      first = "PoolId",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class Dispatch {
+    @OnMethodEnter(replacesArgument = 1)
+    public static Object enter(@Argument(0) Object pool, @Argument(1) Object request) {
+      return PooledRequest.send(pool, request);
+    }
+  }
+
   @Hook(
       in = ENGINE + "client.PoolMasterActor$SendRequest",
       method = Hook.CONSTRUCTOR,
@@ -118,8 +141,8 @@ public final class HttpHooks {
       library = Library.FRAMEWORK_HTTP)
   public static final class SendToPool {
     @OnMethodEnter(replacesArgument = 2)
-    public static Object enter(@Argument(0) Object pool, @Argument(2) Object promise) {
-      return PooledRequest.send(pool, promise);
+    public static Object enter(@Argument(2) Object promise) {
+      return PooledRequest.standIn(promise);
     }
   }
 
@@ -190,7 +213,10 @@ public final class HttpHooks {
         @This Holder port, @Argument(0) Object stage, @Argument(1) @Nullable String name)
         throws ReflectiveOperationException {
       HttpConnection connection = Interpreter.knownConnection(port);
-      if (connection != null && name != null) {
+      if ("ServerImpl.netOut".equals(name)) {
+        // The stage that chooses between HTTP/1.1 and HTTP/2 makes this before it has an actor.
+        port.causelineHold(HttpConnection.Use.FUNCTION);
+      } else if (connection != null && name != null) {
         port.causelineHold(
             Framework.isA(port.getClass(), OUTLET)
                 ? connection.incomingBody(stage, name)
@@ -206,6 +232,10 @@ public final class HttpHooks {
   public static final class ReadBody extends Leaves {
     @OnMethodEnter
     public static @Nullable Frame enter(@This Holder outlet) {
+      if (outlet.causelineHeld() instanceof HttpConnection.Use use) {
+        outlet.causelineHold(null);
+        HttpConnection.noteUse(use);
+      }
       return outlet.causelineHeld() instanceof Call call ? call.beginRead() : null;
     }
   }

@@ -68,9 +68,13 @@ public final class JdkClientHooks {
   /** The other constructor calls this one. */
   @Hook(in = HTTP + "Response", method = Hook.CONSTRUCTOR, arity = 7, library = Library.JDK_HTTP)
   public static final class ParseHeaders {
-    @OnMethodEnter
-    public static void enter(@Argument(1) @Nullable Object exchange, @Argument(4) int status) {
-      Calls.noteStatus(exchange, status);
+    @OnMethodEnter(replacesArgument = 2)
+    public static Object enter(
+        @Argument(1) @Nullable Object exchange,
+        @Argument(2) Object headers,
+        @Argument(4) int status) {
+      Call call = Calls.heldBy(exchange);
+      return call == null ? headers : JdkHttp.hear(call, status, headers);
     }
   }
 

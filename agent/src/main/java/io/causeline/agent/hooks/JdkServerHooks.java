@@ -7,11 +7,16 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Library;
+import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.CallStamps;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP server, {@code com.sun.net.httpserver}. */
@@ -30,11 +35,22 @@ public final class JdkServerHooks {
     }
   }
 
+  @Hook(in = SERVER + "Request", method = "headers", library = Library.JDK_HTTP)
+  public static final class TakeStamp {
+    @OnMethodExit
+    public static void exit(@This Holder request, @Return Map<String, List<String>> headers) {
+      List<String> stamps = headers.remove(CallStamps.HEADER);
+      if (stamps != null && !stamps.isEmpty()) {
+        request.causelineHold(stamps.get(0));
+      }
+    }
+  }
+
   @Hook(in = EXCHANGE, method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
   public static final class ReadRequest {
     @OnMethodExit
-    public static void exit(@This Holder exchange) {
-      exchange.causelineHold(Call.serve(Protocol.HTTP));
+    public static void exit(@This Holder exchange, @FieldValue("req") Holder request) {
+      exchange.causelineHold(Call.serve(Protocol.HTTP, (String) request.causelineHeld()));
       Calls.read(exchange);
     }
   }
@@ -49,7 +65,23 @@ public final class JdkServerHooks {
     @OnMethodExit
     public static void exit() {
       if (Frames.current().top().hasPast()) {
-        Call.serve(Protocol.HTTP).read();
+        Call.serve(Protocol.HTTP, null).read();
+      }
+    }
+  }
+
+  /** A length of -1 means that no body follows. */
+  @Hook(in = EXCHANGE, method = "sendResponseHeaders", library = Library.JDK_HTTP)
+  public static final class SendHeaders {
+    @OnMethodEnter
+    public static void enter(
+        @This Object exchange,
+        @Argument(1) long length,
+        @FieldValue("rspHdrs") Map<String, List<String>> headers) {
+      Call call = Calls.heldBy(exchange);
+      String stamp = call == null ? null : call.respond(length == -1);
+      if (stamp != null) {
+        headers.put(CallStamps.HEADER, List.of(stamp));
       }
     }
   }
@@ -66,7 +98,7 @@ public final class JdkServerHooks {
 
   @Hook(
       in = {EXCHANGE, SERVER + "PlaceholderOutputStream"},
-      method = {"sendResponseHeaders", "write", "flush", "close"},
+      method = {"write", "flush", "close"},
       library = Library.JDK_HTTP)
   public static final class Respond {
     @OnMethodEnter

@@ -8,7 +8,9 @@ import io.causeline.agent.trace.Handling;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Library;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.StampHeaders;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
@@ -22,11 +24,24 @@ public final class PlayHooks {
 
   private PlayHooks() {}
 
+  private static String hostOf(Object request) {
+    return (String) Reflect.call(request, "getUri", "getHost");
+  }
+
+  /** Each attempt renders the request anew, so a redirect carries no stamp along. */
+  private static void stamp(Call call, Object request, @Nullable Object rendered) {
+    Object message = rendered == null ? null : Reflect.call(rendered, "getHttpRequest");
+    if (message != null && !Reflect.call(message, "method", "name").equals("CONNECT")) {
+      boolean whole = StampHeaders.isWholeInNetty(message);
+      StampHeaders.putInNetty(message, call.stampRequest(hostOf(request), whole));
+    }
+  }
+
   @Hook(in = "play.core.server.netty.PlayRequestHandler", method = "handle", library = Library.PLAY)
   public static final class ServeOnNetty extends Handles {
     @OnMethodEnter
-    public static Handling enter() {
-      return new Handling();
+    public static Handling enter(@Argument(1) Object request) {
+      return new Handling(StampHeaders.takeFromNetty(request), true);
     }
   }
 
@@ -38,9 +53,13 @@ public final class PlayHooks {
       library = Library.PLAY)
   public static final class Execute {
     @OnMethodExit
-    public static void exit(@This Holder future, @Argument(0) Object request) {
-      String host = (String) Reflect.call(request, "getUri", "getHost");
-      future.causelineHold(Call.make(Protocol.HTTP, host));
+    public static void exit(
+        @This Holder future,
+        @Argument(0) Object request,
+        @FieldValue("nettyRequest") @Nullable Object rendered) {
+      Call call = Call.make(Protocol.HTTP, hostOf(request));
+      future.causelineHold(call);
+      stamp(call, request, rendered);
     }
   }
 
@@ -51,22 +70,15 @@ public final class PlayHooks {
       library = Library.PLAY)
   public static final class ExecuteAgain {
     @OnMethodEnter
-    public static void enter(@This Object future) {
+    public static void enter(
+        @This Object future,
+        @Argument(0) Object request,
+        @FieldValue("nettyRequest") @Nullable Object rendered) {
       Call call = Calls.heldBy(future);
       if (call != null) {
         call.makeAgain();
+        stamp(call, request, rendered);
       }
-    }
-  }
-
-  @Hook(
-      in = {CLIENT + "handler.HttpHandler", PLAYS_CLIENT + "handler.HttpHandler"},
-      method = "handleHttpResponse",
-      library = Library.PLAY)
-  public static final class HandleStatus {
-    @OnMethodEnter
-    public static void enter(@Argument(0) Object response, @Argument(2) Object future) {
-      Calls.noteStatus(future, (Integer) Reflect.call(response, "status", "code"));
     }
   }
 
@@ -76,7 +88,12 @@ public final class PlayHooks {
       library = Library.PLAY)
   public static final class HandleRead extends CallsBack {
     @OnMethodEnter
-    public static @Nullable Running enter(@Argument(1) Object future) {
+    public static @Nullable Running enter(@Argument(1) Object future, @Argument(2) Object part) {
+      Call call = Calls.heldBy(future);
+      if (call != null && part.getClass().getName().endsWith("HttpResponse")) {
+        call.noteStatus((Integer) Reflect.call(part, "status", "code"));
+        call.hear(call.isStamped() ? StampHeaders.takeFromNetty(part) : null);
+      }
       return Calls.beginCallback(future, true);
     }
   }

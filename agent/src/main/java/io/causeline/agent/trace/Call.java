@@ -1,13 +1,18 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.CallStamps;
+import io.causeline.recorder.CallStamps.Stamped;
 import io.causeline.recorder.Read;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One end of an HTTP or gRPC call. Each part that it sends is an exit, and each that it receives is
  * an entrance. A connection orders nothing, so what its threads deliver begins a new strand.
+ *
+ * <p>A call to a listed host carries a stamp in its headers each way, which links those two reads.
  */
 public final class Call {
   /** What a call speaks. */
@@ -35,6 +40,8 @@ public final class Call {
   private static final int TIMED_OUT = 408;
   private static final int SERVER_ERROR = 500;
 
+  private static CallStamps stamps = CallStamps.NONE;
+
   private final Protocol protocol;
   private final boolean ofClient;
   private final @Nullable String host;
@@ -51,7 +58,15 @@ public final class Call {
   /** The end of the latest callback. The library runs one call's callbacks one after another. */
   private volatile @Nullable Completion lastCallback;
 
-  private long lastExit;
+  /** The id in the request's stamp, or 0 if it has none. */
+  private volatile long stampedRequest;
+
+  /** The other end's stamp, and once that has been read, a send that the read causes. */
+  private volatile @Nullable Stamped heard;
+
+  private volatile @Nullable Completion link;
+
+  private @Nullable Slot lastExit;
   private long lastExitsTurn;
 
   /** Whether the caller runs the callbacks itself, while it waits. */
@@ -62,6 +77,10 @@ public final class Call {
     this.ofClient = ofClient;
     this.host = host;
     this.requestClock = requestClock;
+  }
+
+  public static void stampWith(CallStamps own) {
+    stamps = own;
   }
 
   /** Records that the running code sends a request. */
@@ -75,6 +94,59 @@ public final class Call {
   /** Records a redirected or repeated request. */
   public void makeAgain() {
     unanswered = recordExit();
+    stampedRequest = 0;
+    heard = null;
+    link = null;
+  }
+
+  /**
+   * The header for the latest request, or null if it gets none.
+   *
+   * @param whole whether its body is fixed
+   */
+  public @Nullable String stampRequest(@Nullable String toHost, boolean whole) {
+    if (!stamps.goTo(toHost)) {
+      return null;
+    }
+    Slot known = unanswered;
+    // A caller with no past has had no exit, but its response needs a stamp too.
+    Slot exit = known == null ? recordExitIn(Frames.current().top()) : known;
+    unanswered = exit;
+    String header = headerOf(exit, whole, 0);
+    stampedRequest = header == null ? 0 : exit.record;
+    return header;
+  }
+
+  /** Whether the request has a stamp. */
+  public boolean isStamped() {
+    return stampedRequest != 0;
+  }
+
+  /** As {@link #write}, for a response's headers. Returns its stamp if the request had one. */
+  public @Nullable String respond(boolean whole) {
+    if (!isStamped()) {
+      write();
+      return null;
+    }
+    return headerOf(recordExitIn(Frames.current().top()), whole, stampedRequest);
+  }
+
+  private static @Nullable String headerOf(Slot exit, boolean whole, long request) {
+    int cluster = Node.recorder().clusterTag();
+    return Stamp.isRecord(exit.record)
+        ? stamps.write(new Stamped(exit.record, exit.tick, whole), cluster, request)
+        : null;
+  }
+
+  /** Notes the other end's header, for the next read. One that is not valid counts as none. */
+  public void hear(@Nullable String header) {
+    if (header != null && ofClient == isStamped()) {
+      Stamped valid = stamps.read(header, Node.recorder().clusterTag(), stampedRequest);
+      heard = valid;
+      if (valid != null && !ofClient) {
+        stampedRequest = valid.id();
+      }
+    }
   }
 
   /**
@@ -95,8 +167,10 @@ public final class Call {
   }
 
   /** The server's end of a call whose request has come. */
-  public static Call serve(Protocol protocol) {
-    return new Call(protocol, false, null, Node.recorder().now());
+  public static Call serve(Protocol protocol, @Nullable String header) {
+    Call call = new Call(protocol, false, null, Node.recorder().now());
+    call.hear(header);
+    return call;
   }
 
   public void markBlocking() {
@@ -108,17 +182,22 @@ public final class Call {
     var unused = recordExit();
   }
 
-  /** Null if nothing comes before it, or if the last exit says as much. */
+  /** Null if nothing comes before it. The last exit serves again if it says as much. */
   private @Nullable Slot recordExit() {
     Frame frame = Frames.current().top();
-    if (!frame.hasPast()
-        || (lastExitsTurn == frame.turn() && Node.recorder().isFresh(frame.context, lastExit))) {
+    if (!frame.hasPast()) {
       return null;
     }
+    Slot last = lastExit;
+    boolean same = last != null && lastExitsTurn == frame.turn() && frame.context.isAt(last.record);
+    return same ? last : recordExitIn(frame);
+  }
+
+  private Slot recordExitIn(Frame frame) {
     Slot exit = new Slot();
     Transport transport = ofClient ? protocol.request : protocol.response;
     Crossings.write(frame, transport, host, ofClient ? 0 : requestClock, exit);
-    lastExit = exit.record;
+    lastExit = exit;
     lastExitsTurn = frame.turn();
     return exit;
   }
@@ -126,18 +205,30 @@ public final class Call {
   /** Records that the running code has been handed a part of the call. */
   public void read() {
     Frame frame = Frames.current().top();
-    if (frame.isRecorded()) {
-      Transport transport = ofClient ? protocol.response : protocol.request;
-      boolean traced = frame.cell == null || frame.cell.role != Cell.Role.OPAQUE;
-      Crossings.read(frame, Read.ofCall(transport, host, ofClient ? requestClock : 0), traced);
+    if (!frame.isRecorded()) {
+      return;
+    }
+    Transport transport = ofClient ? protocol.response : protocol.request;
+    Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0);
+    boolean traced = frame.cell == null || frame.cell.role != Cell.Role.OPAQUE;
+    Stamped stamp = heard;
+    if (stamp != null && link == null) {
+      frame.open();
+      Node.recorder().crossings().read(frame.context, read, traced, stamp.id(), stamp.bits());
+      link = frame.pastSoFar();
+    } else if (stamp == null || !stamp.whole()) {
+      Crossings.read(frame, read, traced);
     }
   }
 
   /** Starts on a new strand, which has been handed a part of the call. */
   public Frame beginRead() {
     Frame frame = protocol.beginStrand();
+    Completion headers = link;
     read();
-    if (request != null) {
+    if (headers != null) {
+      Waits.receive(frame, BuiltIn.COMPLETION, headers.record, headers.tick, "", true);
+    } else if (request != null) {
       Waits.receive(frame, BuiltIn.COMPLETION, request.record, request.tick, "", true);
     }
     return frame;

@@ -14,8 +14,34 @@ public final class Handling {
   /** Empty for a class that is no future. */
   private static final ClassFacts<Optional<Futures>> FUTURES = ClassFacts.from(Handling::futuresOf);
 
-  private final Call call = Call.serve(Call.Protocol.HTTP);
-  private final Frame frame = call.beginRead();
+  private final Call call;
+  private final Frame frame;
+  private final boolean isLast;
+
+  /**
+   * Starts the run.
+   *
+   * @param stamp the header that came with the request
+   * @param isLast whether the response goes straight to the server. Otherwise a stamp would leave
+   *     out whatever the application's later stages wait for
+   */
+  public Handling(@Nullable String stamp, boolean isLast) {
+    this.isLast = isLast;
+    call = Call.serve(Call.Protocol.HTTP, stamp);
+    frame = call.beginRead();
+  }
+
+  /** Starts on a request of Pekko HTTP. Returns that without its stamp, and the run. */
+  public static Object[] ofFunction(Object request) throws ReflectiveOperationException {
+    HttpConnection connection = Interpreter.knownConnection(request);
+    String stamp = StampHeaders.ofPekko(request);
+    Object bare = stamp == null ? request : StampHeaders.inPekko(request, null);
+    if (connection != null) {
+      stamp = stamp == null ? connection.takeStamp() : stamp;
+      connection.noteHandler();
+    }
+    return new Object[] {bare, new Handling(stamp, true)};
+  }
 
   /**
    * Ends the run. The exit must be recorded before the server can see the response, and a future
@@ -28,14 +54,13 @@ public final class Handling {
     try {
       Futures futures = result == null ? null : FUTURES.get(result.getClass()).orElse(null);
       if (result != null && futures != null) {
-        if (!(Boolean) Reflect.call(result, "isCompleted")) {
+        if (stampsResponse() || !(Boolean) Reflect.call(result, "isCompleted")) {
           Object respond = FUNCTIONS.make(futures.transform.getDeclaringClass(), this::respond);
           return futures.transform.invoke(result, respond, futures.sameThread);
         }
         Waits.read(result);
       }
-      call.write();
-      return null;
+      return send(futures == null ? result : null);
     } finally {
       Frame.leave(frame);
     }
@@ -47,12 +72,32 @@ public final class Handling {
       Method ofObject = Object.class.getMethod(method.getName(), method.getParameterTypes());
       return Listeners.forward(this, ofObject, arguments);
     }
+    Object result = arguments[0];
     try {
-      call.write();
+      Object stamped =
+          send(Messages.isFailure(result) ? null : Reflect.callNullable(result, "get"));
+      return stamped == null ? result : Methods.call(result, "copy", stamped);
     } catch (Throwable failure) {
       Node.hookFailed(failure);
+      return result;
     }
-    return arguments[0];
+  }
+
+  private boolean stampsResponse() {
+    return isLast && call.isStamped();
+  }
+
+  /** Records the exit. Returns the response with its stamp, or null if it gets none. */
+  private @Nullable Object send(@Nullable Object response) {
+    if (response == null || !stampsResponse()) {
+      call.write();
+      return null;
+    } else if (Framework.owns(response.getClass())) {
+      boolean whole = (Boolean) Reflect.call(response, "entity", "isStrict");
+      return StampHeaders.inPekko(response, call.respond(whole));
+    }
+    StampHeaders.putInNetty(response, call.respond(StampHeaders.isWholeInNetty(response)));
+    return response;
   }
 
   private static Optional<Futures> futuresOf(Class<?> type) {

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Call.Protocol;
+import io.causeline.recorder.CallStamps;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -18,52 +19,93 @@ public final class HttpConnection {
   private static final String HTTP2_INCOMING = "substream-out-";
   private static final String HTTP2_OUTGOING = "substream-in-";
 
-  private static final IdentityTable<Boolean> POOLS = new IdentityTable<>();
+  private static final IdentityTable<Use> USES = new IdentityTable<>();
 
   private static final ClassFacts<MethodHandle> IS_SERVER =
       ClassFacts.from(HttpConnection::findIsServer);
 
+  /** What all the connections of one interpreter's actor are for, where that is known. */
+  public enum Use {
+    POOL,
+    /** It serves a function, with either version of HTTP. */
+    FUNCTION
+  }
+
   private record Http2Stream(Object stage, int id, Call call) {}
 
   /** A pool's callers have recorded their requests, and its promises record the responses. */
-  private final boolean pooled = isInPool();
+  private final boolean pooled = use() == Use.POOL;
 
   /** Whether a {@link Handling} records each request and its response. */
-  private boolean hasHandler;
+  private boolean hasHandler = use() == Use.FUNCTION;
+
+  /** The stamp of the request that is on its way to a handler, if no other is open. */
+  private @Nullable String stamp;
 
   private @Nullable Call served;
+  private @Nullable Object lastHeaders;
+  private int openRequests;
   private @Nullable Call answered;
   private @Nullable Call oldestUnanswered;
   private int unanswered;
   private @Nullable Http2Stream @Nullable [] streams;
 
-  /** Notes that the running actor interprets a pool of connections. */
-  public static void startPool() {
-    Cell pool = Frames.current().top().cell;
-    if (pool != null) {
-      POOLS.update(pool, unused -> true);
+  /** Notes what the running actor is for. */
+  public static void noteUse(Use use) {
+    Cell running = Frames.current().top().cell;
+    if (running != null) {
+      USES.update(running, unused -> use);
     }
   }
 
-  private static boolean isInPool() {
+  private static @Nullable Use use() {
     Cell running = Frames.current().top().cell;
-    return running != null && POOLS.get(running) != null;
+    return running == null ? null : USES.get(running);
   }
 
   public void noteHandler() {
     hasHandler = true;
   }
 
-  /** A server has parsed a request's headers. */
-  public void readRequest() {
-    served = Call.serve(Protocol.HTTP);
-    if (!hasHandler) {
-      served.read();
+  /**
+   * A server has parsed a request's headers. It makes several copies of what holds them. Returns
+   * them without the stamp, which the stages of a flow might pass on to another host.
+   */
+  public Object readRequest(Object headers) {
+    if (headers != lastHeaders) {
+      lastHeaders = headers;
+      served = Call.serve(Protocol.HTTP, null);
+      if (!hasHandler) {
+        served.read();
+        lastHeaders = withoutStamp(headers, ++openRequests == 1);
+      }
     }
+    return Objects.requireNonNull(lastHeaders);
+  }
+
+  private Object withoutStamp(Object headers, boolean alone) {
+    Object rest = headers;
+    stamp = null;
+    for (Object header : Reflect.elements(headers)) {
+      if (Reflect.call(header, "lowercaseName").equals(CallStamps.HEADER)) {
+        stamp = alone ? (String) Reflect.call(header, "value") : null;
+        Object justIt = Methods.call(Reflect.call(headers, "empty"), "prepended", header);
+        rest = Methods.call(rest, "diff", justIt);
+      }
+    }
+    return rest;
+  }
+
+  public @Nullable String takeStamp() {
+    String taken = stamp;
+    stamp = null;
+    return taken;
   }
 
   /** With pipelining the latest request stands for this one, which can only add doubt. */
   public void writeResponse() {
+    openRequests = Math.max(0, openRequests - 1);
+    lastHeaders = null;
     if (served != null && !hasHandler) {
       served.write();
     }
@@ -135,7 +177,7 @@ public final class HttpConnection {
     if (kept != null && kept.stage == stage && kept.id == id) {
       return kept.call;
     }
-    return isServer(stage) ? Call.serve(Protocol.HTTP) : orUnknown(null);
+    return isServer(stage) ? Call.serve(Protocol.HTTP, null) : orUnknown(null);
   }
 
   private void keep(Http2Stream stream) {

@@ -83,9 +83,7 @@ public final class Interpreter {
   }
 
   private static Finder finderBeside(Class<?> type) {
-    String name = type.getName();
-    String root = name.substring(0, name.length() - Framework.nameOf(type).length());
-    Object companion = Loaders.objectBeside(type, root + "stream.impl.fusing.GraphInterpreter");
+    Object companion = Loaders.frameworksObject(type, "stream.impl.fusing.GraphInterpreter");
     try {
       return new Finder(companion, companion.getClass().getMethod("currentInterpreterOrNull"));
     } catch (NoSuchMethodException e) {

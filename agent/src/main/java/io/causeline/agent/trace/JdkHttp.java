@@ -1,8 +1,10 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Call.Protocol;
+import io.causeline.recorder.CallStamps;
 import java.lang.reflect.Method;
 import java.net.URI;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,27 +31,48 @@ public final class JdkHttp {
   private static final Listeners BODIES =
       new Listeners("java.net.http.HttpResponse$BodySubscriber", "onNext", "onComplete", "onError");
 
-  private static final ClassFacts<Method> URIS = ClassFacts.from(JdkHttp::uriGetter);
+  private record Requests(Method uri, Method body, Method setSystemHeader) {}
+
+  private static final ClassFacts<Requests> REQUESTS = ClassFacts.from(JdkHttp::methodsOf);
 
   private JdkHttp() {}
 
   /** Records a request. A redirect or a retry is a further one of the same call. */
   public static Call send(Holder exchanges, Object request) throws ReflectiveOperationException {
-    if (exchanges.causelineHeld() instanceof Call call) {
+    Requests methods = REQUESTS.get(request.getClass());
+    String host = methods.uri.invoke(request) instanceof URI address ? address.getHost() : null;
+    Call call = Calls.heldBy(exchanges);
+    if (call == null) {
+      call = Call.make(Protocol.HTTP, host);
+      exchanges.causelineHold(call);
+    } else {
       call.makeAgain();
-      return call;
     }
-    URI address = (URI) URIS.get(request.getClass()).invoke(request);
-    Call call = Call.make(Protocol.HTTP, address.getHost());
-    exchanges.causelineHold(call);
+    // A redirected request starts with none of the system's headers.
+    Object body = ((Optional<?>) methods.body.invoke(request)).orElse(null);
+    boolean tunnel = Reflect.call(request, "method").equals("CONNECT");
+    String stamp = tunnel ? null : call.stampRequest(host, isFixed(body));
+    if (stamp != null) {
+      methods.setSystemHeader.invoke(request, CallStamps.HEADER, stamp);
+    }
     return call;
+  }
+
+  /** Notes a response's status and stamp. Returns its headers without that. */
+  public static Object hear(Call call, int status, Object headers) {
+    call.noteStatus(status);
+    String stamp = call.isStamped() ? StampHeaders.ofJdk(headers) : null;
+    call.hear(stamp);
+    return stamp == null ? headers : StampHeaders.withoutInJdk(headers);
+  }
+
+  private static boolean isFixed(@Nullable Object publisher) {
+    return publisher == null || FIXED_BODIES.contains(publisher.getClass().getName());
   }
 
   /** What records the later parts of a request's body. Null if they were fixed beforehand. */
   public static @Nullable Call laterParts(@Nullable Object publisher) {
-    return publisher == null || FIXED_BODIES.contains(publisher.getClass().getName())
-        ? null
-        : Call.madeSince(Protocol.HTTP, null, 0);
+    return isFixed(publisher) ? null : Call.madeSince(Protocol.HTTP, null, 0);
   }
 
   /** The same handler, whose subscriber's parts are the call's entrances. */
@@ -83,11 +106,13 @@ public final class JdkHttp {
     return true;
   }
 
-  private static Method uriGetter(Class<?> request) {
+  private static Requests methodsOf(Class<?> request) {
     try {
-      return Loaders.classBeside(request, "java.net.http.HttpRequest").getMethod("uri");
+      Method setHeader = request.getDeclaredMethod("setSystemHeader", String.class, String.class);
+      setHeader.setAccessible(true);
+      return new Requests(request.getMethod("uri"), request.getMethod("bodyPublisher"), setHeader);
     } catch (NoSuchMethodException e) {
-      throw new LinkageError("uri", e);
+      throw new LinkageError(request.getName(), e);
     }
   }
 }

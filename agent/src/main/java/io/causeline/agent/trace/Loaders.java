@@ -14,6 +14,13 @@ final class Loaders {
     }
   }
 
+  /** The Scala object of this name below the root package of one of the framework's classes. */
+  static Object frameworksObject(Class<?> other, String name) {
+    String full = other.getName();
+    String root = full.substring(0, full.length() - Framework.nameOf(other).length());
+    return objectBeside(other, root + name);
+  }
+
   /** The Scala object of this name. */
   static Object objectBeside(Class<?> other, String name) {
     try {

@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.agent.trace.Call.Protocol;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class PooledRequest implements InvocationHandler {
   private static final Listeners PROMISES = new Listeners("scala.concurrent.Promise");
 
+  /** A hook replaces only one argument, so the request's hook leaves its call for the promise's. */
+  private static final ThreadLocal<@Nullable Call> BEING_MADE = new ThreadLocal<>();
+
   private final Object promise;
   private final Call call;
 
@@ -20,9 +24,19 @@ public final class PooledRequest implements InvocationHandler {
     this.call = call;
   }
 
-  /** Records the request, and returns the promise for the pool to complete. */
-  public static Object send(Object pool, Object promise) {
-    Call call = Call.make(Protocol.HTTP, (String) Reflect.call(pool, "hcps", "host"));
+  /** Records the request, and returns it with its stamp. */
+  public static Object send(Object pool, Object request) {
+    String host = (String) Reflect.call(pool, "hcps", "host");
+    Call call = Call.make(Protocol.HTTP, host);
+    BEING_MADE.set(call);
+    String stamp = call.stampRequest(host, (Boolean) Reflect.call(request, "entity", "isStrict"));
+    return stamp == null ? request : StampHeaders.inPekko(request, stamp);
+  }
+
+  /** The promise for the pool to complete, for the request that this thread has just sent. */
+  public static Object standIn(Object promise) {
+    Call call = Objects.requireNonNull(BEING_MADE.get());
+    BEING_MADE.set(null);
     return PROMISES.make(promise.getClass(), new PooledRequest(promise, call));
   }
 
@@ -33,7 +47,12 @@ public final class PooledRequest implements InvocationHandler {
     }
     try {
       if (!Messages.isFailure(arguments[0])) {
-        call.noteStatus((Integer) Reflect.call(arguments[0], "get", "status", "intValue"));
+        Object response = Reflect.call(arguments[0], "get");
+        call.noteStatus((Integer) Reflect.call(response, "status", "intValue"));
+        if (call.isStamped()) {
+          call.hear(StampHeaders.ofPekko(response));
+          arguments[0] = Methods.call(arguments[0], "copy", StampHeaders.inPekko(response, null));
+        }
       }
     } catch (Throwable failure) {
       Node.hookFailed(failure);

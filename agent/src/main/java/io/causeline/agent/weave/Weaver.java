@@ -65,8 +65,10 @@ public final class Weaver implements ClassFileTransformer {
     for (String name : List.of("java.net.http", "jdk.httpserver")) {
       Module module = ModuleLayer.boot().findModule(name).orElse(null);
       if (module != null) {
-        instrumentation.redefineModule(
-            module, Set.of(Weaver.class.getModule()), Map.of(), Map.of(), Set.of(), Map.of());
+        Set<Module> agent = Set.of(Weaver.class.getModule());
+        Map<String, Set<Module>> opens =
+            name.equals("java.net.http") ? Map.of("jdk.internal.net.http", agent) : Map.of();
+        instrumentation.redefineModule(module, agent, Map.of(), opens, Set.of(), Map.of());
       }
     }
     // Another agent may have loaded these. Their methods can be hooked, but they can gain no field.
