@@ -33,6 +33,10 @@ final class Positions {
    */
   record Sources(List<Write> writes, boolean sure, boolean partial) {
     static final Sources NONE = new Sources(List.of(), false, false);
+
+    boolean areSureAndBefore(long time) {
+      return sure && writes.get(0).clock < time;
+    }
   }
 
   private final Graph graph;
@@ -159,7 +163,7 @@ final class Positions {
         && !sourcesOf(read).sure
         && !(read.position != 0
             && records.isHere(writesKey(read), earlier(), end)
-            && sourcesSince(earlier(), read).sure);
+            && sourcesSince(earlier(), read).areSureAndBefore(since));
   }
 
   /** Whether a write may have been read at a position that is not known. */
