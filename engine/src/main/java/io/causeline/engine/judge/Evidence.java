@@ -388,6 +388,9 @@ final class Evidence {
   /** The time after which a report can gain no match. */
   long growsUntil(Trial trial, Ruling ruling) {
     long until = ruling.settledAt + Timing.REPORT_GROWS;
+    if (mayYetGainUndecided(trial, until)) {
+      return key.moment.frontier() + Timing.RETRY;
+    }
     Crowd crowd = key.crowd(trial.check);
     IntArrayList nearest =
         crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling, growsFully(crowd));
@@ -395,6 +398,20 @@ final class Evidence {
         ? until
         : Math.min(
             until, ruling.settledAt + Math.abs(row.clock(nearest.topInt()) - ruling.settledAt));
+  }
+
+  /** A match that turned up in time may be confirmed only afterwards. */
+  private boolean mayYetGainUndecided(Trial trial, long until) {
+    for (int use = 0; key.hasUndecided && use < row.useCount; use++) {
+      long clock = row.clock(row.cellOf(use));
+      if (key.isOf(use, trial.check.target)
+          && clock <= until
+          && clock + Timing.OUTCOME_AWAITED > key.moment.frontier()
+          && key.undecided(row.cellOf(use), trial.check.target) == Doubt.UNDECIDED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The events that match the clause's pattern in any order, until a report stops growing. */

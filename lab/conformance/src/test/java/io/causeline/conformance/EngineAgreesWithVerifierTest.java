@@ -120,7 +120,8 @@ class EngineAgreesWithVerifierTest {
         5000071838L,
         10000002815L,
         10000004932L,
-        32000013248L
+        32000013248L,
+        41000003371L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();
