@@ -16,4 +16,4 @@
 - `TestActorRef.receive` throws straight to the test, past every supervisor.
 - If a classic actor's `preRestart` threw, a throw of its new instance was taken for the same failure, since one signal runs both.
 
-**Tests.** `FailuresIT`, the move `crash` of the random programs, and `lab/finds/run public-1`, in which the JVM really exits.
+**Tests.** `FailuresIT`, the move `crash` of the random programs, the twist `FATAL_ERRORS`, and `lab/finds/run public-1`, in which the JVM really exits.

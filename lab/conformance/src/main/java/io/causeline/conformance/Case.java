@@ -54,6 +54,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addSituation(seed, twists);
     Twist.addUntidyLives(seed, twists);
     Twist.addSlowSteps(seed, twists);
+    Twist.addTasksAndErrors(seed, twists);
     Twist.addActorsFoundGone(seed, twists);
     Twist.addCrossings(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,7 +196,9 @@ final class RandomRun {
     } else if (pending.isEmpty() || dice.percent(8)) {
       long key = dice.pick(openKeys);
       TruthLog log = dice.pick(living);
-      if (waits(70)) {
+      if (repeats(20)) {
+        repeat(log, () -> log.thread(Surroundings.NONE), EventIds.NONE, key);
+      } else if (waits(70)) {
         emit(log, thread(log), null, key);
       } else {
         route(log.rootSend(dice.pick(words.types()), key, dice.below(3), serial++), key);
@@ -470,7 +474,7 @@ final class RandomRun {
     }
     int choice = dice.below(100);
     if (choice < 4) {
-      actor.log.fail(actor.lane);
+      fail(actor);
     } else if (choice < 11 && !actor.equals(hub)) {
       stop(actor);
     } else if (choice < 14) {
@@ -501,6 +505,9 @@ final class RandomRun {
           var child = new Life(parent.log, parent.log.start(words.worker(), id, spawn));
           workers.add(child);
           emit(child.log, child.lane, child, key);
+          if (twists.contains(Twist.FATAL_ERRORS) && dice.percent(30)) {
+            fail(child);
+          }
         });
   }
 
@@ -527,7 +534,11 @@ final class RandomRun {
     int choice = dice.below(100);
     if (choice < 7) {
       long setUp = log.send(lane, Schema.TIMER);
-      later(log, () -> emit(log, log.continuation(lane, setUp), null, inherited));
+      if (repeats(60)) {
+        repeat(log, () -> log.continuation(lane, setUp), EventIds.NONE, inherited);
+      } else {
+        later(log, () -> emit(log, log.continuation(lane, setUp), null, inherited));
+      }
     } else if (choice < 14) {
       askers.add(new Asker(log, lane, log.send(lane, Schema.CALLBACK)));
     } else if (choice < 20 && !askers.isEmpty()) {
@@ -542,6 +553,43 @@ final class RandomRun {
         route(log.send(lane, dice.pick(words.types()), key, dice.below(3), serial++), key);
       }
     }
+  }
+
+  private boolean repeats(int chance) {
+    return twists.contains(Twist.PERIODIC_TASKS) && dice.percent(chance);
+  }
+
+  /** Schedules a run of a periodic task, after the end of the one before. */
+  private void repeat(TruthLog log, IntSupplier newStrand, long earlier, long key) {
+    later(
+        log,
+        () -> {
+          int run = newStrand.getAsInt();
+          if (earlier != EventIds.NONE) {
+            log.waited(run, earlier);
+          }
+          emit(log, run, null, key);
+          if (dice.percent(70)) {
+            repeat(log, newStrand, log.send(run, Schema.COMPLETION), key);
+          }
+        });
+  }
+
+  /** After a fatal error, each actor of the node stops when it is next idle. */
+  private void fail(Life actor) {
+    actor.log.fail(actor.lane);
+    if (twists.contains(Twist.FATAL_ERRORS) && dice.percent(50)) {
+      Stream.concat(workers.stream(), entities.values().stream())
+          .filter(life -> life.log.equals(actor.log))
+          .forEach(life -> pending.add(() -> stopIfIdle(life)));
+    }
+  }
+
+  private boolean stopIfIdle(Life actor) {
+    if (!actor.busy && !actor.stopped && !isDead(actor.log)) {
+      stop(actor);
+    }
+    return !actor.busy;
   }
 
   private void resume(Asker asker, long reply, long key) {

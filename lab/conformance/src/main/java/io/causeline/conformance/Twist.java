@@ -123,7 +123,11 @@ enum Twist {
   /** It passes through calls too, and some positions, proofs and reads' effects are unknown. */
   EXITS(true),
   /** A query may read an event before its actor has heard that it is stored. */
-  EARLY_READS(false);
+  EARLY_READS(false),
+  /** Timers repeat, and each run comes after the one before. Some have no set-up. */
+  PERIODIC_TASKS(false),
+  /** A failure, in a step or a set-up, may shut its node's workers and entities down. */
+  FATAL_ERRORS(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -136,6 +140,9 @@ enum Twist {
 
   /** Seeds from here on draw crossings. */
   static final long FIRST_CROSSING = 100_000_000_000L;
+
+  /** Seeds from here on may draw periodic tasks and fatal errors too. */
+  static final long FIRST_PERIODIC = 130_000_000_000L;
 
   /** With only these, the engine must still decide every trigger. */
   static final Set<Twist> HARMLESS =
@@ -153,6 +160,8 @@ enum Twist {
           ENTITY_RULES,
           CROWDED,
           SLOW_STEPS,
+          PERIODIC_TASKS,
+          FATAL_ERRORS,
           FOUND_GONE,
           FORGOTTEN_ENDS,
           CROSSINGS,
@@ -292,6 +301,15 @@ enum Twist {
 
   static boolean areHarmlessButForStuckSteps(Set<Twist> twists) {
     return twists.stream().allMatch(twist -> twist == STUCK_STEPS || HARMLESS.contains(twist));
+  }
+
+  static void addTasksAndErrors(long seed, Set<Twist> twists) {
+    var dice = new Dice(seed, "periodic");
+    for (Twist twist : List.of(PERIODIC_TASKS, FATAL_ERRORS)) {
+      if (seed >= FIRST_PERIODIC && dice.percent(50)) {
+        twists.add(twist);
+      }
+    }
   }
 
   static void addSlowSteps(long seed, Set<Twist> twists) {

@@ -27,6 +27,14 @@ class EngineAgreesWithVerifierTest {
   }
 
   @Test
+  void onPeriodicTasksAndFatalErrors() {
+    Campaign campaign = Campaign.run(LongStream.range(0, 60).map(at -> Twist.FIRST_PERIODIC + at));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
+  @Test
   void onSlowSteps() {
     Campaign campaign =
         Campaign.run(
