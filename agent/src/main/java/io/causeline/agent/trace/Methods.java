@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Privileged;
 import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,7 @@ final class Methods {
     Map<String, Method> known = KNOWN.get(target.getClass());
     Method method = known.get(name);
     if (method == null) {
-      method = find(target.getClass(), name, arguments);
+      method = Privileged.get(() -> find(target.getClass(), name, arguments));
       known.put(name, method);
     }
     try {
