@@ -1,5 +1,5 @@
-import java.net.URI
-import java.net.http.{HttpClient, HttpRequest => Request, HttpResponse => Response}
+import java.io.{BufferedReader, InputStreamReader}
+import java.net.Socket
 import org.apache.pekko.http.scaladsl.Http
 import org.apache.pekko.http.scaladsl.model._
 import org.apache.pekko.stream.scaladsl.Sink
@@ -18,12 +18,14 @@ object Main extends Case {
     val server = Http().newServerAt("127.0.0.1", port)
     val bound = if (control) server.bindSync(handle) else server.connectionSource().to(Sink.foreach(accept)).run()
     Await.result(bound, 30.seconds)
-    val client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()
+    // A client that the agent sees would itself order the two requests.
+    val socket = new Socket("127.0.0.1", port)
+    val answer = new BufferedReader(new InputStreamReader(socket.getInputStream))
     for (i <- 1 to 10) {
       expect(s"$name/$i", violated = "paid")
       for (verb <- List("pay", "release")) {
-        val request = Request.newBuilder(new URI(s"http://127.0.0.1:$port/$verb/$name/$i")).build()
-        client.send(request, Response.BodyHandlers.discarding())
+        socket.getOutputStream.write(s"GET /$verb/$name/$i HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes)
+        while (answer.readLine().nonEmpty) {}
       }
     }
   }
