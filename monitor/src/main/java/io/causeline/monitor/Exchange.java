@@ -18,6 +18,7 @@ import io.causeline.monitor.peer.Listening;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
@@ -253,13 +254,13 @@ public final class Exchange {
       for (NodeMarks.Mark mark : stages.marks.ofRunningNodes(view)) {
         newest = Math.max(newest, mark.watermark());
       }
-      long own = machine.wallClock();
-      stages
-          .intake
-          .startingTime()
-          .choose(
-              peers.medianWallClock(own), peers.wallClocks(own), newest, !Surroundings.isIdle(view))
-          .ifPresent(clock::startAt);
+      long stored = newest;
+      StartingTime starting = stages.intake.startingTime();
+      boolean nodesRan = !Surroundings.isIdle(view);
+      clock.startFrom(
+          machine::wallClock,
+          own ->
+              starting.choose(peers.medianWallClock(own), peers.wallClocks(own), stored, nodesRan));
     } else if (clock.now() + clock.error() + TICK_MICROS < view.rosterTime()) {
       clock.startAt(view.rosterTime());
     }

@@ -1,5 +1,7 @@
 package io.causeline.monitor.peer;
 
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
 /**
@@ -59,6 +61,16 @@ public final class ClusterClock {
     lowOffset = time - agedAt;
     highOffset = lowOffset;
     known = true;
+  }
+
+  /**
+   * Begins at the time that is chosen for a reading of the wall clock, if one is. In a cold JVM the
+   * choice takes tens of milliseconds, which the cluster's time would otherwise lack for good.
+   */
+  public void startFrom(LongSupplier wallClock, LongFunction<OptionalLong> choice) {
+    long reading = wallClock.getAsLong();
+    long readAt = monotonic.getAsLong();
+    choice.apply(reading).ifPresent(time -> startAt(time + monotonic.getAsLong() - readAt));
   }
 
   /** Says whether this is the clock that the others follow. */

@@ -2,6 +2,7 @@ package io.causeline.monitor.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,18 @@ class ClusterClockTest {
       before = clock.now();
     }
     assertThat(clock.error()).isLessThan(2_000);
+  }
+
+  @Test
+  void aSlowChoiceOfTheStartingTimeDoesNotLeaveTheClockBehind() {
+    clock.startFrom(
+        () -> LEADER_AHEAD + monotonic,
+        reading -> {
+          monotonic += 65_000;
+          return OptionalLong.of(reading);
+        });
+
+    assertThat(clock.now()).isEqualTo(LEADER_AHEAD + monotonic);
   }
 
   @Test
