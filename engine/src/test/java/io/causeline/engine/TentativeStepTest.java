@@ -42,6 +42,7 @@ class TentativeStepTest {
   static List<String> rulesThatRestOnTheStep() {
     return List.of(
         UNPAID,
+        UNPAID.replace("when", "when Shop sends Load(shipment: s) then"),
         "when Shop sends Load(shipment: s) must not be followed by Dock receives Load(shipment: s) within 1s",
         "when Shop sends Bill(shipment: s) must not be concurrent with Dock receives Load(shipment: s) within 1s",
         "when Shop sends Load(shipment: s) must be followed by Dock(s) sends Done(shipment: s) within 1 steps");

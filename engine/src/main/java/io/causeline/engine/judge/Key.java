@@ -403,7 +403,9 @@ final class Key {
         @Nullable Object[] extended = bindings.clone();
         Answer answer = route.bind(values, extended);
         if (answer != Answer.NO) {
-          action.accept(undecided(cell, slot) == null ? answer : Answer.UNKNOWN, extended);
+          // An undecided trigger is judged as if it were one.
+          boolean stands = slot.part == Slot.Part.TRIGGER || undecided(cell, slot) == null;
+          action.accept(stands ? answer : Answer.UNKNOWN, extended);
         }
       }
     }

@@ -8,6 +8,7 @@ import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
@@ -233,7 +234,8 @@ final class TriggerLifecycle {
       }
     }
     Doubt doubt = ruling.doubt;
-    if (ruling.verdict == Ruling.Verdict.IN_DOUBT && wasProvedToLackEarlierEvent(trial)) {
+    if (ruling.verdict == Ruling.Verdict.IN_DOUBT
+        && (wasProvedToLackEarlierEvent(trial) || wasProvedAsSuspect(trial))) {
       ruling.verdict = Ruling.Verdict.VIOLATED;
     }
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
@@ -302,6 +304,14 @@ final class TriggerLifecycle {
         && TriggerState.of(row.use(trial.use)).isReported()
         && row.notes.get(Keys.code(evidence.reportId(trials.withValues(trial), Row.NO_CELL)))
             != Notes.ABSENT;
+  }
+
+  /** The records that proved it may expire while the trigger's own handler hangs. */
+  private boolean wasProvedAsSuspect(Trial trial) {
+    return ruling.closed
+        && outcomes.waits(trial.check, trial.use)
+        && key.scope.keptSuspects.restsOnlyOnItsTrigger(
+            evidence.reportId(trials.withValues(trial), Row.NO_CELL));
   }
 
   private void conclude(Check check, int use) {
@@ -497,7 +507,9 @@ final class TriggerLifecycle {
     }
     charge(chains, suspect);
     count(at, trial.check, Counts.Kind.SUSPECTED);
-    outcomes.keepSuspect(trial, suspect, grounds(matches, at));
+    boolean proved = ruling.verdict == Ruling.Verdict.VIOLATED && outcomes.ofHistory == null;
+    outcomes.keepSuspect(
+        trial, suspect, proved ? KeptSuspects.ONLY_ITS_TRIGGER : grounds(matches, at));
     key.scope.suspects.add(suspectCode(bare));
     return suspect;
   }

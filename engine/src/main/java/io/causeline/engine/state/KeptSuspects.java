@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * of its chain are kept. Every checkpoint holds them all, so the oldest make room for others.
  */
 public final class KeptSuspects {
+  /** In place of grounds: the violation is sure if only its trigger is confirmed. */
+  public static final long ONLY_ITS_TRIGGER = 0;
+
   private static final int BYTES_MAX = 128 << 10;
 
   @SuppressWarnings("ArrayRecordComponent") // None is compared.
@@ -40,12 +43,17 @@ public final class KeptSuspects {
   public @Nullable Report get(String id, long grounds) {
     Kept kept = byId.get(id);
     try {
-      return kept == null || kept.grounds != grounds
+      return kept == null || (kept.grounds != grounds && kept.grounds != ONLY_ITS_TRIGGER)
           ? null
           : Json.MAPPER.readValue(kept.json, Report.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public boolean restsOnlyOnItsTrigger(String id) {
+    Kept kept = byId.get(id);
+    return kept != null && kept.grounds == ONLY_ITS_TRIGGER;
   }
 
   public void remove(String id) {

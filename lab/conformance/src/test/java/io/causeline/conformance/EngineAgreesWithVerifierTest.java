@@ -148,7 +148,8 @@ class EngineAgreesWithVerifierTest {
         31000070096L,
         31000073562L,
         31000077021L,
-        31000080393L
+        31000080393L,
+        41000017705L
       })
   void onRareCrowdsThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
