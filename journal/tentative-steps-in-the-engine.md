@@ -39,11 +39,14 @@ And if a silent node adds its 5 s, it is the leader's wide gap that keeps the 10
 - "The archives have the chain when the outcome comes." Rules with short windows keep no archive, so after 2 minutes a forbidden event could not be shown, and its suspect stayed one.
   `KeptSuspects` now holds up to 128 KB of suspects for each partition, and the suspect becomes the report.
 - The first version decided all of 1,500 random cases rightly, but 5 had short chains: a report left out a match, or the way to an actor, that was confirmed a moment later. A stored chain cannot gain those, hence the report's wait.
+- Of 10,000 further cases, 3 lacked a late match that was confirmed only after the report's 10 s of growth, which now waits for it. In 1, a hung trigger stayed a suspect:
+  with alternatives it had not been judged as real, and in a hot key its walk could not be made again once the slices had expired. A suspect that rests only on its trigger now needs no second proof.
 - Two mutants seemed sure to be caught, and were not. Meeting on an actor through a tentative step (0 of 300 cases) needs a lost outcome, since a withdrawn step has left the reply by then.
   Taking one for a first receive (0 of 1,000) fails three cases of `TentativeStepTest` instead. The mutant that is kept, a search that takes a withdrawn step for handled, fails 28 of 300.
 
 ## Limits
 
 - An event whose key is unreadable gives its gap at once, even if it is then withdrawn.
+- In a hot key with no archive, a forbidden event that is confirmed after more than 2 minutes may leave its trigger under the gap.
 - A gap stays on record when its suspect is reported or cleared.
 - A lost outcome is not inferred from the step's followers, so verdicts on that very receive stay unchecked.
