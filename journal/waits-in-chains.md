@@ -27,6 +27,7 @@ The event gets `waitsLeftOut`, and the chain stays complete. The field is left o
 
 - Keeping "the latest wait" of each event keeps all 600. The request of ask 600 has answer 599 as its latest wait, and so on. So a thread's latest wait has no place of its own behind another wait of that thread.
 - The first plan trimmed only threads' own strands. But a thread that the application starts is a task for its first second, which is time enough for 600 asks. So every strand is trimmed, and a callback's results are told by their clocks: they were there when it began.
+- A report that grew chose its waits by its new matches alone. The trigger then lost a wait that an earlier match had earned, and 1 random case lacked a fork.
 
 ## Limits
 

@@ -170,7 +170,8 @@ final class Evidence {
     List<LongArrayList> sequence = ways.ofSequence(trial);
     flow = new Flow(check.rule, trial.bindings);
     flow.needs(trial.record);
-    for (int cell : matches) {
+    // A report that grows is given only its new matches, but must keep the waits that it had.
+    for (int cell : clause.needsMatch() ? matches(trial, ruling) : matches) {
       flow.needs(row.id(cell));
     }
     Stream.concat(paths.stream(), sequence.stream())

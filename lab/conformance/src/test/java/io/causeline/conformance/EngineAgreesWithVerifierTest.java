@@ -129,7 +129,8 @@ class EngineAgreesWithVerifierTest {
         10000002815L,
         10000004932L,
         32000013248L,
-        41000003371L
+        41000003371L,
+        42000001049L
       })
   void onRareCasesThatOnceFailed(long seed) {
     assertThat(Case.of(seed).without(Twist.CROWDED).run().faults()).isEmpty();
