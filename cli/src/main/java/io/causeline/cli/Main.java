@@ -46,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       MonitorsCommand.class,
       CredentialsCommand.class,
       SimCommand.class,
+      TapeCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
       WatchCommand.class,

@@ -11,11 +11,6 @@ import io.causeline.simulator.FleetMember;
 import io.causeline.simulator.Settings;
 import io.causeline.simulator.Simulation;
 import io.causeline.truth.TruthClock;
-import io.causeline.workload.Hardships;
-import io.causeline.workload.Load;
-import io.causeline.workload.RuleFile;
-import io.causeline.workload.Script;
-import io.causeline.workload.World;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -50,78 +45,7 @@ final class SimCommand implements Callable<Integer> {
       description = "A new folder for the ground truth.")
   Path truth;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "Simulated nodes, in all processes.")
-  int nodes = 40;
-
-  @Option(
-      names = "--actors",
-      paramLabel = "N",
-      description = "Live actors. Default: 4 for every 3 messages a second.")
-  @Nullable Long actors;
-
-  @Option(names = "--rate", paramLabel = "N", description = "Messages a second, in all processes.")
-  long rate = 150_000;
-
-  @Option(
-      names = "--seconds",
-      paramLabel = "N",
-      description = "How long flows are started. Open ones then finish, in about 11 s.")
-  double seconds = 60;
-
-  @Option(
-      names = "--ramp",
-      paramLabel = "SECONDS",
-      description =
-          "First climb from a twentieth of the rate. Other times count from the ramp's end.")
-  double rampSeconds;
-
-  @Option(names = "--seed", paramLabel = "N", description = "Fixes every flow.")
-  long seed = 1;
-
-  @Option(
-      names = "--rules",
-      paramLabel = "FILE",
-      description = "Rules to install beside the cluster's own. Default: the 20 reference rules.")
-  @Nullable Path rules;
-
-  @Option(
-      names = "--bug-rate",
-      paramLabel = "SHARE",
-      description = "Flows with a planted bug. With 0 no rule is broken.")
-  double bugRate = Load.REFERENCE_BUG_RATE;
-
-  @Option(
-      names = "--bugs",
-      paramLabel = "SCRIPT",
-      split = ",",
-      description = "Plant only these, such as ACK_UNHEARD.")
-  @Nullable List<Script> bugs;
-
-  @Option(
-      names = "--awkward",
-      description = "Slow hops, long chains, acks that travel with no key, and one very busy node.")
-  boolean awkward;
-
-  @Option(
-      names = "--old-acks",
-      paramLabel = "SECONDS",
-      description = "A third of the releases come at least this long after their ack.")
-  double oldAckSeconds;
-
-  @Option(names = "--burst", paramLabel = "X", description = "Multiply the rate for a while.")
-  double burst = 1;
-
-  @Option(
-      names = "--burst-start",
-      paramLabel = "SECONDS",
-      description = "Default: a quarter into the run.")
-  @Nullable Double burstStart;
-
-  @Option(
-      names = "--burst-seconds",
-      paramLabel = "N",
-      description = "Default: half of the run, and at most 30.")
-  @Nullable Double burstSeconds;
+  @Mixin LoadOptions workload;
 
   @Option(
       names = "--kill",
@@ -182,7 +106,7 @@ final class SimCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RuleException {
-    String ruleText = rules == null ? RuleFile.REFERENCE.text() : CheckedRules.read(rules).text();
+    String ruleText = workload.ruleText();
     if (collector == null && address == null) {
       return simulate(ruleText, TruthClock.of(truth), Fleet.NONE);
     } else if (collector == null || address == null || peers != null) {
@@ -193,7 +117,7 @@ final class SimCommand implements Callable<Integer> {
             collector.toString(),
             address.toString(),
             cluster.agentAddresses(),
-            load().peakRate(),
+            workload.load().peakRate(),
             truth)) {
       peers = member.machines();
       process = peers.indexOf(address.toString());
@@ -208,8 +132,9 @@ final class SimCommand implements Callable<Integer> {
   private int simulate(String ruleText, TruthClock clock, Fleet fleet)
       throws IOException, InterruptedException, RuleException {
     int processes = peers == null ? 1 : peers.size();
-    int needed = (int) Math.ceil(rate * burst / processes / RATE_PER_THREAD);
-    int workers = threads != null ? threads : Math.max(1, Math.min(nodes / processes, needed));
+    int needed = (int) Math.ceil(workload.load().peakRate() / processes / RATE_PER_THREAD);
+    int workers =
+        threads != null ? threads : Math.max(1, Math.min(workload.nodes / processes, needed));
     if (process < 0 || process >= processes || workers < 1) {
       throw Refusal.badInput(
           "--process must be from 0 to " + (processes - 1) + ", and --threads at least 1");
@@ -236,18 +161,23 @@ final class SimCommand implements Callable<Integer> {
     if (figures.shortfall() != null) {
       System.err.println("THE SIMULATORS DID NOT HOLD THEIR RATE: " + figures.shortfall());
     }
-    Map<String, Object> summary = figures.summary(ruleText);
+    print(figures.summary(ruleText), json);
+    return Exit.OK;
+  }
+
+  static void print(Map<String, Object> summary, boolean json) {
     if (json) {
       Out.json(summary);
     } else {
       summary.forEach((name, value) -> Out.line("%-40s %s".formatted(name, value)));
     }
-    return Exit.OK;
   }
 
   /** The agent's own buffers, unless so many nodes share a process that they would not fit. */
   private RecorderConfig sized(RecorderConfig config, int processes) {
-    return nodes / processes <= ROOMY_NODES_MAX ? config : config.withSizes(1 << 15, 4 << 20);
+    return workload.nodes / processes <= ROOMY_NODES_MAX
+        ? config
+        : config.withSizes(1 << 15, 4 << 20);
   }
 
   private void install(ApiClient client, String ruleText)
@@ -269,7 +199,7 @@ final class SimCommand implements Callable<Integer> {
         return;
       }
       if (process == 0) {
-        client.applyRules(rules == null ? RuleFile.REFERENCE.fileName() : rules.toString(), next);
+        client.applyRules(workload.rulesName(), next);
         if (!next.equals(ruleText)) {
           System.err.println("The cluster's own rules stay, and the simulator's now follow them");
         }
@@ -292,33 +222,13 @@ final class SimCommand implements Callable<Integer> {
     }
     try {
       return new Settings(
-          seed,
-          nodes,
-          actors == null ? World.referenceActors(rate) : actors,
-          load(),
+          workload.seed,
+          workload.nodes,
+          workload.actors(),
+          workload.load(),
           addresses(workers),
           faults,
           removalSeconds);
-    } catch (IllegalArgumentException e) {
-      throw Refusal.badInput(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private Load load() {
-    var surge =
-        new Load.Burst(
-            burst,
-            burstStart == null ? seconds / 4 : burstStart,
-            burstSeconds == null ? Math.min(30, seconds / 2) : burstSeconds);
-    try {
-      return new Load(
-          rate,
-          seconds,
-          bugRate,
-          bugs == null ? List.of() : bugs,
-          surge,
-          rampSeconds,
-          new Hardships(awkward, oldAckSeconds));
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

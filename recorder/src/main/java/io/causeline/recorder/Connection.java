@@ -61,12 +61,8 @@ final class Connection implements AutoCloseable {
     incoming = ByteBuffer.allocate(tls == null ? 1 << 10 : 2 * tls.plainBytesMax());
   }
 
-  void send(Frame.Batch batch, @Nullable Deflater deflater) {
-    outgoing.addLast(
-        ByteBuffer.wrap(
-            deflater == null
-                ? Frames.encode(batch)
-                : Frames.encode(batch, deflater, courtesy::giveWay)));
+  void send(Frame.Batch batch, Deflater deflater) {
+    outgoing.addLast(ByteBuffer.wrap(Frames.encode(batch, deflater, courtesy::giveWay)));
   }
 
   void send(Frame frame) {

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * Opens connections for a sender. Names are looked up and credentials read on other threads, since
  * both can block.
  *
- * @param deflater for the batches that the connections send; null to send them as they are
+ * @param deflater for the batches that the connections send
  */
 record Dialer(
     Selector selector,
     Executor lookUps,
     @Nullable CredentialsFolder credentials,
-    @Nullable Deflater deflater,
+    Deflater deflater,
     Courtesy courtesy) {
 
   /** What a look-up finds. */

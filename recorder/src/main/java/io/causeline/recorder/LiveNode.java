@@ -7,7 +7,6 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.Frame;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The sender's side of one recorder, from registration to goodbye. Only the methods that say so are
  * for other threads.
  */
-final class LiveNode implements Uplink.Source {
+final class LiveNode implements Sender.Node, Uplink.Source {
   static final Duration CLOSE_LIMIT = Duration.ofMillis(450);
 
   private static final long DRAIN_EVERY_MIN = MILLISECONDS.toNanos(1);
@@ -37,8 +36,6 @@ final class LiveNode implements Uplink.Source {
 
   /** The end of the time for closing, which is kept for writing the spool file. */
   private static final long LAST_MOMENT = MILLISECONDS.toNanos(50);
-
-  private static final SecureRandom TOKENS = new SecureRandom();
 
   private final RecorderConfig config;
   private final Segment segment;
@@ -131,11 +128,11 @@ final class LiveNode implements Uplink.Source {
   }
 
   private Identity unregistered(String name) {
-    return new Identity(name, TOKENS.nextLong(), 0, 0, hash.keyPrint());
+    return Identity.unregistered(name, hash.keyPrint());
   }
 
-  /** Does what is due, and returns when to come back unless a socket stirs first. */
-  long work(long now) throws IOException {
+  @Override
+  public long work(long now) throws IOException {
     Long deadline = closeBy;
     if (suspended) {
       uplink.mute();
@@ -316,7 +313,8 @@ final class LiveNode implements Uplink.Source {
   }
 
   /** Stops for good. A node that has not said goodbye falls silent, which the monitors flag. */
-  void end() {
+  @Override
+  public void end() {
     application.stop();
     uplink.disconnect();
     if (endingPredecessor != null) {
@@ -332,7 +330,8 @@ final class LiveNode implements Uplink.Source {
   }
 
   /** For any thread. */
-  boolean hasEnded() {
+  @Override
+  public boolean hasEnded() {
     return ended.getCount() == 0;
   }
 
@@ -364,13 +363,7 @@ final class LiveNode implements Uplink.Source {
   @Override
   public void welcomed(Frame.Welcome welcome) {
     if (clock == null) {
-      identity =
-          new Identity(
-              identity.name(),
-              identity.token(),
-              welcome.cluster(),
-              welcome.node(),
-              identity.keyPrint());
+      identity = identity.welcomed(welcome);
       lostThrough = welcome.lostThrough();
       clock = new ClusterClock(config.localNanos(), welcome.joinedAt());
       if (folder != null) {
@@ -464,7 +457,8 @@ final class LiveNode implements Uplink.Source {
   }
 
   /** For any thread. */
-  void beginClosing(long deadline) {
+  @Override
+  public void beginClosing(long deadline) {
     if (closeBy == null) {
       closingSince = System.nanoTime();
       closeBy = deadline;
@@ -473,7 +467,8 @@ final class LiveNode implements Uplink.Source {
   }
 
   /** For any thread. */
-  void awaitEnd(long deadline) {
+  @Override
+  public void awaitEnd(long deadline) {
     Application.await(ended, deadline);
   }
 }

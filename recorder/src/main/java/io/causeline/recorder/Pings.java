@@ -19,12 +19,12 @@ final class Pings {
   /** A ping on its way, and the number after the last batch that its answer confirms. */
   private record Sent(long nonce, long confirms) {}
 
-  private final Spool spool;
+  private final Batches spool;
   private final Deque<Sent> unanswered = new ArrayDeque<>();
   private long confirmed;
   private long pingAt;
 
-  Pings(Spool spool) {
+  Pings(Batches spool) {
     this.spool = spool;
   }
 

@@ -26,15 +26,31 @@ public final class Sender implements AutoCloseable {
   private static final int LOOK_UPS_MAX = 4096;
 
   private final Selector selector;
-  private final @Nullable Deflater deflater;
+  private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
   private final ThreadPoolExecutor lookUps;
-  private final List<LiveNode> nodes = new CopyOnWriteArrayList<>();
+  private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
   private final Courtesy courtesy = new Courtesy();
   private volatile boolean closed;
 
   /** When the round of work that is under way, or the next, was to begin at the latest. */
   private volatile long dueAt = System.nanoTime();
+
+  /** What a sender's thread works for. */
+  interface Node {
+    Identity identity();
+
+    /** Does what is due, and returns when to come back unless a socket stirs first. */
+    long work(long now) throws IOException;
+
+    void end();
+
+    boolean hasEnded();
+
+    void beginClosing(long deadline);
+
+    void awaitEnd(long deadline);
+  }
 
   private record InThisJvm(Application application, LiveNode node) implements Recorder.Lifecycle {
     @Override
@@ -55,8 +71,7 @@ public final class Sender implements AutoCloseable {
     }
   }
 
-  private Sender(@Nullable Deflater deflater) throws IOException {
-    this.deflater = deflater;
+  private Sender() throws IOException {
     selector = Selector.open();
     lookUps =
         new ThreadPoolExecutor(
@@ -71,14 +86,7 @@ public final class Sender implements AutoCloseable {
   }
 
   public static Sender start() throws IOException {
-    return start(null);
-  }
-
-  /**
-   * Deflating pays for real actors, whose names every batch repeats. Simulated ones have numbers.
-   */
-  static Sender start(@Nullable Deflater deflater) throws IOException {
-    Sender sender = new Sender(deflater);
+    Sender sender = new Sender();
     daemon(sender::run, THREAD_NAME).start();
     return sender;
   }
@@ -99,12 +107,18 @@ public final class Sender implements AutoCloseable {
    */
   LiveNode attach(
       RecorderConfig config, Segment segment, Assignment.Follower application, long wantedSince) {
-    Dialer dialer =
-        new Dialer(selector, lookUps, credentials(config.credentials()), deflater, courtesy);
-    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer);
+    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer(config));
+    serve(node);
+    return node;
+  }
+
+  Dialer dialer(RecorderConfig config) {
+    return new Dialer(selector, lookUps, credentials(config.credentials()), deflater, courtesy);
+  }
+
+  void serve(Node node) {
     nodes.add(node);
     selector.wakeup();
-    return node;
   }
 
   /** For how long the thread has had work to do that it has not finished; negative if it rests. */
@@ -137,7 +151,7 @@ public final class Sender implements AutoCloseable {
     try (selector) {
       while (!closed || !nodes.isEmpty()) {
         long wakeAt = System.nanoTime() + IDLE_NANOS;
-        for (LiveNode node : nodes) {
+        for (Node node : nodes) {
           long due = work(node);
           wakeAt = due - wakeAt < 0 ? due : wakeAt;
         }
@@ -151,13 +165,14 @@ public final class Sender implements AutoCloseable {
       }
     } catch (IOException e) {
       Log.warn("the agent has stopped: " + e);
-      nodes.forEach(LiveNode::end);
+      nodes.forEach(Node::end);
     } finally {
       lookUps.shutdown();
+      deflater.end();
     }
   }
 
-  private long work(LiveNode node) {
+  private long work(Node node) {
     long now = System.nanoTime();
     long due = now;
     try {

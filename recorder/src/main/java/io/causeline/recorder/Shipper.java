@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.zip.Deflater;
 
 /**
  * The process that encodes and ships one application's records, so that neither that work nor its
@@ -130,7 +129,7 @@ public final class Shipper {
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     Segment segment = SegmentFile.open(file, setup.ringRecords());
-    Sender sender = Sender.start(new Deflater(Deflater.BEST_SPEED));
+    Sender sender = Sender.start();
     LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
     Priority priority = new Priority(new IdleClass(), System.nanoTime());
     new Thread(() -> closeAfterApplication(sender, priority, node, file), "causeline-input")

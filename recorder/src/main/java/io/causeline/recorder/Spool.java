@@ -10,7 +10,7 @@ import java.util.Deque;
  * A node's latest batches, kept off the heap to be sent again. When it is full it drops its oldest
  * ones. A monitor that then finds batches missing knows from the next header what time they held.
  */
-final class Spool {
+final class Spool implements Batches {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
@@ -39,13 +39,13 @@ final class Spool {
     return bytes.capacity();
   }
 
-  /** The first batch that is still here. */
-  long oldest() {
+  @Override
+  public long oldest() {
     return oldest;
   }
 
-  /** The number that follows the latest batch. */
-  long next() {
+  @Override
+  public long next() {
     return next;
   }
 
@@ -76,7 +76,8 @@ final class Spool {
     }
   }
 
-  byte[] get(long number) {
+  @Override
+  public byte[] get(long number) {
     long start = starts[index(number)];
     byte[] batch = new byte[(int) ((number + 1 == next ? end : starts[index(number + 1)]) - start)];
     int at = (int) (start % capacity());
@@ -90,8 +91,8 @@ final class Spool {
     return batch;
   }
 
-  /** Makes every batch from this one to the latest state a clock error of at least this much. */
-  void widenClockError(long from, int micros) {
+  @Override
+  public void widenClockError(long from, int micros) {
     jumps.removeIf(jump -> jump.until() <= oldest);
     jumps.addLast(new Jump(from, next, micros));
   }

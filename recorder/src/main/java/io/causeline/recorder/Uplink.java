@@ -67,7 +67,7 @@ final class Uplink {
   final List<byte[]> sightings = Collections.synchronizedList(new ArrayList<>());
 
   private final Source source;
-  private final Spool spool;
+  private final Batches spool;
   private final Dialer dialer;
   private final MonitorList monitors;
   private final Pings pings;
@@ -96,7 +96,7 @@ final class Uplink {
   private long progressAt;
   private long readAt = retryAt;
 
-  Uplink(Source source, Spool spool, Dialer dialer, List<String> configured) {
+  Uplink(Source source, Batches spool, Dialer dialer, List<String> configured) {
     this.source = source;
     this.spool = spool;
     this.dialer = dialer;

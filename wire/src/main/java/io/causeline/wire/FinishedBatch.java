@@ -1,6 +1,6 @@
 package io.causeline.wire;
 
-/** Corrects a finished batch whose times turn out to be less exact than it says. */
+/** Changes what a finished batch says of its times. */
 public final class FinishedBatch {
   private FinishedBatch() {}
 
@@ -11,5 +11,47 @@ public final class FinishedBatch {
     ByteWriter out = new ByteWriter(batch.length + Integer.BYTES);
     old.withClockError(Math.max(old.clockErrorMicros(), micros)).write(out);
     return out.raw(batch, in.position(), in.remaining()).toArray();
+  }
+
+  /**
+   * Returns the batch as if it had been made later by {@code micros}, a whole number of slices,
+   * under another number, and with a clock error of at least this much.
+   */
+  public static byte[] moved(byte[] batch, long number, long micros, int clockError) {
+    ByteReader in = new ByteReader(batch);
+    BatchHeader old = BatchHeader.read(in);
+    ByteWriter out = new ByteWriter(batch.length + 8 * Long.BYTES);
+    new BatchHeader(
+            old.node(),
+            number,
+            old.opensSlice(),
+            old.last(),
+            old.abandonsEntities(),
+            old.firstSeq(),
+            old.records(),
+            old.since() + micros,
+            old.watermark() + micros,
+            old.latestEarlier() == 0 ? 0 : old.latestEarlier() + micros,
+            old.latest() == 0 ? 0 : old.latest() + micros,
+            Math.max(old.clockErrorMicros(), clockError),
+            old.planVersion(),
+            old.notices().stream().map(notice -> moved(notice, micros)).toList())
+        .write(out);
+    if (old.records() > 0) {
+      // Every later record's clock is counted from the first's.
+      out.int8(in.int8()).signed(in.signed() + micros);
+    }
+    return out.raw(batch, in.position(), in.remaining()).toArray();
+  }
+
+  private static Notice moved(Notice notice, long micros) {
+    if (notice instanceof Notice.Loss loss) {
+      return new Notice.Loss(loss.from() + micros, loss.to() + micros, loss.scope(), loss.reason());
+    } else if (notice instanceof Notice.Gone gone) {
+      return new Notice.Gone(gone.node(), gone.clock() + micros);
+    } else if (notice instanceof Notice.Parted parted) {
+      return new Notice.Parted(parted.peer(), parted.by() + micros, parted.removed());
+    }
+    return notice;
   }
 }

@@ -43,7 +43,7 @@ public final class Figures {
   /** The worst lag is its milliseconds and then its worker's number, in these low bits. */
   private static final int WORKER_BITS = 20;
 
-  private static final long LAG_MILLIS_MAX = 1_000;
+  static final long LAG_MILLIS_MAX = 1_000;
   private static final double RATE_SHARE_MIN = 0.97;
   static final int BYTES = SLOTS * Long.BYTES;
 

@@ -73,6 +73,21 @@ final class Node {
     this.figures = figures;
   }
 
+  /** What the monitors and the ground truth call it. */
+  static String name(int number) {
+    return "sim-" + number;
+  }
+
+  /** Tells the monitors of all its peers, by their ids there. Its own id is passed over. */
+  void associateWith(int... peers) {
+    for (int peer : peers) {
+      if (peer != recorder.nodeId()) {
+        recorder.associated(peer);
+      }
+    }
+    recorder.watchesPeers();
+  }
+
   Recorder recorder() {
     return recorder;
   }

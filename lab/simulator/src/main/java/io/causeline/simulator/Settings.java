@@ -48,6 +48,11 @@ public record Settings(
     }
   }
 
+  /** For one process, in which no node fails. */
+  public static Settings faultless(long seed, int nodes, long actors, Load load, int threads) {
+    return new Settings(seed, nodes, actors, load, Simulation.oneProcess(threads), List.of(), 0);
+  }
+
   int workerOf(int node) {
     return node % workers.size();
   }

@@ -1,63 +1,54 @@
 package io.causeline.simulator;
 
-import io.causeline.recorder.MemoryNode;
+import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.CapturePlan;
 import io.causeline.workload.FreightTruth;
-import io.causeline.workload.Generator;
-import io.causeline.workload.Kind;
 import io.causeline.workload.Load;
 import io.causeline.workload.World;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Phaser;
 import java.util.function.Consumer;
 
 /**
- * The simulated nodes on one thread and a simulated clock, with no sockets. A seed gives the same
- * batches every time, at any rate, so that engines can be timed on them.
+ * The simulated nodes on a simulated clock, with no sockets. A seed and a number of threads give
+ * the same batches every time, at any rate, so that engines and monitors can be timed on them.
  */
-public final class VirtualRun implements Node.Network {
+public final class VirtualRun {
   public static final long START_MICROS = 1_800_000_000_000_000L;
 
-  /** Each message takes one round, as it takes about a millisecond between real workers. */
-  private static final long ROUND_MICROS = 1_000;
+  /** Where each node writes. */
+  interface Output {
+    Consumer<byte[]> batches(int node);
 
-  private static final int ROUNDS_PER_BATCH = 100;
-  private static final int RING_RECORDS = 1 << 15;
+    default TruthLog truth(int node, TruthClock clock) {
+      return TruthLog.inMemory(node, Node.name(node), FreightTruth.SCHEMA, clock);
+    }
+  }
 
-  private record Timer(long dueMicros, long turn, Runnable task) {}
-
-  private final Placement placement;
-  private final Generator generator;
-  private final List<MemoryNode> recorders = new ArrayList<>();
-  private final List<Node> nodes = new ArrayList<>();
-  private final Queue<Envelope> inbox = new ArrayDeque<>();
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Timer::dueMicros).thenComparingLong(Timer::turn));
-  private final List<Queue<Envelope>> delayed = new ArrayList<>();
+  private final List<VirtualWorker> workers = new ArrayList<>();
   private long rounds;
-  private long turns;
-  private long now = START_MICROS;
 
-  /** The monitors know node {@code n} as {@code n + 1}. */
+  /** A run on the caller's thread. The monitors know node {@code n} as {@code n + 1}. */
   public VirtualRun(
       long seed, int nodeCount, Load load, CapturePlan plan, Consumer<byte[]> batches) {
-    World world = new World(seed, load, World.referenceActors(load.rate()));
-    placement = new Placement(nodeCount, load);
-    generator = new Generator(world, load, 0, 1);
-    Figures figures = new Figures(load);
-    for (int number = 0; number < nodeCount; number++) {
-      MemoryNode recorder =
-          new MemoryNode(number + 1, plan, RING_RECORDS, () -> now * 1_000, batches);
-      TruthLog truth = TruthLog.inMemory(number, "sim-" + number, FreightTruth.SCHEMA, () -> now);
-      recorders.add(recorder);
-      nodes.add(new Node(number, world, recorder.recorder(), truth, this, figures));
+    this(
+        Settings.faultless(seed, nodeCount, World.referenceActors(load.rate()), load, 1),
+        plan,
+        node -> batches);
+  }
+
+  VirtualRun(Settings settings, CapturePlan plan, Output output) {
+    for (int worker = 0; worker < settings.workers().size(); worker++) {
+      workers.add(new VirtualWorker(settings, worker, plan, output));
     }
+  }
+
+  List<VirtualWorker> workers() {
+    return workers;
   }
 
   /**
@@ -65,63 +56,38 @@ public final class VirtualRun implements Node.Network {
    * own, so its messages keep their order. Call it before the run begins.
    */
   public VirtualRun withHopDelay(int millis) {
-    while (delayed.size() < 2 * millis) {
-      delayed.add(new ArrayDeque<>());
-    }
+    workers.forEach(worker -> worker.delayHops(millis));
     return this;
   }
 
-  /** Runs on to this second. */
+  /** Runs on to this second, counted from the start of any ramp. */
   public void runTo(double seconds) {
-    while (rounds * ROUND_MICROS < seconds * 1e6) {
-      long began = now;
-      while (!timers.isEmpty() && timers.element().dueMicros() <= now) {
-        timers.remove().task().run();
-      }
-      generator.advanceTo(
-          (now - START_MICROS) / 1e6,
-          Integer.MAX_VALUE,
-          (key, message) -> nodes.get(Math.floorMod(World.mix(key), nodes.size())).inject(message));
-      if (!delayed.isEmpty()) {
-        inbox.addAll(delayedBy(0));
-        delayedBy(0).clear();
-      }
-      int due = inbox.size();
-      for (int at = 0; at < due; at++) {
-        now = began + at * ROUND_MICROS / due;
-        Envelope envelope = inbox.remove();
-        nodes.get(envelope.node()).deliver(envelope);
-      }
-      now = began + ROUND_MICROS;
-      if (++rounds % ROUNDS_PER_BATCH == 0) {
-        for (MemoryNode recorder : recorders) {
-          recorder.setClock();
-          recorder.flushWholeSlices();
-        }
-      }
+    long count = Math.max(0, (long) Math.ceil(seconds * 1e6 / VirtualWorker.ROUND_MICROS) - rounds);
+    rounds += count;
+    Phaser barrier = new Phaser(workers.size());
+    List<CompletableFuture<Void>> others = new ArrayList<>();
+    for (VirtualWorker worker : workers.subList(1, workers.size())) {
+      others.add(
+          CompletableFuture.runAsync(
+              () -> run(worker, count, barrier), task -> new Thread(task, "simulator").start()));
+    }
+    run(workers.get(0), count, barrier);
+    try {
+      others.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 
-  @Override
-  public int locate(Kind kind, long id) {
-    return placement.nodeOf(kind, id);
-  }
-
-  @Override
-  public void post(Envelope envelope) {
-    if (delayed.isEmpty()) {
-      inbox.add(envelope);
-    } else {
-      delayedBy(1 + Math.floorMod(World.mix(envelope.node()), delayed.size())).add(envelope);
+  private void run(VirtualWorker worker, long count, Phaser barrier) {
+    try {
+      for (long left = count; left > 0 && !barrier.isTerminated(); left--) {
+        worker.runRound(workers);
+        barrier.arriveAndAwaitAdvance();
+      }
+    } finally {
+      // If this worker has failed, the others must not wait for it.
+      barrier.forceTermination();
     }
-  }
-
-  private Queue<Envelope> delayedBy(int moreRounds) {
-    return delayed.get((int) ((rounds + moreRounds) % delayed.size()));
-  }
-
-  @Override
-  public void after(long delayMs, Runnable task) {
-    timers.add(new Timer(now + delayMs * 1_000, turns++, task));
   }
 }

@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
  * next round of its loop, which stands in for the network's delay of about a millisecond.
  */
 final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
-  private static final Duration GOODBYE_LIMIT = Duration.ofSeconds(20);
-  private static final Duration PLAN_LIMIT = Duration.ofMinutes(3);
+  static final Duration GOODBYE_LIMIT = Duration.ofSeconds(20);
+  static final Duration PLAN_LIMIT = Duration.ofMinutes(3);
 
   /** Longer than any timer of a healthy flow. */
   private static final long QUIET_NANOS = Duration.ofMillis(1_500).toNanos();
@@ -87,7 +87,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     placement = new Placement(settings.nodes(), settings.load());
     generator = new Generator(world, settings.load(), self, workers);
     for (int number = self; number < settings.nodes(); number += workers) {
-      String name = "sim-" + number;
+      String name = Node.name(number);
       // The log comes first, so that a used folder leaves no silent node in the cluster.
       TruthLog truth =
           TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, host.clock());
@@ -149,12 +149,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       }
     }
     // Two associations for each node join the whole fleet, as a real cluster's gossip would.
-    for (Node node : nodes) {
-      IntStream.of(ofProcess, mesh.lowestMonitorId())
-          .filter(other -> other != node.recorder().nodeId())
-          .forEach(node.recorder()::associated);
-      node.recorder().watchesPeers();
-    }
+    nodes.forEach(node -> node.associateWith(ofProcess, mesh.lowestMonitorId()));
     host.fleet().started();
   }
 

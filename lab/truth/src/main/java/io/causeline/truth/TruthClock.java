@@ -35,11 +35,15 @@ public interface TruthClock {
 
   /** This machine's monotonic clock. The first process to use the folder fixes its zero. */
   static TruthClock local(Path folder) throws IOException {
+    return local(folder, () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+  }
+
+  /** The same, where the first process sets it by {@code model} and not by the wall clock. */
+  static TruthClock local(Path folder, TruthClock model) throws IOException {
     Path shared = Files.createDirectories(folder).resolve("clock-offset");
     Path mine = Files.createTempFile(folder, "clock", ".tmp");
     try {
-      long wall = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-      long proposed = wall - System.nanoTime() / 1_000;
+      long proposed = model.micros() - System.nanoTime() / 1_000;
       Files.createLink(shared, Files.writeString(mine, Long.toString(proposed)));
     } catch (FileAlreadyExistsException expected) {
       // Another process came first, and its offset stands.
