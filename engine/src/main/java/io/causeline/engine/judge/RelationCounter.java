@@ -162,9 +162,11 @@ final class RelationCounter {
     candidates.clear();
     work += row.useCount / 8;
     int target = trial.check.target.id;
-    long against = trial.skew + key.readEarlyBy(trial.check, trial.clock);
-    long from = Math.min(trial.from, trial.clock - against);
-    long to = Math.min(key.moment.frontier(), Math.max(trial.to, trial.clock + against));
+    long early = key.readEarlyBy(trial.check, trial.clock);
+    long before = trial.skew + (trial.check.relation.forward() ? early : 0);
+    long after = trial.skew + (trial.check.relation.backward() ? early : 0);
+    long from = Math.min(trial.from, trial.clock - before);
+    long to = Math.min(key.moment.frontier(), Math.max(trial.to, trial.clock + after));
     boolean onlyNew = row.useIs(trial.use, Use.UNMATCHED);
     for (int use = 0; use < row.useCount; use++) {
       if (row.slot(use) == target) {

@@ -156,10 +156,17 @@ final class Crossings {
     List<Entry> later = all().stream().filter(it -> it.previous == id || it.cause == id).toList();
     recording.nodes.get(nodeOf(last)).add(added);
     long clock = Math.min(endOf(last), last.clock + delay);
+    // A key's events must stay before the end of its history.
+    for (Entry entry : all()) {
+      if (entry.shape != null && entry.shape.name().equals("Close") && entry.clock > last.clock) {
+        clock = Math.min(clock, entry.clock - 1);
+      }
+    }
     for (Entry entry : later) {
+      // A send with no record may have followed at once.
+      clock = Math.min(clock, entry.cause == id ? last.clock : entry.clock);
       entry.previous = entry.previous == id ? idOf(added) : entry.previous;
       entry.cause = entry.cause == id ? idOf(added) : entry.cause;
-      clock = Math.min(clock, entry.clock);
     }
     added.previous = id;
     added.cause = last.cause;

@@ -471,6 +471,11 @@ final class RandomRun {
           actor.log.send(
               actor.lane, linkedOrNot(words.queriedEvents()), key, dice.below(3), serial++),
           key);
+      if (twists.contains(Twist.EARLY_READS)) {
+        // The confirmation can be late only while the actor does nothing else.
+        actor.busy = false;
+        return;
+      }
     }
     int choice = dice.below(100);
     if (choice < 4) {
