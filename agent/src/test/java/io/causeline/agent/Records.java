@@ -50,7 +50,8 @@ final class Records {
   /** The different reasons given for losses. */
   Set<String> losses() {
     return notices.stream()
-        .flatMap(notice -> notice instanceof Notice.Loss loss ? Stream.of(loss.reason()) : null)
+        .flatMap(
+            notice -> notice instanceof Notice.Loss loss ? Stream.of(loss.cause().text()) : null)
         .collect(Collectors.toSet());
   }
 

@@ -247,7 +247,8 @@ class RollingIT {
   private static List<Notice.Loss> peerLosses(Records records, String port) {
     return records.notices().stream()
         .flatMap(notice -> notice instanceof Notice.Loss loss ? Stream.of(loss) : Stream.empty())
-        .filter(loss -> loss.scope() == Notice.Scope.PEER && loss.reason().contains(":" + port))
+        .filter(
+            loss -> loss.scope() == Notice.Scope.PEER && loss.cause().text().contains(":" + port))
         .toList();
   }
 }

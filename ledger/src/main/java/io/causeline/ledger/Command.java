@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AddToCatalog.class),
   @JsonSubTypes.Type(Command.Change.class),
   @JsonSubTypes.Type(Command.DeclareGone.class),
+  @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
@@ -77,6 +78,9 @@ sealed interface Command {
 
   /** It holds only while the nodes are as given. */
   record DeclareGone(List<NodeState> silent, long since) implements Command {}
+
+  /** A peer with no agent has stopped. These statements close its gaps. */
+  record PeerGone(List<Gap> closed) implements Command {}
 
   /** As {@link ApplyRules}, but only while that text is the one installed. */
   record NameClauses(String text, List<RuleSet.Definition> rules) implements Command {}

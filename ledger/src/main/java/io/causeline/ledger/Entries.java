@@ -71,7 +71,7 @@ final class Entries {
       entry = salvage(json);
     }
     Format.requireReadable("an entry of the ledger's log", entry.format(), entry.release());
-    return entry;
+    return OldEntries.typed(entry);
   }
 
   private static Command.Entry salvage(byte[] json) {

@@ -60,6 +60,12 @@ public interface Ledger extends Changes, AutoCloseable {
   CompletableFuture<Void> submit(Findings findings, Series series, long goodThrough);
 
   /**
+   * Notes that a peer with no agent has stopped, with the statements that close its gaps. It is
+   * retried as findings are.
+   */
+  CompletableFuture<Void> peerGone(List<Gap> closed);
+
+  /**
    * Adds a node to the roster. The same {@code run} token always gives the same node.
    *
    * @param keyPrint the fingerprint of the node's hash key; 0 if it has none

@@ -175,6 +175,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> peerGone(List<Gap> closed) {
+    return CompletableFuture.allOf(
+        enqueue(Codec.write(new Command.PeerGone(closed)), Urgency.SOON));
+  }
+
+  @Override
   public CompletableFuture<NodeState> registerNode(
       String run, String name, long keyPrint, long begunAt) {
     return write(new Command.RegisterNode(run, name, keyPrint, begunAt), WRITE_MILLIS)

@@ -130,9 +130,11 @@ final class State {
       return RecentChanges.carryOut(
           change, () -> execute(change.command(), writing), head, writing);
     } else if (command instanceof Command.Submit submit) {
-      UnheardTime.notePeersGone(submit.findings(), head);
       FindingsWriter.add(
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
+    } else if (command instanceof Command.PeerGone gone) {
+      UnheardTime.notePeerGone(gone.closed(), head);
+      FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
       found.reports().forEach(new ReportWriter(head, writing, gaps)::add);
     } else if (command instanceof Command.Violated violated) {

@@ -100,9 +100,9 @@ final class UnheardTime {
   }
 
   /** Later triggers may have raced with a peer that no node saw. Call it before the gaps close. */
-  static void notePeersGone(Findings findings, Head head) {
-    findings.gaps().stream()
-        .filter(gap -> gap.reason().equals(Gap.PEER_IS_GONE) && head.openLosses.contains(gap.id()))
+  static void notePeerGone(List<Gap> closed, Head head) {
+    closed.stream()
+        .filter(gap -> head.openLosses.contains(gap.id()))
         .findAny()
         .ifPresent(gap -> keep(Outage.endOfPeer(Times.micros(gap.from())), head));
   }

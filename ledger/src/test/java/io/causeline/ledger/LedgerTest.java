@@ -10,6 +10,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Outage;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
@@ -78,6 +79,17 @@ class LedgerTest {
 
     assertThat(ledger.view().openLosses()).isEmpty();
     assertThat(ledger.archive().gap(id)).contains(Samples.gap(id, end));
+  }
+
+  @Test
+  void aPeerThatIsGoneClosesItsGapAndItsEndIsKept() throws Exception {
+    String id = Gap.DECLARED_LOSS + "peer-1";
+    ledger.submit(Samples.findings(List.of(), List.of(Samples.gap(id, null)))).get();
+
+    ledger.peerGone(List.of(Samples.gap(id, Samples.START.plusSeconds(5)))).get();
+
+    assertThat(ledger.view().openLosses()).isEmpty();
+    assertThat(ledger.view().storage().outages()).anyMatch(Outage::endsPeer);
   }
 
   @Test

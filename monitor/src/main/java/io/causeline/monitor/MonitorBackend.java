@@ -10,13 +10,11 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
-import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -94,7 +92,7 @@ final class MonitorBackend implements Backend {
     }
     List<Gap> ofPeer = LeftPeers.closed(name, view.openLosses(), clock.now());
     if (!ofPeer.isEmpty()) {
-      return ledger().submit(new Findings(List.of(), ofPeer, List.of(), Map.of(), Map.of()));
+      return ledger().peerGone(ofPeer);
     }
     List<NodeState> runs = view.roster().stream().filter(run -> run.name().equals(name)).toList();
     if (runs.isEmpty()) {

@@ -79,6 +79,10 @@ public final class SimStore implements AutoCloseable {
     apply(Stream.concat(commands.reports().stream(), commands.rest().stream()).toList(), time);
   }
 
+  public void peerGone(List<Gap> closed, long time) {
+    apply(List.of(Codec.write(new Command.PeerGone(closed))), time);
+  }
+
   /** Does as the leader does with findings that have been too long on their way. */
   public boolean refuses(Findings findings, Series series, long goodThrough, long time) {
     if (lateGaps.areLate(goodThrough, time)) {

@@ -13,7 +13,7 @@ public final class SimBatches {
     var notices = new ArrayList<>(was.notices());
     notices.add(
         new Notice.Loss(
-            was.since() - micros, was.since(), Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD));
+            was.since() - micros, was.since(), Notice.Scope.ALL, LossCause.RAN_UNHEARD));
     ByteWriter out = new ByteWriter();
     new BatchHeader(
             was.node(),

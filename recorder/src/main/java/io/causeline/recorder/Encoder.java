@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -129,7 +130,7 @@ final class Encoder {
       ranUnheard = true;
       long now = clock.now();
       long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
-      writer.notice(new Notice.Loss(from, now, Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD));
+      writer.notice(new Notice.Loss(from, now, Notice.Scope.ALL, LossCause.RAN_UNHEARD));
     }
     begun = true;
   }
@@ -255,7 +256,7 @@ final class Encoder {
     if (offInBatch) {
       writer.notice(
           new Notice.Loss(
-              declaredThrough + 1, clock.now(), Notice.Scope.ALL, "it was switched off"));
+              declaredThrough + 1, clock.now(), Notice.Scope.ALL, LossCause.SWITCHED_OFF));
     }
     losses.take(declaredThrough + 1, clock).forEach(writer::notice);
     ties.take(watermark, last).forEach(writer::notice);

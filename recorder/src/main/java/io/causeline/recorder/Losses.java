@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Notice.Scope;
 import java.util.ArrayList;
@@ -209,19 +210,22 @@ final class Losses {
     List<Notice> notices = new ArrayList<>();
     if (events || steps) {
       Scope scope = events ? Scope.ALL : Scope.STEPS;
-      notices.add(new Notice.Loss(from, to, scope, "the agent's ring was full"));
+      notices.add(new Notice.Loss(from, to, scope, LossCause.RING_FULL));
     }
     if (other) {
-      notices.add(new Notice.Loss(takeSince(from), to, Scope.ALL, read(OTHER_TEXT)));
+      LossCause cause = LossCause.of(LossCause.Kind.NOT_RECORDED, read(OTHER_TEXT));
+      notices.add(new Notice.Loss(takeSince(from), to, Scope.ALL, cause));
     }
     if (blind) {
-      notices.add(new Notice.Loss(from, to, Scope.ALL, read(BLIND_TEXT)));
+      LossCause cause = LossCause.of(LossCause.Kind.CANNOT_RECORD, read(BLIND_TEXT));
+      notices.add(new Notice.Loss(from, to, Scope.ALL, cause));
     }
     if (present || departed || lostSight) {
-      notices.add(new Notice.Loss(from, to, Scope.PEER, Notice.Loss.reasonOfPeer(read(PEER_TEXT))));
+      notices.add(
+          new Notice.Loss(from, to, Scope.PEER, LossCause.peerWithoutAgent(read(PEER_TEXT))));
     }
     if (lostSight) {
-      notices.add(new Notice.Loss(from, to, Scope.PEER, Notice.Loss.LOST_SIGHT));
+      notices.add(new Notice.Loss(from, to, Scope.PEER, LossCause.PEER_LEFT_BEHIND));
     }
     notices.addAll(takeGone());
     return notices;

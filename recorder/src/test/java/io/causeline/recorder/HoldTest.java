@@ -173,7 +173,7 @@ class HoldTest {
         .last()
         .returns(Stamp.UNKNOWN, Entry::previous)
         .returns(Stamp.UNKNOWN, Entry::cause);
-    assertThat(losses()).anyMatch(loss -> loss.reason().contains("slow handler"));
+    assertThat(losses()).anyMatch(loss -> loss.cause().text().contains("slow handler"));
   }
 
   @Test

@@ -23,6 +23,7 @@ import io.causeline.wire.CapturePlan.Kind;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
 import io.causeline.wire.JournalMark;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -210,8 +211,7 @@ class RecorderTest {
         .extracting(Entry::kind, Entry::step, Entry::previous, Entry::cause)
         .containsExactly(SEND, 49L, UNKNOWN, UNKNOWN);
     assertThat(transcript.notices())
-        .containsExactly(
-            new Notice.Loss(1_000, 1_005, Notice.Scope.STEPS, "the agent's ring was full"));
+        .containsExactly(new Notice.Loss(1_000, 1_005, Notice.Scope.STEPS, LossCause.RING_FULL));
   }
 
   @Test

@@ -287,7 +287,7 @@ class ShipperTest {
   private List<String> losses(int node) {
     return cluster.transcriptOf(node).notices().stream()
         .filter(Notice.Loss.class::isInstance)
-        .map(notice -> ((Notice.Loss) notice).reason())
+        .map(notice -> ((Notice.Loss) notice).cause().text())
         .toList();
   }
 

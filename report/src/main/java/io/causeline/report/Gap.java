@@ -42,9 +42,6 @@ public record Gap(
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
 
-  /** The reason in the statement by which an operator closes the gap of a peer with no agent. */
-  public static final String PEER_IS_GONE = "an operator has said that the peer has stopped";
-
   public Gap {
     suspects = suspects == null ? List.of() : suspects;
     checkedLate =

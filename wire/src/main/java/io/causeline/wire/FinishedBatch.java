@@ -46,7 +46,7 @@ public final class FinishedBatch {
 
   private static Notice moved(Notice notice, long micros) {
     if (notice instanceof Notice.Loss loss) {
-      return new Notice.Loss(loss.from() + micros, loss.to() + micros, loss.scope(), loss.reason());
+      return new Notice.Loss(loss.from() + micros, loss.to() + micros, loss.scope(), loss.cause());
     } else if (notice instanceof Notice.Gone gone) {
       return new Notice.Gone(gone.node(), gone.clock() + micros);
     } else if (notice instanceof Notice.Parted parted) {

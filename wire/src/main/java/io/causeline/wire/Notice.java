@@ -10,22 +10,7 @@ public sealed interface Notice {
    * again in every batch, for that batch's time. It must be in a batch no later than the one whose
    * watermark passes {@code from}, unless it predates the node's first batch.
    */
-  record Loss(long from, long to, Scope scope, String reason) implements Notice {
-    /** The reason of the one loss that a node declares for the time before it joined. */
-    public static final String RAN_UNHEARD = "it ran before it reached a monitor";
-
-    /** A reason of {@link Scope#PEER}: the node has left, and the peer that it named may run on. */
-    public static final String LOST_SIGHT = "a node has left a peer with no agent behind";
-
-    /** The other reason of that scope. It names one of the peers. */
-    public static String reasonOfPeer(String name) {
-      return "peer " + name + " has no agent, or it or this node has not reached a monitor";
-    }
-
-    public static String peerIn(String reason) {
-      return reason.replaceFirst("^peer (\\S+) .*", "$1");
-    }
-  }
+  record Loss(long from, long to, Scope scope, LossCause cause) implements Notice {}
 
   /** Another node's cluster had removed it by this time. It may run on, and join again. */
   record Gone(int node, long clock) implements Notice {}
@@ -109,8 +94,8 @@ public sealed interface Notice {
 
   static void write(Notice notice, ByteWriter out) {
     if (notice instanceof Loss loss) {
-      out.int8(0).varint(loss.from()).varint(loss.to());
-      out.varint(loss.scope().ordinal()).text(loss.reason());
+      out.int8(7).varint(loss.from()).varint(loss.to());
+      loss.cause().write(out.varint(loss.scope().ordinal()));
     } else if (notice instanceof Gone gone) {
       out.int8(1).varint(gone.node()).varint(gone.clock());
     } else if (notice instanceof Ties ties) {
@@ -127,13 +112,14 @@ public sealed interface Notice {
 
   static Notice read(ByteReader in) {
     return switch (in.int8()) {
-      case 0 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), in.text());
+      case 0 -> OldFormats.readLoss(in);
       case 1 -> new Gone(in.count(), in.varint());
       case 2 -> Ties.read(in);
       case 3 -> Unused.skip(in);
       case 4 -> new Cluster(in.count(), in.list(ByteReader::varint));
       case 5 -> new Parted(in.count(), in.varint(), in.int8() != 0);
       case 6 -> new CanPersist();
+      case 7 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), LossCause.read(in));
       default -> throw new WireException("unknown notice");
     };
   }

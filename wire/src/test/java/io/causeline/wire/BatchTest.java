@@ -20,7 +20,9 @@ class BatchTest {
       new Role("Dock", List.of("Dock"), "a.Dock", Role.Nature.ENTITY, 3);
   private static final Shape RELEASE =
       new Shape("Release", List.of("Release"), List.of("shipment"), 3);
-  private static final Notice LOSS = new Notice.Loss(150_000, 160_000, Notice.Scope.STEPS, "full");
+  private static final Notice LOSS =
+      new Notice.Loss(
+          150_000, 160_000, Notice.Scope.STEPS, LossCause.of(LossCause.Kind.NOT_RECORDED, "full"));
 
   private final BatchWriter writer = new BatchWriter(7);
   private final Actor dock = new Actor();
@@ -38,8 +40,10 @@ class BatchTest {
   }
 
   @Test
-  void aBatchIsWrittenAsItAlwaysWas() {
-    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("04" + FORMAT_2.substring(2));
+  void aBatchIsWrittenAsItAlwaysWasButForTheCauseOfALoss() {
+    String typed = FORMAT_2.replace("00f0930980e20900", "07f0930980e20900" + "0000");
+
+    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("04" + typed.substring(2));
   }
 
   @Test
@@ -49,6 +53,32 @@ class BatchTest {
     assertThat(BatchHeader.read(old))
         .usingRecursiveComparison()
         .isEqualTo(BatchHeader.read(secondBatch()));
+  }
+
+  @Test
+  void aLossKeepsItsCauseAndOneOfAnOldFormatGetsIt() {
+    for (LossCause cause :
+        List.of(
+            LossCause.RING_FULL,
+            LossCause.SWITCHED_OFF,
+            LossCause.RAN_UNHEARD,
+            LossCause.PEER_LEFT_BEHIND,
+            LossCause.peerWithoutAgent("old:2552#1"),
+            new LossCause(LossCause.Kind.PEER_WITHOUT_AGENT, "old", "peer old has no agent"),
+            LossCause.of(LossCause.Kind.NOT_RECORDED, "peer review was not recorded"))) {
+      Notice.Scope scope =
+          switch (cause.kind()) {
+            case PEER_WITHOUT_AGENT, PEER_LEFT_BEHIND -> Notice.Scope.PEER;
+            default -> Notice.Scope.ALL;
+          };
+      var loss = new Notice.Loss(5, 6, scope, cause);
+      ByteWriter out = new ByteWriter().int8(0).varint(5).varint(6).varint(scope.ordinal());
+      Notice.write(loss, out.text(cause.text()));
+      ByteReader in = new ByteReader(out.toArray());
+
+      assertThat(Notice.read(in)).as("in words").isEqualTo(loss);
+      assertThat(Notice.read(in)).as("typed").isEqualTo(loss);
+    }
   }
 
   @Test

@@ -15,9 +15,11 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +45,15 @@ public final class GapBook {
 
   /** These are filed once the turn's losses have their gaps. */
   private final List<Unchecked> unchecked = new ArrayList<>();
+
+  private final Set<String> idsOfSkips = new HashSet<>();
+
+  /** The gaps of one turn, and the ids of those that are for a time put aside. */
+  public record Stated(List<Gap> gaps, Set<String> idsOfSkips) {
+    public boolean isOfSkip(Gap gap) {
+      return idsOfSkips.contains(gap.id());
+    }
+  }
 
   public GapBook(Plan plan, Roster roster) {
     this.plan = plan;
@@ -182,13 +193,16 @@ public final class GapBook {
     rulesByStart.forEach(
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
-            String id = Ids.of(stretch.reason(), rules, stretch.to() / (2 * SECOND));
+            String id = Ids.of(stretch.cause().text(), rules, stretch.to() / (2 * SECOND));
+            if (stretch.cause().kind() == LossCause.Kind.SKIPPED) {
+              idsOfSkips.add(id);
+            }
             gaps.state(
                 id,
                 rules,
                 from,
                 stretch.to(),
-                stretch.reason(),
+                stretch.cause().text(),
                 Gaps.Extent.ofPartition(partition),
                 List.of());
           }
@@ -254,7 +268,7 @@ public final class GapBook {
    *
    * @param checkedThrough as readers have been told it
    */
-  public List<Gap> take(Set<String> openLosses, long checkedThrough) {
+  public Stated take(Set<String> openLosses, long checkedThrough) {
     nodeGaps.stateDeclared(openLosses);
     unchecked.forEach(this::file);
     unchecked.clear();
@@ -269,6 +283,8 @@ public final class GapBook {
         .filter(Objects::nonNull)
         .forEach(taken::add);
     passed.endTurn();
-    return taken;
+    var stated = new Stated(taken, Set.copyOf(idsOfSkips));
+    idsOfSkips.clear();
+    return stated;
   }
 }

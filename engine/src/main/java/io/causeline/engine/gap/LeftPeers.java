@@ -40,9 +40,10 @@ public final class LeftPeers {
    */
   public static List<Gap> closed(String peer, Set<String> open, long now) {
     Instant end = Times.instant(now);
+    String reason = "an operator has said that the peer has stopped";
     return open.stream()
         .filter(id -> id.startsWith(idPrefix(peer)))
-        .map(id -> new Gap(id, List.of(), end, end, Gap.PEER_IS_GONE, null, null, null, List.of()))
+        .map(id -> new Gap(id, List.of(), end, end, reason, null, null, null, List.of()))
         .toList();
   }
 

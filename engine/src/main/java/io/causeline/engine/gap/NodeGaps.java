@@ -7,7 +7,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
-import io.causeline.wire.Notice;
+import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -140,12 +140,12 @@ final class NodeGaps {
         peers.addHole(remark);
       }
       case LOST_EVENTS -> {
-        String reason = reasonOfLoss(node, remark.reason());
+        String reason = reasonOfLoss(node, remark.lossCause());
         declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
         addTimeBeforeJoining(remark, reason);
       }
       case UNMONITORED_PEER -> {
-        if (!remark.reason().equals(Notice.Loss.LOST_SIGHT)) {
+        if (remark.lossCause().kind() != LossCause.Kind.PEER_LEFT_BEHIND) {
           peers.add(remark);
         }
       }
@@ -161,8 +161,8 @@ final class NodeGaps {
     }
   }
 
-  static String reasonOfLoss(String node, String cause) {
-    return node + ": " + cause;
+  static String reasonOfLoss(String node, LossCause cause) {
+    return node + ": " + cause.text();
   }
 
   private void addTimeBeforeJoining(Remark loss, String reason) {
@@ -191,7 +191,9 @@ final class NodeGaps {
     run[1] = Math.max(run[1], hole.to());
     boolean ended = roster.endedAt(hole.node()) != Long.MAX_VALUE;
     String reason =
-        ended ? node + " fell silent" : "records of " + node + " are missing: " + hole.reason();
+        ended
+            ? node + " fell silent"
+            : "records of " + node + " are missing: " + hole.lossCause().text();
     long to =
         ended
             ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node())))

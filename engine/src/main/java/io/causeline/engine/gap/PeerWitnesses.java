@@ -5,7 +5,7 @@ import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
-import io.causeline.wire.Notice;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +41,7 @@ final class PeerWitnesses {
 
     private Witness(Remark word, boolean isLate) {
       node = word.node();
-      peer = Notice.Loss.peerIn(word.reason());
+      peer = word.lossCause().peer();
       at = word.to();
       heardThrough = at;
       this.isLate = isLate;
@@ -84,10 +84,10 @@ final class PeerWitnesses {
     }
   }
 
-  /** A node's {@link Notice.Loss#LOST_SIGHT} follows its word of the peer. */
+  /** A node's {@link LossCause#PEER_LEFT_BEHIND} follows its word of the peer. */
   private void addWord(Remark word, boolean isLate) {
     Witness known = byNode.get(word.node());
-    if (word.reason().equals(Notice.Loss.LOST_SIGHT)) {
+    if (word.lossCause().kind() == LossCause.Kind.PEER_LEFT_BEHIND) {
       if (known != null && known.at <= word.to()) {
         known.hasLeft = true;
       }

@@ -5,6 +5,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,12 +27,12 @@ public final class UnheardRun {
   public static List<Gap> gaps(NodeState node, Notice.Loss loss, List<InstalledRule> installed) {
     long from = Math.max(1, loss.from());
     long to = Math.max(from, loss.to());
-    if (!loss.reason().equals(Notice.Loss.RAN_UNHEARD)
+    if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD
         || from >= node.joinedAt()
         || installed.isEmpty()) {
       return List.of();
     }
-    String reason = NodeGaps.reasonOfLoss(node.name(), loss.reason());
+    String reason = NodeGaps.reasonOfLoss(node.name(), loss.cause());
     String id = DeclaredLosses.firstId(reason, from);
     List<String> rules = installed.stream().map(rule -> rule.rule().name()).toList();
     List<Gap> gaps = new ArrayList<>();

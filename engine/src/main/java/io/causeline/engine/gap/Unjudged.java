@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import io.causeline.wire.LossCause;
 import java.util.List;
 
 /**
@@ -7,4 +8,8 @@ import java.util.List;
  *
  * @param rules empty for all
  */
-public record Unjudged(long from, long to, List<String> rules, String reason) {}
+public record Unjudged(long from, long to, List<String> rules, LossCause cause) {
+  public static Unjudged forgotten(long from, long to, List<String> rules, String reason) {
+    return new Unjudged(from, to, rules, LossCause.of(LossCause.Kind.FORGOTTEN, reason));
+  }
+}

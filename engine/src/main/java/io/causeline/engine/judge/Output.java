@@ -16,14 +16,14 @@ public final class Output {
   public final List<String> cleared = new ArrayList<>();
   public final Counts counts = new Counts();
 
-  /** Joins a stretch to an earlier one for the same rules and reason. */
+  /** Joins a stretch to an earlier one for the same rules and cause. */
   public void addUnjudged(Unjudged stretch) {
     for (int at = 0; at < unjudged.size(); at++) {
       Unjudged known = unjudged.get(at);
-      if (known.reason().equals(stretch.reason()) && known.rules().equals(stretch.rules())) {
+      if (known.cause().equals(stretch.cause()) && known.rules().equals(stretch.rules())) {
         long from = Math.min(known.from(), stretch.from());
         long to = Math.max(known.to(), stretch.to());
-        unjudged.set(at, new Unjudged(from, to, known.rules(), known.reason()));
+        unjudged.set(at, new Unjudged(from, to, known.rules(), known.cause()));
         return;
       }
     }

@@ -244,7 +244,8 @@ public final class Visit {
     scope.coverage.forget(slot.name, clock, clock);
     Check check = slot.check;
     if (slot.part == Slot.Part.TRIGGER && check != null) {
-      scope.output.addUnjudged(new Unjudged(clock, clock, List.of(check.rule.name()), reason));
+      scope.output.addUnjudged(
+          Unjudged.forgotten(clock, clock, List.of(check.rule.name()), reason));
       scope.output.counts.addForgotten(clock, check, row.use(use));
     }
   }

@@ -102,14 +102,14 @@ final class Collector {
   }
 
   private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
-    List<Gap> stated = gaps.take(situation.openLosses(), told);
-    for (Partition partition : stated.isEmpty() ? List.<Partition>of() : all) {
+    GapBook.Stated stated = gaps.take(situation.openLosses(), told);
+    for (Partition partition : stated.gaps().isEmpty() ? List.<Partition>of() : all) {
       for (Copy copy : partition.copies()) {
-        stated.forEach(gap -> copy.gaps.note(gap, partition.number));
+        stated.gaps().forEach(gap -> copy.gaps.note(gap, stated.isOfSkip(gap), partition.number));
       }
     }
     Map<String, Gap> byId = new LinkedHashMap<>();
-    Stream.concat(stated.stream(), checkedLate.stream())
+    Stream.concat(stated.gaps().stream(), checkedLate.stream())
         .forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
     return List.copyOf(byId.values());
   }

@@ -262,7 +262,7 @@ public final class KeyOwner {
     if (partition.pass.nextSlice < slice) {
       lateChecking.beforeSkipping(partition, slice);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
-      partition.pass.skipTo(slice, LackGaps.SKIPPED);
+      partition.pass.skipTo(slice);
       skips.skipped(slice);
     }
   }

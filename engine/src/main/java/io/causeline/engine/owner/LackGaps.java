@@ -23,20 +23,18 @@ import java.util.Map;
  * those records, each gap is stated again and says so.
  */
 final class LackGaps {
-  static final String SKIPPED = "checking fell behind, and this time was put aside";
-
   /** Each node of a cut-off fleet has a gap, and the first stands for the incident. */
   private static final int KEPT_MAX = 64;
 
   private final Map<String, Gap> byId = new LinkedHashMap<>();
 
   /** Takes any gap that the monitor states. */
-  void note(Gap gap, int partition) {
+  void note(Gap gap, boolean isOfSkip, int partition) {
     List<Integer> ranges = gap.keyRanges();
     boolean lacks =
         ranges == null
             ? gap.keys() == null && (gap.isOfDeclaredLoss() || gap.incident() != null)
-            : gap.reason().equals(SKIPPED) && ranges.contains(partition);
+            : isOfSkip && ranges.contains(partition);
     if (lacks) {
       keep(gap);
     }

@@ -11,14 +11,17 @@ import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Tells one pass's coverage what each slice lacks. */
 final class LossNotes {
   private static final long TIDY_TIES_EVERY = 60_000_000;
+  private static final LossCause OVERHANG_MISSING =
+      LossCause.of(
+          LossCause.Kind.DID_NOT_ARRIVE, "records of a node are missing: they did not arrive");
 
   private final Scope scope;
   private final Roster roster;
@@ -27,7 +30,7 @@ final class LossNotes {
   private boolean beginsBlind;
 
   private long tiesTidiedAt;
-  private @Nullable String skipReason;
+  private boolean hasJustSkipped;
 
   LossNotes(Scope scope, Roster roster) {
     this.scope = scope;
@@ -52,20 +55,20 @@ final class LossNotes {
                 || scope.coverage.wasSkipped(open.clock(), moment.horizon())));
   }
 
-  void skip(long from, long to, String reason) {
+  void skip(long from, long to) {
     scope.coverage.skip(from, to);
-    scope.output.unjudged.add(new Unjudged(from, to, List.of(), reason));
-    skipReason = reason;
+    scope.output.unjudged.add(new Unjudged(from, to, List.of(), LossCause.SKIPPED));
+    hasJustSkipped = true;
   }
 
   /** Whether no slice has been taken since the last skip. */
   boolean hasJustSkipped() {
-    return skipReason != null;
+    return hasJustSkipped;
   }
 
   /** Whether the last slice was not read at all. */
   boolean lacksLastSlice() {
-    return beginsBlind || skipReason != null;
+    return beginsBlind || hasJustSkipped;
   }
 
   void restore(boolean lackedLastSlice) {
@@ -96,7 +99,7 @@ final class LossNotes {
     if (latestEarlier >= start) {
       noteOverhang(outline, start, latestEarlier);
     }
-    skipReason = null;
+    hasJustSkipped = false;
     beginsBlind = false;
     coverage.lacking().clear();
     for (Remark remark : outline.remarks()) {
@@ -125,21 +128,20 @@ final class LossNotes {
   }
 
   private void noteOverhang(Outline outline, long start, long end) {
-    boolean lost = beginsBlind || skipReason != null;
+    LossCause cause = hasJustSkipped ? LossCause.SKIPPED : OVERHANG_MISSING;
+    boolean lost = beginsBlind || hasJustSkipped;
     if (lost) {
       scope.coverage.forget(start, end);
-      scope.coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, end, ""));
+      scope.coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, end, cause));
     }
     for (int node : scope.coverage.lacking()) {
       if (isBack(node, outline, start)) {
-        scope.coverage.add(Remark.of(Remark.Kind.LOST_EVENTS, node, start, end, ""));
+        scope.coverage.add(Remark.of(Remark.Kind.LOST_EVENTS, node, start, end, cause));
         lost = true;
       }
     }
     if (lost) {
-      String reason =
-          skipReason != null ? skipReason : "records of a node are missing: they did not arrive";
-      scope.output.unjudged.add(new Unjudged(start, end, List.of(), reason));
+      scope.output.unjudged.add(new Unjudged(start, end, List.of(), cause));
     }
   }
 

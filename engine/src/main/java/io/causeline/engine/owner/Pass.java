@@ -196,8 +196,8 @@ final class Pass {
   }
 
   /** Goes on at a later slice. What lies between is a loss. */
-  void skipTo(long slice, String reason) {
-    losses.skip(Slices.firstMicro(nextSlice), Slices.firstMicro(slice) - 1, reason);
+  void skipTo(long slice) {
+    losses.skip(Slices.firstMicro(nextSlice), Slices.firstMicro(slice) - 1);
     hasNews = true;
     nextSlice = slice;
   }
@@ -440,7 +440,7 @@ final class Pass {
 
   void forget(long from, long to, String reason) {
     scope.coverage.forget(from, to);
-    scope.output.addUnjudged(new Unjudged(from, to, List.of(), reason));
+    scope.output.addUnjudged(Unjudged.forgotten(from, to, List.of(), reason));
   }
 
   private void forgetOlderHalf(Worker worker) {

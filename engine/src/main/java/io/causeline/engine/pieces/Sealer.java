@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -84,7 +85,8 @@ public final class Sealer {
       }
       from = Math.max(from, vouchedThrough(node.id(), pieces) + 1);
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
-      holes.add(Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, "they did not arrive"));
+      holes.add(
+          Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
     }
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Remark::node));
     foretold.addAll(lossesIn(slice, lastSlice, later));

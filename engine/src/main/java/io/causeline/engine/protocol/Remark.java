@@ -2,6 +2,7 @@ package io.causeline.engine.protocol;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param node 0 where it concerns no single node
  * @param key for an unreadable key, its values as far as they are known; it may be empty
  * @param subject and {@code number} mean what each kind says
+ * @param reason why a value or a key is unreadable; otherwise empty
+ * @param cause null unless records are missing or lost
  */
 public record Remark(
     Kind kind,
@@ -24,7 +27,8 @@ public record Remark(
     String subject,
     String reason,
     long number,
-    List<@Nullable Object> key) {
+    List<@Nullable Object> key,
+    @Nullable LossCause cause) {
 
   /** What a remark says. */
   public enum Kind {
@@ -87,8 +91,25 @@ public record Remark(
     WRITES_SETTLED
   }
 
-  public static Remark of(Kind kind, int node, long from, long to, String reason) {
-    return new Remark(kind, node, from, to, "", reason, 0, List.of());
+  /** One that tells of no missing or lost records. */
+  public Remark(
+      Kind kind,
+      int node,
+      long from,
+      long to,
+      String subject,
+      String reason,
+      long number,
+      List<@Nullable Object> key) {
+    this(kind, node, from, to, subject, reason, number, key, null);
+  }
+
+  public static Remark of(Kind kind, int node, long from, long to) {
+    return new Remark(kind, node, from, to, "", "", 0, List.of());
+  }
+
+  public static Remark of(Kind kind, int node, long from, long to, LossCause cause) {
+    return new Remark(kind, node, from, to, "", "", 0, List.of(), cause);
   }
 
   /** A loss that a node has declared. */
@@ -100,7 +121,12 @@ public record Remark(
           case PEER -> Kind.UNMONITORED_PEER;
         };
     long from = Math.max(1, loss.from());
-    return of(kind, node, from, Math.max(from, loss.to()), loss.reason());
+    return of(kind, node, from, Math.max(from, loss.to()), loss.cause());
+  }
+
+  /** The cause, for a kind that has one. */
+  public LossCause lossCause() {
+    return Objects.requireNonNull(cause);
   }
 
   /** One of the key's values, where these are numbers. */
@@ -112,6 +138,10 @@ public record Remark(
     out.int8(kind.ordinal()).varint(node).varint(from).varint(to);
     out.text(subject).text(reason).varint(number).varint(key.size());
     key.forEach(value -> Values.write(out, value));
+    out.int8(cause == null ? 0 : 1);
+    if (cause != null) {
+      cause.write(out);
+    }
   }
 
   static Remark read(ByteReader in) {
@@ -123,7 +153,8 @@ public record Remark(
         in.text(),
         in.text(),
         in.varint(),
-        readKey(in));
+        readKey(in),
+        in.int8() == 0 ? null : LossCause.read(in));
   }
 
   private static List<@Nullable Object> readKey(ByteReader in) {

@@ -19,6 +19,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -127,8 +128,10 @@ final class Linker {
       } else {
         lacking.add(header.node());
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
-        String reason = "its records could not be read: " + problem;
-        remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, reason));
+        LossCause cause =
+            LossCause.of(
+                LossCause.Kind.BATCH_UNREADABLE, "its records could not be read: " + problem);
+        remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, cause));
       }
     }
     if (planVersionNeeded > plan.edition().version()) {

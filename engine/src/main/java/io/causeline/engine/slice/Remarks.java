@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -99,7 +100,7 @@ final class Remarks {
               node,
               header.since(),
               Math.max(header.since(), end),
-              reason));
+              LossCause.of(LossCause.Kind.CLOCK_WRONG, reason)));
     } else {
       clockError = Math.max(clockError, error);
     }
@@ -115,14 +116,14 @@ final class Remarks {
           groups.tie(node, Groups.HOSTS);
         }
       } else if (notice instanceof Notice.CanPersist) {
-        add(Remark.of(Remark.Kind.CAN_PERSIST, node, 0, 0, ""));
+        add(Remark.of(Remark.Kind.CAN_PERSIST, node, 0, 0));
       } else if (notice instanceof Notice.Cluster cluster) {
         List<@Nullable Object> members = new ArrayList<>(cluster.members());
         add(new Remark(Remark.Kind.CLUSTER, node, 0, 0, "", "", cluster.home(), members));
       }
     }
     if (header.abandonsEntities()) {
-      add(Remark.of(Remark.Kind.HIDDEN_HAND_OFF, node, end, end, ""));
+      add(Remark.of(Remark.Kind.HIDDEN_HAND_OFF, node, end, end));
     }
     if (header.firstSeq() + header.records() > 0) {
       // Only a node that is behind the rules is named, since only that leaves a gap.
@@ -169,8 +170,7 @@ final class Remarks {
     for (int at = 0; at < unknownCauses.size(); at += apart ? 1 : unknownCauses.size()) {
       long from = unknownCauses.getLong(at);
       all.add(
-          Remark.of(
-              Remark.Kind.UNKNOWN_CAUSE, 0, from, apart ? from : unknownCauses.topLong(), ""));
+          Remark.of(Remark.Kind.UNKNOWN_CAUSE, 0, from, apart ? from : unknownCauses.topLong()));
     }
     return all;
   }

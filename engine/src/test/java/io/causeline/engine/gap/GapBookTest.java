@@ -14,6 +14,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.LossCause;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +31,12 @@ class GapBookTest {
     GapBook book = new GapBook(plan, new Roster());
     book.rulesChanged();
     book.add(outline(200, List.of()));
-    Remark loss = Remark.of(Remark.Kind.LOST_EVENTS, 1, 2_000_000, 10_000_005, "it ran unheard");
+    Remark loss =
+        Remark.of(Remark.Kind.LOST_EVENTS, 1, 2_000_000, 10_000_005, LossCause.RAN_UNHEARD);
 
     book.addLate(outline(100, List.of(loss)));
 
-    assertThat(book.take(Set.of(), 20_000_000))
+    assertThat(book.take(Set.of(), 20_000_000).gaps())
         .singleElement()
         .extracting(Gap::from, Gap::to)
         .containsExactly(Times.instant(loss.from()), Times.instant(loss.to()));

@@ -6,11 +6,13 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +31,13 @@ class NodeGapsTest {
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {
     InstalledRule old = rule("old", 1, 0);
     nodeGaps.rules(List.of(old));
-    nodeGaps.add(Remark.of(Remark.Kind.MISSING_PIECES, 1, 1_000_000, 8_099_999, ""));
+    nodeGaps.add(
+        Remark.of(Remark.Kind.MISSING_PIECES, 1, 1_000_000, 8_099_999, LossCause.DID_NOT_ARRIVE));
     gaps.take();
 
     nodeGaps.rules(List.of(old, rule("newer", 2, 8_200_000)));
-    nodeGaps.add(Remark.of(Remark.Kind.MISSING_PIECES, 1, 8_100_000, 8_699_999, ""));
+    nodeGaps.add(
+        Remark.of(Remark.Kind.MISSING_PIECES, 1, 8_100_000, 8_699_999, LossCause.DID_NOT_ARRIVE));
 
     assertThat(gaps.take()).singleElement().matches(gap -> gap.rules().contains("newer"));
   }
@@ -60,7 +64,8 @@ class NodeGapsTest {
     InstalledRule race = rule("race", 2, 0, "must not be concurrent with any sends B within 2s");
     nodeGaps.rules(List.of(rule("ordered", 1, 0), race));
     roster.set(List.of(new NodeState(1, "west", 20_000_000, Status.LIVE, 0)));
-    nodeGaps.add(Remark.of(Remark.Kind.LOST_EVENTS, 1, 7_000_000, 20_100_000, "it ran before"));
+    nodeGaps.add(
+        Remark.of(Remark.Kind.LOST_EVENTS, 1, 7_000_000, 20_100_000, LossCause.RAN_UNHEARD));
 
     assertThat(gaps.take())
         .singleElement()
@@ -73,7 +78,7 @@ class NodeGapsTest {
     InstalledRule race = rule("race", 2, 0, "must not be concurrent with any sends B within 2s");
     List<InstalledRule> rules = List.of(rule("ordered", 1, 0), race);
     var node = new NodeState(1, "west", 20_000_000, Status.LIVE, 0);
-    var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD);
+    var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, LossCause.RAN_UNHEARD);
     nodeGaps.rules(rules);
     roster.set(List.of(node));
     progress.clocks.add(20_100_000, Timing.CLOCK_ERROR_MAX);
@@ -84,6 +89,39 @@ class NodeGapsTest {
         .hasSize(2)
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("to")
         .containsExactlyInAnyOrderElementsOf(gaps.take());
+  }
+
+  /** A ledger of release 0.5.0 may have these open, and only the same id continues a gap. */
+  @Test
+  void theIdsOfDeclaredLossesNeverChange() throws RuleException {
+    declare(Notice.Scope.ALL, LossCause.RING_FULL);
+    declare(Notice.Scope.ALL, LossCause.SWITCHED_OFF);
+    declare(Notice.Scope.ALL, LossCause.RAN_UNHEARD);
+    declare(Notice.Scope.PEER, LossCause.peerWithoutAgent("old:2552#1"));
+
+    assertThat(gaps.take())
+        .extracting(Gap::id)
+        .containsExactly(
+            "loss-60c8e0e24cb30e53b64825b006de537c-7",
+            "loss-37169bab7e3db570e1753db9cb977204-7",
+            "loss-01362fc5cd41f74d82a452b0e31f3fef-7",
+            "loss-eab9157ae0562baf15577b3afc32dc60-7");
+  }
+
+  @Test
+  void aLossIsToldByItsKindAndNotByItsWords() throws RuleException {
+    String misleading = LossCause.PEER_LEFT_BEHIND.text();
+    declare(Notice.Scope.PEER, LossCause.of(LossCause.Kind.PEER_LEFT_BEHIND, "other words"));
+    declare(Notice.Scope.PEER, new LossCause(LossCause.Kind.PEER_WITHOUT_AGENT, "old", misleading));
+
+    assertThat(gaps.take()).extracting(Gap::reason).containsExactly(misleading);
+  }
+
+  private void declare(Notice.Scope scope, LossCause cause) throws RuleException {
+    nodeGaps.rules(List.of(rule("r", 1, 0)));
+    roster.set(List.of(new NodeState(1, "west", 0, Status.LIVE, 0)));
+    nodeGaps.add(Remark.of(1, new Notice.Loss(7_000_000, 7_100_000, scope, cause)));
+    nodeGaps.stateDeclared(Set.of());
   }
 
   private static InstalledRule rule(String name, int serial, long at) throws RuleException {

@@ -13,6 +13,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import java.util.List;
@@ -57,7 +58,7 @@ class SealerTest implements PieceSource {
     westState = new NodeState(3, "west", START, Status.LIVE, START);
     BatchWriter joiner = new BatchWriter(3);
     long begun = END + 30 * Slices.MICROS;
-    var loss = new Notice.Loss(1, begun, Notice.Scope.ALL, "it ran before it reached a monitor");
+    var loss = new Notice.Loss(1, begun, Notice.Scope.ALL, LossCause.RAN_UNHEARD);
     joiner.notice(loss);
     arrives(joiner, begun);
 

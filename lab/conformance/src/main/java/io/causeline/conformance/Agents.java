@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -257,7 +258,8 @@ final class Agents {
     boolean oldPlan = entry.clock <= oldPlanUntil[node];
     if (entry.sentAs == Stamp.UNKNOWN) {
       Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
-      writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, "ring full"));
+      LossCause cause = LossCause.of(LossCause.Kind.RING_FULL, "ring full");
+      writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, cause));
       return;
     }
     Recording.Who who = entry.who;

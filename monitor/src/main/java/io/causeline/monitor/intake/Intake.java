@@ -18,6 +18,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
@@ -165,7 +166,7 @@ public final class Intake implements FetchServer.Spools {
     byNode.forEach(
         (node, session) -> {
           Notice.Loss loss = session.latestLoss;
-          agents.put(node, loss == null || loss.to() < shownFrom ? "" : loss.reason());
+          agents.put(node, loss == null || loss.to() < shownFrom ? "" : loss.cause().text());
         });
     return agents;
   }
@@ -422,8 +423,7 @@ public final class Intake implements FetchServer.Spools {
   public void flagTimeBeforeJoining(NodeState node) {
     flagUnheardRun(
         node.id(),
-        new Notice.Loss(
-            node.begunAt(), node.joinedAt(), Notice.Scope.ALL, Notice.Loss.RAN_UNHEARD));
+        new Notice.Loss(node.begunAt(), node.joinedAt(), Notice.Scope.ALL, LossCause.RAN_UNHEARD));
   }
 
   private void flagUnheardRun(int id, Notice.Loss loss) {

@@ -82,7 +82,7 @@ class UnheardRacesTest {
     store.submit(findings(List.of(open)), 201 * SECOND);
     assertThat(gaps()).isEmpty();
 
-    store.submit(findings(LeftPeers.closed("old", Set.of(id), 202 * SECOND)), 202 * SECOND);
+    store.peerGone(LeftPeers.closed("old", Set.of(id), 202 * SECOND), 202 * SECOND);
 
     assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
     assertSpans(gaps().get(0), 202, 222);

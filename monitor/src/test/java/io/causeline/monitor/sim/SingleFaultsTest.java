@@ -11,7 +11,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
-import io.causeline.wire.Notice;
+import io.causeline.wire.LossCause;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -268,7 +268,7 @@ class SingleFaultsTest {
 
   private Map<String, Instant> startsOfUnheardGaps() {
     return world.ledger.gaps.values().stream()
-        .filter(gap -> gap.reason().endsWith(Notice.Loss.RAN_UNHEARD))
+        .filter(gap -> gap.reason().endsWith(LossCause.RAN_UNHEARD.text()))
         .collect(Collectors.toMap(Gap::id, Gap::from));
   }
 

@@ -9,6 +9,7 @@ import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Sighting;
 import java.util.List;
@@ -116,6 +117,11 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> peerGone(List<Gap> closed) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,0 +1,33 @@
+package io.causeline.wire;
+
+/**
+ * Gives types to what batches of formats 2 and 3 say only in words. Those words are fixed for ever,
+ * so they are spelled out here, whatever today's agents say.
+ */
+final class OldFormats {
+  private OldFormats() {}
+
+  static Notice.Loss readLoss(ByteReader in) {
+    long from = in.varint();
+    long to = in.varint();
+    Notice.Scope scope = in.oneOf(Notice.Scope.values());
+    String text = in.text();
+    LossCause.Kind kind = kindOf(scope, text);
+    boolean namesPeer = kind == LossCause.Kind.PEER_WITHOUT_AGENT;
+    String peer = namesPeer ? text.replaceFirst("^peer (\\S+) .*", "$1") : "";
+    return new Notice.Loss(from, to, scope, new LossCause(kind, peer, text));
+  }
+
+  private static LossCause.Kind kindOf(Notice.Scope scope, String text) {
+    return switch (text) {
+      case "the agent's ring was full" -> LossCause.Kind.RING_FULL;
+      case "it was switched off" -> LossCause.Kind.SWITCHED_OFF;
+      case "it ran before it reached a monitor" -> LossCause.Kind.RAN_UNHEARD;
+      case "a node has left a peer with no agent behind" -> LossCause.Kind.PEER_LEFT_BEHIND;
+      default ->
+          scope == Notice.Scope.PEER
+              ? LossCause.Kind.PEER_WITHOUT_AGENT
+              : LossCause.Kind.NOT_RECORDED;
+    };
+  }
+}
