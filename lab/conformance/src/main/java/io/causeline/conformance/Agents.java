@@ -4,6 +4,7 @@ import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -105,6 +106,7 @@ final class Agents {
       Arrays.setAll(oldPlanUntil, node -> rulesInstalledAt + tickMicros * dice.pick(0, 5, 50));
     }
     if (clockError > 0) {
+      all.forEach(entry -> tieBoundToRecord(entry, all));
       skewClocks();
     }
     if (twists.contains(Twist.UNREADABLE_FIELDS)) {
@@ -172,6 +174,27 @@ final class Agents {
         .mapToLong(i -> clocks[i - 1])
         .findFirst()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * A name that was found free carries a clock, which must be skewed with the record that had it.
+   */
+  private static void tieBoundToRecord(Entry found, List<Entry> all) {
+    if (hasMark(found, Mark.FOUND_FREE) || hasMark(found, Mark.RELAY_FOUND_FREE)) {
+      List<String> fields = Objects.requireNonNull(found.shape).fields();
+      int path = fields.indexOf("path");
+      found.values.set(
+          fields.indexOf("until"),
+          all.stream()
+              .filter(end -> hasMark(end, Mark.NAME_FREED))
+              .filter(end -> Objects.equals(end.values.get(path), found.values.get(path)))
+              .findAny()
+              .orElse(found));
+    }
+  }
+
+  private static boolean hasMark(Entry entry, Mark mark) {
+    return entry.shape != null && entry.shape.mark() == mark;
   }
 
   /** The clock is hybrid: never behind the actor's last record or the message's stamp. */
