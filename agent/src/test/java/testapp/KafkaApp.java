@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -40,6 +42,7 @@ public final class KafkaApp {
           app.batch();
           if (arguments.length == 0) {
             app.queue();
+            app.drain();
             app.connector();
             app.failures();
             app.transaction();
@@ -86,6 +89,30 @@ public final class KafkaApp {
             })
         .start();
     Errand.await(done, 1);
+  }
+
+  /** Each run of a periodic task is short, and its set-up comes before the poll. */
+  private void drain() {
+    BlockingQueue<ConsumerRecord<String, String>> queue = new LinkedBlockingQueue<>();
+    Semaphore done = new Semaphore(0);
+    Runnable drain =
+        () -> {
+          var queued = queue.poll();
+          if (queued != null) {
+            read("drained ", queued);
+            done.release();
+          }
+        };
+    var timer = Executors.newSingleThreadScheduledExecutor();
+    Errand.run(
+        system,
+        "schedule",
+        () -> {
+          var unused = timer.scheduleWithFixedDelay(drain, 0, 20, TimeUnit.MILLISECONDS);
+        });
+    Errand.run(system, "fill", () -> poll("batch").forEach(queue::add));
+    Errand.await(done, 2);
+    timer.shutdown();
   }
 
   private void connector() {

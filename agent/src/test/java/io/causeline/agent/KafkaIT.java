@@ -48,6 +48,8 @@ class KafkaIT {
     "listed 0, write first",
     "listed 1, write first + write second",
     "read queued first, write first",
+    "read drained first, write first",
+    "read drained second, write first + write second",
     "called back, write second",
     "streamed 0, write early",
     "streamed 1, write early + write late",

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -185,6 +186,11 @@ public final class Continuation {
   /** Such a run may be a loop that polls the outside. */
   boolean hasRunLong() {
     return Ticks.isOverSecondSince(begunInTick);
+  }
+
+  /** Whether this is a task, whose set-up came too early to bring it anything of this time. */
+  boolean isTaskSetUpBefore(long clock) {
+    return setUp != null && inputs == null && Stamp.clock(setUp.tick) < clock;
   }
 
   /** Whether this run comes after a send already, and is caused by it. */

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Read;
+import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public final class Element {
 
   private long turn;
 
+  /** The clock of its first read, or 0 before that. */
+  private long firstReadAt;
+
   Element(Read read, long writtenAt, @Nullable Element commit) {
     this.read = read;
     this.writtenAt = writtenAt;
@@ -44,7 +48,7 @@ public final class Element {
   public static void lookAt(Holder holder) {
     if (holder.causelineHeld() instanceof Element element) {
       Frame frame = Frames.current().top();
-      if (element.turn == 0 || isThread(frame)) {
+      if (element.turn == 0 || element.mayHaveComeUnseenTo(frame)) {
         element.readIn(frame);
       }
     }
@@ -59,9 +63,11 @@ public final class Element {
     return read;
   }
 
-  private static boolean isThread(Frame frame) {
+  private boolean mayHaveComeUnseenTo(Frame frame) {
+    Continuation run = frame.continuation;
     return frame.mode == Frame.Mode.THREAD
-        || (frame.mode == Frame.Mode.STRAND && frame.continuation.hasRunLong());
+        || (frame.mode == Frame.Mode.STRAND
+            && (run.hasRunLong() || run.isTaskSetUpBefore(firstReadAt)));
   }
 
   private void readIn(Frame frame) {
@@ -77,5 +83,8 @@ public final class Element {
       commit.readIn(frame);
     }
     Crossings.read(frame, read.withAge(ageOf(writtenAt)), false);
+    if (firstReadAt == 0) {
+      firstReadAt = Stamp.clock(frame.context.stampBits());
+    }
   }
 }
