@@ -8,8 +8,9 @@ import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.ActorSystem
 import org.apache.pekko.http.scaladsl.Http
 import org.apache.pekko.http.scaladsl.model._
-import org.apache.pekko.stream.scaladsl.Flow
-import scala.concurrent.Await
+import org.apache.pekko.stream.scaladsl.{Flow, Source}
+import org.apache.pekko.util.ByteString
+import scala.concurrent.{Await, Promise}
 import scala.util.Using
 import testapp.CallClaims._
 
@@ -78,8 +79,52 @@ final class HeaderScenes(shared: Shared) extends TwoEnds(shared) {
       answer { stamps => assert(stamps.isEmpty); ok(Nil) }
       atClient.next()
     }
+    play("redirected-by-a-monitored-server") {
+      val body = BodyHandlers.ofByteArrayConsumer(_ => atClient.add())
+      markAnd(jdk.sendAsync(JdkRequest.newBuilder(URI.create(listed)).build(), body))
+      answer(stamps => head("HTTP/1.1 302 Found", s"Location: $unlisted" :: request(function, stamps)))
+      answer(_ => ok(Nil))
+      byHeaders(atServer.next(), atClient.next())
+    }
+    playBuffered(listed, function)
     assert(request(function, Nil).isEmpty)
     assert(!shownToApplication.toString.contains(Header), shownToApplication)
+  }
+
+  /** A proxy waits for the end of a streamed body, and passes it on with the headers and their stamp. */
+  private def playBuffered(listed: String, function: Int): Unit = {
+    def endingWith(end: Promise[ByteString]) = HttpEntity(ContentTypes.`application/octet-stream`, Source.future(end.future))
+
+    /** Returns the stamps of the headers, and the note after which the body has ended. */
+    def buffer(socket: Socket, end: Promise[ByteString]): (List[String], Note) = {
+      val lines = linesOf(socket)
+      val stamps = stampsIn(lines)
+      val ended = markAnd(end.success(ByteString("late")))
+      assert(lines.contains("0"), "the last chunk")
+      (stamps, ended)
+    }
+
+    play("buffered-request") {
+      val end = Promise[ByteString]()
+      markAnd(Http().singleRequest(HttpRequest(HttpMethods.POST, listed, entity = endingWith(end))))
+      Using.resource(mock.accept()) { client =>
+        val (stamps, ended) = buffer(client, end)
+        client.getOutputStream.write(ok(request(function, stamps)).getBytes)
+        crosses(ended, atServer.next())
+      }
+    }
+    play("buffered-response") {
+      val end = Promise[ByteString]()
+      val streaming = Http().newServerAt("127.0.0.1", 0).bindSync(_ => HttpResponse(entity = endingWith(end)))
+      val port = Await.result(streaming, patience).localAddress.getPort
+      markAnd(clients.toMap.apply("pool")(listed))
+      Using.resources(mock.accept(), new Socket("127.0.0.1", port)) { (client, server) =>
+        get(server, stampsFrom(client))
+        val (stamps, ended) = buffer(server, end)
+        client.getOutputStream.write(ok(stamps).getBytes)
+        crosses(ended, atClient.next())
+      }
+    }
   }
 
   /** Names the next record. */
@@ -98,12 +143,20 @@ final class HeaderScenes(shared: Shared) extends TwoEnds(shared) {
     Using.resource(mock.accept())(socket => socket.getOutputStream.write(response(stampsFrom(socket)).getBytes))
 
   private def request(port: Int, stamps: List[String]): List[String] = Using.resource(new Socket("127.0.0.1", port)) { socket =>
-    socket.getOutputStream.write(head("GET / HTTP/1.1", "Host: rewritten" :: stamps).getBytes)
+    get(socket, stamps)
     stampsFrom(socket)
   }
 
-  private def stampsFrom(socket: Socket): List[String] = {
-    val lines = new BufferedReader(new InputStreamReader(socket.getInputStream))
-    Iterator.continually(lines.readLine()).takeWhile(_.nonEmpty).filter(_.toLowerCase.startsWith(Header)).toList
+  private def get(socket: Socket, stamps: List[String]): Unit =
+    socket.getOutputStream.write(head("GET / HTTP/1.1", "Host: rewritten" :: stamps).getBytes)
+
+  private def stampsFrom(socket: Socket): List[String] = stampsIn(linesOf(socket))
+
+  private def stampsIn(lines: Iterator[String]): List[String] =
+    Iterator.continually(lines.next()).takeWhile(_.nonEmpty).filter(_.toLowerCase.startsWith(Header)).toList
+
+  private def linesOf(socket: Socket): Iterator[String] = {
+    val reader = new BufferedReader(new InputStreamReader(socket.getInputStream))
+    Iterator.continually(reader.readLine()).takeWhile(_ != null)
   }
 }

@@ -108,12 +108,18 @@ class CallsIT {
       Entry at = byId.get(next.pop());
       if (at != null && past.put(at.id(), at) == null) {
         next.addAll(List.of(at.previous(), at.cause()));
-        if (crossing && (markOf(at) == Mark.READ || markOf(at) == Mark.READ_UNTRACED)) {
+        if (crossing && isEntrance(at)) {
           exits.stream().filter(exit -> fits(exit, at)).forEach(exit -> next.add(exit.id()));
         }
       }
     }
     return past.values();
+  }
+
+  /** A read that a header has linked is none. */
+  private static boolean isEntrance(Entry entry) {
+    return (markOf(entry) == Mark.READ || markOf(entry) == Mark.READ_UNTRACED)
+        && entry.cause() == 0;
   }
 
   private boolean fits(Entry exit, Entry entrance) {

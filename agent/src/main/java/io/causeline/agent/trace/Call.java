@@ -49,8 +49,8 @@ public final class Call {
   /** A time before the client's request left, or after the server's came. 0 if it is unknown. */
   private final long requestClock;
 
-  /** The client's first exit, which causes every part of the response. */
-  private @Nullable Slot request;
+  /** What causes every part of the response: the client's first exit, or a linked redirect. */
+  private volatile @Nullable Slot request;
 
   /** The exit of the latest request's headers, until its response has come. */
   private volatile @Nullable Slot unanswered;
@@ -94,6 +94,12 @@ public final class Call {
   /** Records a redirected or repeated request. */
   public void makeAgain() {
     unanswered = recordExit();
+    Completion redirect = link;
+    if (redirect != null) {
+      Slot cause = new Slot();
+      cause.causelineCarry(redirect.record, redirect.tick, null);
+      request = cause;
+    }
     stampedRequest = 0;
     heard = null;
     link = null;
@@ -212,11 +218,14 @@ public final class Call {
     Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0);
     boolean traced = frame.cell == null || frame.cell.role != Cell.Role.OPAQUE;
     Stamped stamp = heard;
-    if (stamp != null && link == null) {
+    boolean links = link == null;
+    if (stamp != null && links) {
       frame.open();
       Node.recorder().crossings().read(frame.context, read, traced, stamp.id(), stamp.bits());
       link = frame.pastSoFar();
-    } else if (stamp == null || !stamp.whole()) {
+    }
+    // A streamed body may arrive along with its headers. Only gRPC always tells of it by itself.
+    if (stamp == null || !(stamp.whole() || (links && protocol == Protocol.GRPC))) {
       Crossings.read(frame, read, traced);
     }
   }
