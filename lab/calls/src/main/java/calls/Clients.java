@@ -8,10 +8,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.http.javadsl.Http;
 import org.apache.pekko.http.javadsl.model.HttpRequest;
 import org.apache.pekko.stream.Materializer;
+import play.libs.ws.SourceBodyWritable;
+import play.libs.ws.StandaloneWSRequest;
+import play.libs.ws.StandaloneWSResponse;
 import play.libs.ws.ahc.StandaloneAhcWSClient;
 import play.shaded.ahc.org.asynchttpclient.DefaultAsyncHttpClient;
 
@@ -19,8 +23,12 @@ import play.shaded.ahc.org.asynchttpclient.DefaultAsyncHttpClient;
 final class Clients {
   private Clients() {}
 
-  /** A pair is a client's name and a server's, joined by a dash. */
-  static Endpoint of(String pair, ActorSystem system, int firstPort) {
+  /**
+   * A pair is a client's name and a server's, joined by a dash.
+   *
+   * @param uploaded what a client that uploads waits for, before it sends its body
+   */
+  static Endpoint of(String pair, ActorSystem system, int firstPort, Endpoint uploaded) {
     String[] names = pair.split("-");
     int port = firstPort + Servers.NAMES.indexOf(names[1]);
     String url = "http://" + Servers.HOST + ":" + port + "/";
@@ -28,7 +36,13 @@ final class Clients {
       case "pekko" -> pekko(system, url);
       case "jdk" -> jdk(HttpClient.Version.HTTP_1_1, url);
       case "http2" -> jdk(HttpClient.Version.HTTP_2, url);
-      case "play" -> play(system, url);
+      case "play" -> play(system, url, (request, key) -> request.get());
+      case "chunkedGet" -> pekko(system, url + "streamed/");
+      case "chunkedPost" ->
+          play(
+              system,
+              url,
+              (request, key) -> request.post(new SourceBodyWritable(uploaded.asBody(key))));
       case "grpc" -> grpc(port);
       default -> throw new IllegalArgumentException(pair);
     };
@@ -50,10 +64,14 @@ final class Clients {
     };
   }
 
-  private static Endpoint play(ActorSystem system, String url) {
+  private static Endpoint play(ActorSystem system, String url, PlayCall call) {
     var client =
         new StandaloneAhcWSClient(new DefaultAsyncHttpClient(), Materializer.matFromSystem(system));
-    return key -> client.url(url + key).get().thenApply(response -> response.getBody());
+    return key -> call.make(client.url(url + key), key).thenApply(response -> response.getBody());
+  }
+
+  private interface PlayCall {
+    CompletionStage<? extends StandaloneWSResponse> make(StandaloneWSRequest request, String key);
   }
 
   private static Endpoint grpc(int port) {

@@ -73,6 +73,6 @@ public final class Main {
   private Endpoint client(String pair) {
     return pair.equals("timer")
         ? key -> actors.after(10, key)
-        : Clients.of(pair, system, calledPort);
+        : Clients.of(pair, system, calledPort, this::capture);
   }
 }

@@ -87,6 +87,10 @@ final class Servers {
                     new BodyParser.Default(null, parts.httpConfiguration(), parts.playBodyParsers()))
                 .GET("/:key")
                 .routingAsync((request, key) -> endpoint.call((String) key).thenApply(Results::ok))
+                .GET("/streamed/:key")
+                .routingTo((request, key) -> Results.ok().chunked(endpoint.asBody((String) key)))
+                .POST("/:key")
+                .routingTo((request, key) -> Results.ok((String) key))
                 .build()
                 .asScala()
                 .routes());

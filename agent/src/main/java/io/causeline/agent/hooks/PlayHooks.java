@@ -4,6 +4,7 @@ import io.causeline.agent.trace.Call;
 import io.causeline.agent.trace.Call.Protocol;
 import io.causeline.agent.trace.Calls;
 import io.causeline.agent.trace.Calls.Running;
+import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Handling;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Library;
@@ -21,8 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class PlayHooks {
   private static final String CLIENT = "org.asynchttpclient.netty.";
   private static final String PLAYS_CLIENT = "play.shaded.ahc." + CLIENT;
+  private static final String UPLOAD = "request.body.NettyReactiveStreamsBody$SubscriberAdapter";
+  private static final String STREAMS = "org.playframework.netty.";
+  private static final String OLD_STREAMS = "com.typesafe.netty.";
 
   private PlayHooks() {}
+
+  /** Other streams of the same classes carry new connections, or a WebSocket's frames. */
+  private static boolean isBody(Object stream) {
+    return stream.getClass().getName().contains(".HttpStreamsHandler$");
+  }
 
   private static String hostOf(Object request) {
     return (String) Reflect.call(request, "getUri", "getHost");
@@ -42,6 +51,41 @@ public final class PlayHooks {
     @OnMethodEnter
     public static Handling enter(@Argument(1) Object request) {
       return new Handling(StampHeaders.takeFromNetty(request), true);
+    }
+  }
+
+  @Hook(
+      in = {STREAMS + "HandlerPublisher", OLD_STREAMS + "HandlerPublisher"},
+      method = {"publishMessage", "complete"},
+      library = Library.PLAY)
+  public static final class ReadRequestPart extends Leaves {
+    @OnMethodEnter
+    public static @Nullable Frame enter(@This Object stream) {
+      return isBody(stream) ? Call.serve(Protocol.HTTP, null).beginRead() : null;
+    }
+  }
+
+  @Hook(
+      in = {STREAMS + "HandlerSubscriber", OLD_STREAMS + "HandlerSubscriber"},
+      method = {"onNext", "onComplete", "onError"},
+      library = Library.PLAY)
+  public static final class WriteResponsePart {
+    @OnMethodEnter
+    public static void enter(@This Object stream) {
+      if (isBody(stream)) {
+        Call.serve(Protocol.HTTP, null).write();
+      }
+    }
+  }
+
+  @Hook(
+      in = {CLIENT + UPLOAD, PLAYS_CLIENT + UPLOAD},
+      method = {"onNext", "onComplete", "onError"},
+      library = Library.PLAY)
+  public static final class WriteRequestPart {
+    @OnMethodEnter
+    public static void enter() {
+      Call.madeSince(Protocol.HTTP, null, 0).write();
     }
   }
 
