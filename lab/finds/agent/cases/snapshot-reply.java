@@ -42,7 +42,7 @@ class Main {
         pekko.persistence.journal.plugin = pekko.persistence.journal.inmem
         pekko.persistence.snapshot-store.plugin = pekko.persistence.snapshot-store.local
         pekko.persistence.snapshot-store.local.dir = "%s"
-        """.formatted(System.getProperty("work")));
+        """.formatted(Main.class.getProtectionDomain().getCodeSource().getLocation().getPath() + "snapshots"));
     for (String k : List.of("good-1", "good-2", "good-3", "broken-1", "broken-2")) {
       boolean broken = k.startsWith("broken");
       violatedIf(broken, "snapshot-saved", k);
