@@ -144,9 +144,16 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (Twist.HARMLESS.containsAll(twists)) {
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
-    if (Twist.areHarmlessButForStuckSteps(twists)
-        && claims.gaps().stream().noneMatch(this::mayConfuseThreads)) {
-      monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
+    if (Twist.areHarmlessButForStuckSteps(twists)) {
+      List<String> excused =
+          claims.gaps().stream()
+              .filter(this::mayConfuseThreads)
+              .flatMap(gap -> gap.suspects().stream())
+              .map(Report::id)
+              .toList();
+      monitors.ledger.suspectsLeft().stream()
+          .filter(id -> !excused.contains(id))
+          .forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()
