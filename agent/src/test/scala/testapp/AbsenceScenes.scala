@@ -33,6 +33,9 @@ final class AbsenceScenes(shared: Shared) {
     play("letterToAdapter") { val (adapter, last) = endedAdapter(); lostAfter(last)(adapter ! _) }
     play("letterToPool")(letterToRelay(RoundRobinPool(1).props(brief)))
     play("letterInBackoff")(letterToRelay(backoff))
+    play("letterByHand")(letterByHand())
+    play("saysTerminated")(saysTerminated())
+    play("childrenListedElsewhere")(childrenListedElsewhere())
     play("wildcard")(wildcard())
     play("earlierNamesake")(earlierNamesake())
     play("systemAsked")(systemAsked())
@@ -158,6 +161,43 @@ final class AbsenceScenes(shared: Shared) {
 
   /** What a listener does about a dead letter is caused by its send, and comes after the end. */
   private def lostAfter(last: Note)(send: Note => Unit): Unit = {
+    val (letter, heard) = lose(send)
+    Claims.causes(letter, heard)
+    Claims.precedes(last, heard)
+  }
+
+  /** The application names a recipient that it never tried. */
+  private def letterByHand(): Unit = {
+    val (actor, last) = ended()
+    val discarder = step(system.actorOf(Props(new Actor with org.apache.pekko.actor.Stash {
+      def receive: Receive = { case letter => system.deadLetters ! DeadLetter(letter, sink, actor) }
+    })))
+    Claims.notBefore(last, lose(discarder ! _)._2)
+  }
+
+  private def saysTerminated(): Unit = {
+    // Java can call it, and Scala cannot.
+    def after(it: => ActorRef) = step { assert(classOf[ActorRef].getMethod("isTerminated").invoke(it) == true); mark() }
+    val ((actor, last), (adapter, ownersLast)) = (ended(), endedAdapter())
+    awaitEnd(actor)
+    Claims.precedes(last, after(actor))
+    Claims.precedes(last, after(readFromText(actor)))
+    Claims.precedes(ownersLast, after(adapter))
+  }
+
+  private def childrenListedElsewhere(): Unit = {
+    val made = new LinkedBlockingQueue[(ActorContext, ActorRef)]
+    step(system.actorOf(Props(new Actor {
+      made.add(context -> context.actorOf(brief))
+      def receive: Receive = Actor.ignoringBehavior
+    })))
+    val (context, child) = take(made)
+    awaitEnd(child)
+    Claims.precedes(take(lastWords), step { assert(context.children.isEmpty); mark() })
+  }
+
+  /** A letter, and what a listener did on hearing that it is dead. */
+  private def lose(send: Note => Unit): (Note, Note) = {
     val (letter, marks) = (Note.root("lost"), new LinkedBlockingQueue[Note])
     val listener = step(system.actorOf(Props(new Actor {
       def receive: Receive = { case DeadLetter(`letter`, _, _) => marks.add(mark()); case _ => }
@@ -166,8 +206,7 @@ final class AbsenceScenes(shared: Shared) {
     step(send(letter))
     val heard = take(marks)
     system.eventStream.unsubscribe(listener)
-    Claims.causes(letter, heard)
-    Claims.precedes(last, heard)
+    (letter, heard)
   }
 
   private def letterToRelay(props: Props): Unit = {

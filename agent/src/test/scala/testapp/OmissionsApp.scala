@@ -29,6 +29,10 @@ object OmissionsApp {
     system.eventStream.subscribe(trimmer, classOf[DeadLetter])
     system.deadLetters ! org.apache.pekko.actor.Kill
     trimmer ! StatusReply.success("ignored")
+    trimmer ! StatusReply.error("ignored")
+    trimmer ! org.apache.pekko.routing.Broadcast("ignored")
+    trimmer ! org.apache.pekko.actor.typed.pubsub.Topic.Publish("ignored")
+    system.eventStream.publish(org.apache.pekko.event.Logging.Error("test", getClass, "ignored"))
     trimmer ! Status.Success("trim")
     await()
   }

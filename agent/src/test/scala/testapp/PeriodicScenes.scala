@@ -48,6 +48,7 @@ final class PeriodicScenes(shared: Shared) {
       play(s"periodicOn$name")(runsInOrder(task => step(way(task))))
       play(s"periodicRootOn$name")(runsInOrder(task => withNoPast(way(task))))
     }
+    play("periodicRootRunsAtOnce")(runsAtOnce())
     play("periodicAndIdle")(idleRunsLeaveNoRecord())
   }
 
@@ -63,6 +64,14 @@ final class PeriodicScenes(shared: Shared) {
     cancel()
     Claims.precedes(reply, later)
     Claims.precedes(later, inItsTask)
+  }
+
+  /** The first run takes place inside the call that schedules the task. */
+  private def runsAtOnce(): Unit = {
+    val marks = new LinkedBlockingQueue[Note]
+    val task = withNoPast(system.scheduler.scheduleWithFixedDelay(Duration.Zero, 10.millis)(() => marks.add(mark()))(ExecutionContext.parasitic))
+    Claims.precedes(take(marks), take(marks))
+    task.cancel()
   }
 
   private def idleRunsLeaveNoRecord(): Unit = {

@@ -28,6 +28,16 @@ class OmissionsIT {
           "DEAD_LETTER Kill",
           "SEND Status.Success",
           "RECEIVE Status.Success",
+          "SEND StatusReply.Success",
+          "RECEIVE StatusReply.Success",
+          "UNHANDLED StatusReply.Success",
+          "SEND ErrorMessage",
+          "SEND Topic.Publish",
+          "SEND WrappedMessage",
+          "SEND RouterEnvelope",
+          "SEND Logging.Error",
+          "SEND LogEvent",
+          "SEND UnhandledMessage",
           "PERSIST Tagged");
 
   private static final List<String> RECORDED =

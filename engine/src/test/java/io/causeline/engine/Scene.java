@@ -27,6 +27,7 @@ import io.causeline.rules.RuleSet;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
@@ -388,6 +389,10 @@ final class Scene {
 
     void declaresLoss(String reason) {
       agent.recorder().loss(reason);
+    }
+
+    void omitsReceiveOf(Class<?> type) {
+      agent.recorder().omit(context, null, EventKind.RECEIVE, type);
     }
 
     void canPersist() {

@@ -36,9 +36,17 @@ final class UnrecordedEvents {
     if (why == null) {
       return role.bare;
     }
+    // Every marker of the framework's is in that group, though applications' messages have them.
+    List<String> names =
+        why == Unrecorded.FRAMEWORKS_LETTER
+            ? List.of(type.getName())
+            : Supertypes.of(type).stream()
+                .filter(ancestor -> why.has(Supertypes.namesOf(ancestor)))
+                .map(Class::getName)
+                .toList();
     List<String> types =
         role.captures(event, null, role.kindOpen).stream()
-            .filter(capture -> names(capture, type, ancestry))
+            .filter(capture -> names(capture, type, names))
             .map(capture -> Shape.unrecorded(String.valueOf(capture.type())))
             .distinct()
             .toList();
@@ -49,15 +57,15 @@ final class UnrecordedEvents {
   }
 
   /** A wide name such as {@code Object} means only what is recorded. */
-  private boolean names(CapturePlan.Capture capture, Class<?> type, List<String> ancestry) {
+  private boolean names(CapturePlan.Capture capture, Class<?> type, List<String> names) {
     String written = capture.type();
     // A typed actor's signal of that name is recorded as the classic message.
     return written != null
         && !written.equals("Terminated")
-        && ancestry.stream()
-            .filter(name -> name.equals(type.getName()) || name.endsWith("Signal"))
-            .anyMatch(name -> TypeNames.matches(written, name))
-        && capture.fields().stream().noneMatch(path -> new FieldPath(type, path).isAbsent())
+        && names.stream().anyMatch(name -> TypeNames.matches(written, name))
+        // A simple name with other fields means another service's class.
+        && (written.contains(".")
+            || capture.fields().stream().noneMatch(path -> new FieldPath(type, path).isAbsent()))
         && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
   }
 }

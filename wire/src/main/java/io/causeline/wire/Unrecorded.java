@@ -24,6 +24,7 @@ public enum Unrecorded {
       Set.of(SEND, RECEIVE, UNHANDLED, DEAD_LETTER),
       "actor.WrappedMessage",
       "!actor.AllDeadLetters",
+      "routing.RouterEnvelope",
       "pattern.StatusReply",
       "pattern.StatusReply$Success$",
       "actor.Status$Success",

@@ -41,7 +41,12 @@ public final class AbsenceHooks {
   }
 
   @Hook(
-      in = {"actor.LocalActorRef", "actor.RepointableActorRef"},
+      in = {
+        "actor.LocalActorRef",
+        "actor.RepointableActorRef",
+        "actor.EmptyLocalActorRef",
+        "actor.FunctionRef"
+      },
       method = "isTerminated")
   public static final class FindStopped {
     @OnMethodExit

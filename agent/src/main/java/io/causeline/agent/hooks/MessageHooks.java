@@ -10,6 +10,7 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Misses;
 import io.causeline.agent.trace.Notes;
+import io.causeline.agent.trace.Omissions;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.weave.Advice.Argument;
@@ -177,8 +178,9 @@ public final class MessageHooks {
   @Hook(in = "actor.UnhandledMessage", method = Hook.CONSTRUCTOR)
   public static final class Unhandled {
     @OnMethodExit
-    public static void exit(@Argument(0) @Nullable Object message) {
+    public static void exit(@This Object notice, @Argument(0) @Nullable Object message) {
       Notes.unhandled(message);
+      Omissions.published(notice);
     }
   }
 

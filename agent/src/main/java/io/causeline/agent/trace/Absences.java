@@ -60,6 +60,10 @@ public final class Absences {
         && cell.ending != null
         && isApplicationsLook()) {
       frame.absences().listedChildren = true;
+    } else if (frame.isRecorded()
+        && (frame.mode != Frame.Mode.ACTOR || cell != actorCell.causelineHeld())) {
+      // Only the actor itself may touch its list of ends.
+      look(frame, Graves.findAll(Address.codeOf(Reflect.call(actorCell, "self", "path")), "*"));
     }
   }
 

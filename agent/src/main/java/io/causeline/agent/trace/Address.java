@@ -35,9 +35,17 @@ record Address(long parent, String name, int uid) {
   /** Each actor system has its own root, though several may have one name. */
   static long codeOf(Object path) {
     long code = 0;
+    int stepsUp = 0;
     Object at = path;
     for (Object above; (above = Reflect.call(at, "parent")) != at; at = above) {
-      code = Keys.combine(code, Keys.code(Reflect.call(at, "name")));
+      Object name = Reflect.call(at, "name");
+      if (name.equals("..")) {
+        stepsUp++;
+      } else if (stepsUp > 0) {
+        stepsUp--;
+      } else {
+        code = Keys.combine(code, Keys.code(name));
+      }
     }
     return Keys.combine(code, System.identityHashCode(at));
   }

@@ -39,7 +39,12 @@ public final class DeadLetters {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
         frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
       }
-      record(frame, payload, recipient == null ? null : Misses.of(sending, lost, recipient));
+      // A notice that the application has made names a recipient that nobody tried.
+      Gone missed =
+          recipient == null || (notice && sending.isRecorded())
+              ? null
+              : Misses.of(sending, lost, recipient);
+      record(frame, payload, missed);
     } else if (recipient != null
         && REQUESTS.contains(Framework.nameOf(Messages.unwrap(lost).getClass()))) {
       Gone gone = Misses.of(sending, lost, recipient);

@@ -278,6 +278,7 @@ public final class Frame extends Slot {
     if (kind == Kind.APPLICATION) {
       send(message, true, false, out);
     } else if (kind == Kind.LOG) {
+      Omissions.published(message);
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && message instanceof Carrier signal) {
       Stamps.copy(signal, out);

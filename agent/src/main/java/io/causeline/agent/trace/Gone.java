@@ -52,6 +52,15 @@ sealed interface Gone {
     }
   }
 
+  /** An actor that a look-up sought, and the ancestor at which it failed. */
+  record Both(Gone first, Gone second) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      first.record(context, byRelay);
+      second.record(context, byRelay);
+    }
+  }
+
   /** Null unless this is a local reference whose actor has ended, and had a past. */
   static @Nullable Gone of(Object reference) {
     // A reference with no cell, such as a message adapter, is stamped itself when it ends.

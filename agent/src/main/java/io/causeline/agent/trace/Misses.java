@@ -37,9 +37,15 @@ public final class Misses {
         && Messages.kindOf(message) == Messages.Kind.SELECTION
         && Gone.isEmpty(recipient)) {
       Object parent = Reflect.call(step.parent, "path");
-      return step.name != null
-          ? Graves.find(Address.ofChild(parent, step.name))
-          : Graves.findAll(Address.codeOf(parent), firstWildcard(message));
+      if (step.name == null) {
+        return Graves.findAll(Address.codeOf(parent), firstWildcard(message));
+      }
+      // If an ancestor is gone, so is the actor that was sought.
+      Address failed = Address.ofChild(parent, step.name);
+      Address sought = Address.of(Reflect.call(recipient, "path"));
+      Gone first = Graves.find(failed);
+      Gone below = first == null || sought.key() == failed.key() ? null : Graves.find(sought);
+      return first == null || below == null ? first : new Gone.Both(first, below);
     }
     return Framework.isA(recipient.getClass(), "actor.DeadLetterActorRef")
         ? behindRelay(sending)

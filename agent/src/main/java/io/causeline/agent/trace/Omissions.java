@@ -1,13 +1,25 @@
 package io.causeline.agent.trace;
 
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.Privileged;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Unrecorded;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the recorder each event that may be {@link Unrecorded}, in case a rule names it. */
 public final class Omissions {
+  /** Wrappers that programs spell by another class's name. */
+  private static final Map<String, String> SPELLINGS =
+      Map.of(
+          "pattern.StatusReply", "pattern.StatusReply$Success$",
+          "actor.typed.internal.pubsub.TopicImpl$Publish", "actor.typed.pubsub.Topic$Publish$");
+
+  private static final ClassFacts<Optional<Class<?>>> SPELLED =
+      ClassFacts.from(Omissions::spelling);
+
   private Omissions() {}
 
   /** Notes an event of the frame's actor, for the message and each wrapper around its content. */
@@ -18,6 +30,44 @@ public final class Omissions {
         return;
       }
       Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+      Class<?> spelled = SPELLED.get(layer.getClass()).orElse(null);
+      if (spelled != null) {
+        Object content = Messages.contentOf(layer);
+        Class<?> type =
+            content != null && Messages.isFailure(content)
+                ? Reflect.call(content, "exception").getClass()
+                : spelled;
+        Node.recorder().omit(frame.context, frame.owner(), event, type);
+      }
+    }
+  }
+
+  private static Optional<Class<?>> spelling(Class<?> type) {
+    String name = Framework.nameOf(type);
+    String other = SPELLINGS.get(name);
+    if (other == null) {
+      return Optional.empty();
+    }
+    return Privileged.get(
+        () -> {
+          try {
+            return Optional.of(
+                Class.forName(type.getName().replace(name, other), false, type.getClassLoader()));
+          } catch (ClassNotFoundException notInThisVersion) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  /**
+   * Notes what the framework publishes for the running code: a log line, or that it has left a
+   * message unhandled.
+   */
+  @DontInline
+  public static void published(Object notice) {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded()) {
+      note(frame, EventKind.SEND, notice);
     }
   }
 

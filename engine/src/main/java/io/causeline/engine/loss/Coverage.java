@@ -13,6 +13,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Shape;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
@@ -83,11 +84,13 @@ public final class Coverage {
         span[1] = Math.max(span[1], to);
       }
       case PLAN_USED -> notePlanUsed(remark);
-      case UNREADABLE_KEY -> {
+      case UNREADABLE_KEY, UNRECORDED -> {
         long skew = clocks.skewSince(from);
+        String slot = remark.subject();
+        String name = remark.kind() == Remark.Kind.UNRECORDED ? Shape.unrecorded(slot) : slot;
         known
             .unreadableBySlot
-            .computeIfAbsent(remark.subject(), unused -> new UnreadableKeys())
+            .computeIfAbsent(name, unused -> new UnreadableKeys())
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
@@ -389,13 +392,19 @@ public final class Coverage {
     return from <= blindThrough(version);
   }
 
+  /** Whether an event of the slot happened that is never recorded, and so is in nobody's past. */
+  public boolean wentUnrecorded(Slot slot, long from, long to) {
+    UnreadableKeys times = known.unreadableBySlot.get(Shape.unrecorded(slot.name));
+    return times != null && times.mayMatch(from, to, () -> null);
+  }
+
   /** Why an event that was recorded may not be under its key, or null. */
   public @Nullable Doubt unreadOrDropped(
       Slot slot, long from, long to, Supplier<@Nullable List<@Nullable Object>> key) {
     UnreadableKeys unreadable =
         known.unreadableBySlot.isEmpty() ? null : known.unreadableBySlot.get(slot.name);
     if (unreadable != null && unreadable.mayMatch(from, to, key)) {
-      return Doubt.UNREADABLE;
+      return wentUnrecorded(slot, from, to) ? Doubt.UNRECORDED : Doubt.UNREADABLE;
     }
     boolean dropped =
         known.skipped.overlaps(from, to)

@@ -29,7 +29,9 @@ public enum Doubt {
   UNDECIDED(
       "the verdict rests on a handler or a set-up that is still running, or on a write that is not yet confirmed"),
   NO_OUTCOME("the verdict rests on a handler or a set-up whose end was not recorded"),
-  CROSSING("an order may pass through a call, a topic or a journal, by a way that cannot be told");
+  CROSSING("an order may pass through a call, a topic or a journal, by a way that cannot be told"),
+  UNRECORDED(
+      "the rule names an event that is never recorded; `causeline status` says what to write instead");
 
   public final String text;
 

@@ -32,7 +32,7 @@ public final class Route {
   private final RecordType type;
 
   /** Whether the records only say that such an event happened, in no order and under no key. */
-  private final boolean unrecorded;
+  public final boolean unrecorded;
 
   /** For each term: its place among a record's values, of which the actor's id is the first. */
   private final int[] places;

@@ -88,7 +88,9 @@ public record Remark(
      */
     WRITES_OPENED,
     /** The open writes with these keys have one. The number is a journal's longest delay. */
-    WRITES_SETTLED
+    WRITES_SETTLED,
+    /** The subject's slot names events that are never recorded, and some happened. */
+    UNRECORDED
   }
 
   /** One that tells of no missing or lost records. */

@@ -88,6 +88,9 @@ final class Events {
               records.clock(position),
               route.slot.id != unreadableSlot);
           unreadableSlot = route.slot.id;
+          if (route.unrecorded) {
+            remarks.widen(Remark.Kind.UNRECORDED, route.slot.name, "", 0, records.clock(position));
+          }
         }
       }
     }
