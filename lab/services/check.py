@@ -75,6 +75,7 @@ def seconds(time: str | None) -> float:
 def covers(gap: Json, verdict: Verdict) -> bool:
     return (
         verdict.rule in gap["rules"]
+        and not gap.get("beforeJoining")
         and (not gap.get("keys") or any(str(key["s"]) == verdict.shipment for key in gap["keys"]))
         and seconds(gap["from"]) - SLACK <= verdict.time <= seconds(gap["to"]) + SLACK
     )

@@ -110,6 +110,8 @@ def wait_until_checked(cluster):
 
 def covers(gap, rule, key):
     """Ignores time, so a gap that names no keys excuses every miss of its rules."""
+    if gap.get("beforeJoining"):
+        return False
     keys = gap.get("keys")
     return rule in (gap.get("rules") or [rule]) and (
         not keys or any(named.get("k", key) == key for named in keys)

@@ -83,6 +83,7 @@ with Rig() as rig:
         if not any(
             seconds(gap["from"]) <= at and (not gap.get("to") or at <= seconds(gap["to"]))
             for gap in gaps
+            if not gap.get("beforeJoining")
         )
     ]
     say("the monitors are", [monitor["state"] for monitor in rig.status()["monitors"]])

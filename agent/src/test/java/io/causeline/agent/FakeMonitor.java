@@ -80,6 +80,7 @@ final class FakeMonitor implements AutoCloseable {
     for (Thread reader : readers) {
       reader.join();
     }
+    nodes.values().forEach(node -> Settled.requireOutcomes(node.transcript()));
     return recordsSoFar();
   }
 

@@ -1,8 +1,12 @@
 package io.causeline.agent;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.Transcript;
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.HashSet;
@@ -21,7 +25,9 @@ final class Settled {
     Set<Long> unconfirmed = new HashSet<>();
     for (Entry entry : shipped) {
       if (entry.kind() == RecordKind.WITHDRAWN) {
-        requireNonNull(byId.remove(entry.cause()));
+        if (requireNonNull(byId.remove(entry.cause())).kind() != RecordKind.TENTATIVE) {
+          throw new AssertionError("this withdraws a record that was sure: " + entry);
+        }
       } else if (entry.kind() == RecordKind.CONFIRMED) {
         unconfirmed.remove(entry.cause());
         byId.put(entry.cause(), confirm(requireNonNull(byId.get(entry.cause())), entry.role()));
@@ -37,8 +43,20 @@ final class Settled {
     return byId;
   }
 
+  /** It fails if a node has exited cleanly, with no loss, and left a record undecided. */
+  static void requireOutcomes(Transcript node) {
+    if (node.headers().stream().anyMatch(BatchHeader::last)
+        && node.notices().stream().noneMatch(Notice.Loss.class::isInstance)) {
+      assertThat(of(node.entries()).values()).filteredOn(Settled::isUndecided).isEmpty();
+    }
+  }
+
+  private static boolean isUndecided(Entry entry) {
+    return entry.kind() == RecordKind.TENTATIVE || entry.role().provisional();
+  }
+
   private static Entry confirm(Entry open, Role outcome) {
-    if (open.kind() != RecordKind.TENTATIVE && !open.role().provisional()) {
+    if (!isUndecided(open)) {
       throw new AssertionError("this was decided before its outcome: " + open);
     }
     return new Entry(
