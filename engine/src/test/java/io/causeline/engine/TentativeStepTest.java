@@ -12,6 +12,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -20,6 +21,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -27,6 +29,8 @@ import io.causeline.wire.Stamp;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,6 +117,31 @@ class TentativeStepTest {
         .matches(Report::complete);
     assertThat(run.scene.reports().get(0).events())
         .anyMatch(event -> event.id().equals("1-" + Stamp.seq(run.undecided)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "1, true", "1, false", "2, true", "2, false"})
+  void aSuspectThatNoCheckpointHasIsClearedWhenItsStepIsWithdrawn(int rule, boolean readsFirst)
+      throws RuleException {
+    Run run = new Run(rulesThatRestOnTheStep().get(rule)).beginsSlowStep();
+    Scene scene = run.scene;
+    scene.pass(ofSeconds(3));
+    scene.checkpoint(true);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.suspects()).hasSize(1);
+    var stored = new SuspectedTriggers(List.of(scene.suspects().get(0).trigger()));
+    IntConsumer read = partition -> scene.engine.noteSuspects(partition, stored);
+
+    scene.renewKeyOwners();
+    IntStream.range(0, Keys.PARTITIONS).forEach(readsFirst ? read : scene.engine::awaitSuspects);
+    scene.delayMessages(ofMillis(300));
+    run.ends(WITHDRAWN);
+    scene.pass(ofSeconds(10));
+    IntStream.range(0, Keys.PARTITIONS).forEach(read);
+    scene.pass(ofSeconds(1));
+
+    assertThat(scene.suspects()).isEmpty();
+    assertThat(scene.reports()).isEmpty();
   }
 
   @Test

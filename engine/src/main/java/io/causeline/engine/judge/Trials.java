@@ -88,7 +88,7 @@ final class Trials {
   }
 
   /** The ways in which the event alone may match the trigger's selector under the key at hand. */
-  private List<@Nullable Object[]> own(Check check, int cell) {
+  List<@Nullable Object[]> own(Check check, int cell) {
     List<@Nullable Object[]> ways = new ArrayList<>(1);
     @Nullable Object[] values = key.values(cell);
     for (Route route : key.plan.routes(key.type(cell))) {

@@ -7,6 +7,7 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.Notes;
@@ -245,7 +246,7 @@ final class TriggerLifecycle {
           ? growsUntil
           : DONE;
     } else if (ruling.verdict == Ruling.Verdict.HELD) {
-      clearSuspect(trial);
+      clearSuspect(trial, Row.NO_CELL);
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT
         && doubt != null
         && !outcomes.putsOff(doubt)) {
@@ -320,13 +321,38 @@ final class TriggerLifecycle {
     }
   }
 
-  private void clearSuspect(Trial trial) {
+  /**
+   * For a use that proves to be no event. A replay can reach the outcome before it shows a suspect
+   * again, and then no note has that suspect's id.
+   */
+  void clearEarlierOwnersSuspects(int use) {
+    Slot slot = key.slot(use);
+    Check check = slot.check;
+    int cell = row.cellOf(use);
+    if (check == null) {
+      return;
+    }
+    if (check.relation == Relation.CONCURRENT_WITH) {
+      for (int other = 0; other < row.useCount; other++) {
+        if (slot == check.trigger && key.isOf(other, check.target)) {
+          clearSuspect(new Trial(row, check, use, Trial.NO_VALUES, List.of()), row.cellOf(other));
+        } else if (slot == check.target && key.isOf(other, check.trigger)) {
+          clearSuspect(new Trial(row, check, other, Trial.NO_VALUES, List.of()), cell);
+        }
+      }
+    } else if (slot == check.trigger && !check.hasEarlierVariables && !row.useIs(use, Use.UNSURE)) {
+      for (@Nullable Object[] values : trials.own(check, cell)) {
+        clearSuspect(new Trial(row, check, use, values, List.of()), Row.NO_CELL);
+      }
+    }
+  }
+
+  private void clearSuspect(Trial trial, int partner) {
     ShownSuspects suspects = key.scope.suspects;
     if (suspects.remove(suspectCode(trial), trial.record)) {
-      key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), Row.NO_CELL));
-    } else if (suspects.isUnread(key.moment.previousFrontier()) && !trial.check.clause.negated()) {
-      String id = evidence.reportId(trials.withValues(trial), Row.NO_CELL);
-      suspects.heldWhileUnread(trial.record, id);
+      key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), partner));
+    } else if (suspects.isUnread(key.moment.previousFrontier())) {
+      suspects.heldWhileUnread(trial.record, evidence.reportId(trials.withValues(trial), partner));
     }
   }
 

@@ -141,6 +141,7 @@ public final class Visit {
     if (check != null) {
       lifecycle.outcomes.clearSuspects(check, use);
     }
+    lifecycle.clearEarlierOwnersSuspects(use);
   }
 
   private void keepAll() {
