@@ -11,6 +11,8 @@ final class Call {
   /** When the monitor last said something, or the call began. */
   long heardAt;
 
+  final String monitor;
+
   private final Dialer dialer;
   private final Uplink owner;
   private final Future<Dialer.Target> lookUp;
@@ -19,6 +21,7 @@ final class Call {
   Call(Dialer dialer, Uplink owner, String monitor, long now) {
     this.dialer = dialer;
     this.owner = owner;
+    this.monitor = monitor;
     heardAt = now;
     lookUp = dialer.lookUp(monitor);
   }

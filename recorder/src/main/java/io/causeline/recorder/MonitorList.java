@@ -18,6 +18,7 @@ final class MonitorList {
   private final long seed;
   private List<String> order;
   private int at;
+  private int other;
 
   MonitorList(List<String> configured, long seed) {
     this.configured = configured;
@@ -92,8 +93,14 @@ final class MonitorList {
     return current().equals(home());
   }
 
-  void goHome() {
-    at = 0;
+  void goTo(String monitor) {
+    at = Math.max(0, order.indexOf(monitor));
+  }
+
+  /** Each in turn but the current one, unless that is the only one. */
+  String another() {
+    other = (other + 1) % order.size();
+    return other == at && order.size() > 1 ? another() : order.get(other);
   }
 
   private List<String> shuffled(List<String> monitors) {

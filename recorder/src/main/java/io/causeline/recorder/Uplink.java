@@ -72,6 +72,7 @@ final class Uplink {
   private final MonitorList monitors;
   private final Pings pings;
   private final Homecoming homecoming = new Homecoming();
+  private final SideCall otherCall = new SideCall(SILENCE_MAX);
 
   private @Nullable Call call;
   private boolean readable;
@@ -95,6 +96,8 @@ final class Uplink {
   private long retryAt = System.nanoTime();
   private long progressAt;
   private long readAt = retryAt;
+  private boolean callsOthers;
+  private long otherCallAt = retryAt;
 
   Uplink(Source source, Batches spool, Dialer dialer, List<String> configured) {
     this.source = source;
@@ -131,6 +134,7 @@ final class Uplink {
   /** Ignores the socket until the next {@link #work}. */
   void mute() {
     homecoming.cancel();
+    otherCall.cancel();
     if (call != null) {
       call.mute();
     }
@@ -151,6 +155,7 @@ final class Uplink {
         checkHealth(call, now);
         considerHome(now);
       }
+      callOthers(now);
     } catch (IOException | IllegalArgumentException | WireException e) {
       Frame.Goodbye goodbye = source.goodbye();
       if (saidGoodbye && goodbye != null && e instanceof EOFException) {
@@ -327,11 +332,32 @@ final class Uplink {
       homecoming.atHome();
       return;
     }
-    Homecoming.Arrival arrival =
-        homecoming.work(now, () -> new Call(dialer, this, monitors.home(), now), this::hello);
+    moveTo(
+        homecoming.work(now, () -> new Call(dialer, this, monitors.home(), now), this::hello), now);
+  }
+
+  /**
+   * An outage's gap ends 3 s after it. So a JVM that has not joined goes on calling the other
+   * monitors, however long it waits for one. See journal/outage-gaps.md.
+   */
+  private void callOthers(long now) throws IOException {
+    callsOthers |= call != null && now - call.heardAt > SILENCE_MAX;
+    callsOthers &= source.identity().node() == 0 && monitors.size() > 1;
+    if (!callsOthers) {
+      otherCall.cancel();
+      return;
+    }
+    if (!otherCall.isOpen() && now - otherCallAt >= 0) {
+      otherCallAt = now + ROUND_PAUSE;
+      otherCall.begin(new Call(dialer, this, monitors.another(), now));
+    }
+    moveTo(otherCall.work(now, this::hello), now);
+  }
+
+  private void moveTo(SideCall.@Nullable Arrival arrival, long now) throws IOException {
     if (arrival != null) {
       disconnect();
-      monitors.goHome();
+      monitors.goTo(arrival.call().monitor);
       call = arrival.call();
       for (Frame frame : arrival.frames()) {
         handle(call, frame, now);
@@ -341,7 +367,7 @@ final class Uplink {
   }
 
   private void failOver(long now, Exception cause) {
-    disconnect();
+    hangUp();
     if (finished) {
       return;
     }
@@ -372,6 +398,11 @@ final class Uplink {
   }
 
   void disconnect() {
+    otherCall.cancel();
+    hangUp();
+  }
+
+  private void hangUp() {
     homecoming.cancel();
     if (call != null) {
       call.hangUp();

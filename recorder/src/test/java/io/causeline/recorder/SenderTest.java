@@ -103,6 +103,24 @@ class SenderTest {
     assertComplete(1, 1000);
   }
 
+  /** An outage's gap ends 3 s after it, which is less than an agent has learnt to wait by then. */
+  @Test
+  void joinsAfterAnOutageWithoutWaitingOutAMonitorThatIsStillMute() throws IOException {
+    monitors.forEach(monitor -> monitor.fault = Fault.STARTING);
+    MockMonitor mute = monitors.get(0);
+    Recorder recorder = sender.open(config());
+    Await.until("its patience has grown", () -> mute.hellos.get() >= 4);
+    mute.fault = Fault.PAUSED;
+    int calls = mute.calls();
+    Await.until("it calls the mute one", () -> mute.calls() > calls);
+
+    monitors.get(1).fault = Fault.NONE;
+
+    assertThat(recorder.awaitPlan(Duration.ofSeconds(3))).isTrue();
+    steps(recorder, 100);
+    awaitSteps(1, 100);
+  }
+
   @Test
   void sendsAgainWhatAMonitorAsksFor() throws IOException {
     Recorder recorder = started(config());
