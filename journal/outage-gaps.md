@@ -37,6 +37,10 @@ Outages of over 10 s are narrowed in the same way. Entries of formats 3 to 5 sti
 
 - The first version gave a gap at a new cluster's first start, in 3 of 60 seeds of the simulation: the rules were stored 1.5 to 2 s before any monitor took agents. The time before the first one does is now no outage.
 - The verifier, the audit and the finds' checkers took a gap with no `nodes` to cover every node, so the new gap would have excused real misses. They now leave out the nodes that had joined.
+- "An agent finds a monitor within 3 s of the outage's end" was wrong (container-4). Its patience grows with each failed round, to 6 s for each monitor that is mute. With two of five still frozen,
+  3 of 4 JVMs joined 0.8 to 2.3 s after the gap's end, and a kill in between would have left no trace. A gap of 13 s would cover that, but would widen the gaps of all concurrency rules. Less patience
+  would keep an agent on a loaded machine from ever joining. So a JVM that has not joined now also calls the other monitors in turn, for 1.2 s each (`SideCall`). All 4 then joined at least 1.3 s before the gap's end.
+  A node that has joined does not, since its silence is a gap anyway, and an overloaded cluster would get more calls.
 
 ## Tests
 

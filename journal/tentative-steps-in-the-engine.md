@@ -43,6 +43,8 @@ And if a silent node adds its 5 s, it is the leader's wide gap that keeps the 10
   with alternatives it had not been judged as real, and in a hot key its walk could not be made again once the slices had expired. A suspect that rests only on its trigger now needs no second proof.
 - Two mutants seemed sure to be caught, and were not. Meeting on an actor through a tentative step (0 of 300 cases) needs a lost outcome, since a withdrawn step has left the reply by then.
   Taking one for a first receive (0 of 1,000) fails three cases of `TentativeStepTest` instead. The mutant that is kept, a search that takes a withdrawn step for handled, fails 28 of 300.
+- "A new owner shows a suspect again as it replays, and so learns its id." The key waits for that suspect's chain while the replay runs on to the outcome. After a real restart, 1 of 11 suspects of a `never` rule stayed
+  though its step was withdrawn. A dropped event now clears the suspects that the ledger has for its trigger. That leaves out a sequence whose earlier events bind variables, since their values need a search.
 
 ## Limits
 

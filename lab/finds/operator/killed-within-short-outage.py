@@ -27,6 +27,8 @@ with Rig() as rig:
             app.signal(signal.SIGKILL)
     time.sleep(15)
     rig.show_gaps()
+    if not CONTROL and rig.status()["nodes"]:
+        sys.exit(print("the JVM has reached a monitor, so the run shows nothing") or 2)
     result = rig.check(app)
 print(f"{result['silent']} of {result['violations']} violations have no report and no gap")
 sys.exit(1 if result["silent"] else 0 if result["violations"] else 2)
