@@ -66,7 +66,9 @@ class LateIT {
   void aStartAStepAndAReplyAreRecordedWhileTheirCodeStillRuns() {
     assertThat(underWay())
         .containsExactlyInAnyOrder("crane START", "truck TENTATIVE", "block", "reply");
-    assertThat(records.of(RecordKind.STEP)).map(Entry::actorId).containsOnlyOnce("blocked", "truck");
+    assertThat(records.of(RecordKind.STEP))
+        .map(Entry::actorId)
+        .containsOnlyOnce("blocked", "truck");
     assertThat(records.of(RecordKind.START)).map(Entry::actorId).containsOnlyOnce("crane");
   }
 
