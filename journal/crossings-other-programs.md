@@ -21,6 +21,7 @@ Asking each library whether its body has come was one way. Instead, any HTTP rea
 **The queue.** A read at every `value()` would also cover actors. But an actor that was sent the record would then be linked straight to the write,
 and `through` would skip the actors in between. So only a task reads that was set up before the record's first read, since its set-up cannot have brought the record.
 An actor or a stream that drains such a queue is still reported, with the assumption named.
+`lab/services/awkward own-queue` had 49 wrong verdicts of 60, silent misses among them, and now has none.
 
 ## Races with no report
 

@@ -1,7 +1,7 @@
 # Calls as exits and entrances (services-1)
 
 **Problem.** Order that passed through HTTP or gRPC was not seen: 40 false reports in 40 verdicts for each of the three libraries. Now there are 40 suspects, and all 40 races are still reports.
-`lab/calls/run libraries` tries 13 pairs of client and server, Play among them, since a call is a false report unless both of its ends are recorded.
+`lab/calls/run libraries` tries 14 pairs of client and server, Play among them, since a call is a false report unless both of its ends are recorded.
 
 ## Where to record
 

@@ -38,6 +38,7 @@ final class Clients {
       case "http2" -> jdk(HttpClient.Version.HTTP_2, url);
       case "play" -> play(system, url, (request, key) -> request.get());
       case "chunkedGet" -> pekko(system, url + "streamed/");
+      case "chunkedSized" -> pekko(system, url + "sized/");
       case "chunkedPost" ->
           play(
               system,

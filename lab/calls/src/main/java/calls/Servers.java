@@ -15,12 +15,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.http.javadsl.Http;
 import play.Mode;
 import play.core.server.NettyServer;
 import play.core.server.ServerConfig;
 import play.mvc.BodyParser;
+import play.mvc.Result;
 import play.mvc.Results;
 import play.routing.RoutingDsl;
 import scala.Option;
@@ -28,7 +30,7 @@ import scala.Option;
 /** Serves one endpoint with each library, on ports that follow one another. */
 final class Servers {
   static final String HOST = "127.0.0.1";
-  static final List<String> NAMES = List.of("pekko", "chunked", "play", "grpc");
+  static final List<String> NAMES = List.of("pekko", "chunked", "play", "grpc", "relay");
 
   private Servers() {}
 
@@ -37,6 +39,7 @@ final class Servers {
     chunked(port + 1, endpoint);
     play(port + 2, endpoint);
     grpc(port + 3, endpoint);
+    Relay.start(port + 4, port + 2);
   }
 
   static void pekko(ActorSystem system, int port, Endpoint endpoint) {
@@ -89,11 +92,19 @@ final class Servers {
                 .routingAsync((request, key) -> endpoint.call((String) key).thenApply(Results::ok))
                 .GET("/streamed/:key")
                 .routingTo((request, key) -> Results.ok().chunked(endpoint.asBody((String) key)))
+                .GET("/sized/:key")
+                .routingTo((request, key) -> sized(endpoint, (String) key))
                 .POST("/:key")
                 .routingTo((request, key) -> Results.ok((String) key))
                 .build()
                 .asScala()
                 .routes());
+  }
+
+  /** Each answer is its key, so the length is known before the body. */
+  private static Result sized(Endpoint endpoint, String key) {
+    var length = Optional.of((long) key.length());
+    return Results.ok().streamed(endpoint.asBody(key), length, Optional.empty());
   }
 
   private static void grpc(int port, Endpoint endpoint) throws IOException {

@@ -6,9 +6,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -47,11 +52,33 @@ final class PlainKafka {
   }
 
   void listen(Consumer<String> hear) {
+    Consumer<ConsumerRecord<String, String>> direct = record -> hear.accept(Truth.read(record));
+    var take = setup.has("own-queue") ? queued(direct) : direct;
     for (String broker : brokers()) {
       for (String group : setup.has("two-readers") ? List.of("docks", "more") : List.of("docks")) {
-        new Thread(() -> poll(broker, group, hear), "poller").start();
+        new Thread(() -> poll(broker, group, take), "poller").start();
       }
     }
+  }
+
+  /** Hands each record to a periodic task, by a queue that the agent does not see. */
+  private static <T> Consumer<T> queued(Consumer<T> take) {
+    var queue = new ConcurrentLinkedQueue<T>();
+    Runnable drain =
+        () -> {
+          while (!queue.isEmpty()) {
+            take.accept(queue.remove());
+          }
+        };
+    var timer = Executors.newScheduledThreadPool(1);
+    var started = new AtomicBoolean();
+    return record -> {
+      queue.add(record);
+      // The first record starts it, so that it has a past, as one that an actor starts has.
+      if (!started.getAndSet(true)) {
+        timer.scheduleWithFixedDelay(drain, 0, 50, TimeUnit.MILLISECONDS);
+      }
+    };
   }
 
   /** The record is always sent before the capture. Only its commit may wait. */
@@ -85,7 +112,7 @@ final class PlainKafka {
     return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
   }
 
-  private void poll(String broker, String group, Consumer<String> hear) {
+  private void poll(String broker, String group, Consumer<ConsumerRecord<String, String>> take) {
     Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", broker));
     settings.put("group.id", group + "-" + System.getProperty("group", setup.variant()));
     settings.put("auto.offset.reset", "earliest");
@@ -97,7 +124,7 @@ final class PlainKafka {
       consumer.subscribe(List.of(setup.variant()));
       while (true) {
         for (var record : consumer.poll(Duration.ofMillis(100))) {
-          hear.accept(Truth.read(record));
+          take.accept(record);
         }
       }
     }
