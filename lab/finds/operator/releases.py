@@ -10,7 +10,13 @@ import threading
 
 from rig import ROOT, until
 
-COMMITS = {"0.1.0": "b2c270c", "0.2.0": "f7636bf9", "0.3.0": "336f6892", "0.4.0": "99f3e5c2"}
+COMMITS = {
+    "0.1.0": "b2c270c",
+    "0.2.0": "f7636bf9",
+    "0.3.0": "336f6892",
+    "0.4.0": "99f3e5c2",
+    "0.5.0": "00d70a08",
+}
 
 
 def release(rig, name):
