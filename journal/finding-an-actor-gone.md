@@ -45,8 +45,22 @@ and `..` and a gone ancestor need no code of their own. An actor's stop is recor
 - A spawn first looked for a predecessor with the new actor's own uid, and found none. Two older scenes of `OrderIT` caught that.
 - A scene with `actorSelection("/user/wild-?")` failed, and passes with the same wildcard in an `ActorPath`. We take it that Pekko reads the text as a URI, in which `?` begins a query.
 
+## A second trial
+
+36 more ways were tried, with 346 verdicts, and again after 20,000 other ends. Actors that were still stopping, reused names and two systems of one name were right. Five ways were wrong.
+
+| Way | Cause | Now |
+|---|---|---|
+| `isTerminated` on a reference read from text | No hook, nor on a message adapter | Hooked (gone-8) |
+| `children`, outside the actor's own turn | Only the actor may touch its list of ends | It counts as the wildcard `*` (gone-8) |
+| A look-up that fails at an ancestor | It came after that ancestor alone, which `through` does not pass | It also finds the actor gone that it sought (gone-9) |
+| A `DeadLetter` that the application makes | It was put after the end of a recipient that nobody had tried | It finds nobody gone |
+| The rest of a typed stash, when its actor stops while unstashing | The letters are made before the actor's end | Open (gone-10) |
+
 ## What is left
 
+- gone-10. There is no stop yet for a `found-gone` link to start from, and an unknown past would put other keys under gaps in a healthy run. Neither was built.
+- A watch of a reference read from text has an unknown past once the agent has forgotten that end, which gives a gap.
 - An ask that times out orders nothing, even if its target had stopped, as with a remote one. The application cannot tell that from a slow actor.
 - A wildcard that finds some actors says nothing of those that have ended.
 - Of the framework's own messages, only a lost `Identify`, `PoisonPill` or `Kill` puts a listener after the end.

@@ -20,7 +20,14 @@ A live cluster was the hard part:
 | **A root of its own, which the engine takes for an event with an unreadable key** | Chosen. It touches that rule alone, and `status` gives the cause |
 
 A window in which no such event happened is still judged. That verdict is true whatever is not recorded.
-Only a class's own name counts there, and not `Object` or a marker trait. So does `Signal`.
+A class's own name counts there, and its supertypes in the same group, but not `Object` or a marker trait.
+
+**That first fix left wrong verdicts.**
+
+- `caused by` is decided by the trigger's causes when all are known, whatever is unreadable. But such an event is among nobody's causes: 10 false reports and 10 silent misses in 20. The monitors now keep its times apart, which also gives the gap a reason of its own.
+- `StatusReply.Success` and `Topic.Publish` are not the names of the classes that are sent. `ErrorMessage`, `RouterEnvelope`, log lines and `UnhandledMessage` were never shown to the recorder. `lab/finds/run public-2b` has the chief ones.
+
+A simple name with a field that the framework's class lacks is still taken for another service's class, and judged.
 
 **Found on the way.** The list says that `PoisonPill` and `Kill` have sends, but a thread that had sent nothing before left none. It does now.
 The check refused `receives DeadLetter`, which a listener does record.

@@ -17,6 +17,7 @@
 - We expected only missing orders. Three of the 14 pairs of scheduler and giver had the opposite fault: the earlier run *caused* the later.
   Pekko's `scheduleWithFixedDelay` sets up the next run from the thread that has just sent, and a `java.util.Timer` ran all tasks with no past on one strand.
   Those tasks of a timer keep their order among each other, since programs may rely on it, and lose only the causes.
+- With no delay and an executor that runs tasks in place, the first run happens inside the scheduling call. If its giver had no past, it passed for the framework's, and its sends were not recorded (public-3b).
 
 **Cost.** An actor's periodic timer is such a task too, so each tick has a wait beside its strand. That was not timed.
 
