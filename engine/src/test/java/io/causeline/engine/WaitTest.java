@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** What threads, waits and long tasks order, and what they cause. */
 class WaitTest {
@@ -136,6 +138,40 @@ class WaitTest {
     }
     scene.pass(ofSeconds(11));
     main.joins(scene.fromOutside(1)).joins(scene.fromOutside(2)).sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Integer");
+  }
+
+  @Test
+  void aChainKeepsAnOldWaitOfItsOwnFlow() {
+    assertOldWaitIsShownAfter(3);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aChainKeepsAnOldWaitOfItsOwnFlowOnABusyThread() {
+    assertOldWaitIsShownAfter(100);
+  }
+
+  private void assertOldWaitIsShownAfter(int otherWaits) {
+    Strand main = scene.east.thread("main");
+    main.joins(scene.fromOutside(new Book(7)));
+    scene.pass(ofSeconds(30));
+    for (int other = 0; other < otherWaits; other++) {
+      main.joins(scene.fromOutside(new Book(100 + other)));
+    }
+    main.sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Book");
+  }
+
+  @Test
+  void aChainIsCompleteThoughItsThreadsEarlierWaitsHaveExpired() {
+    Strand main = scene.east.thread("main").joins(scene.fromOutside("at start-up"));
+    scene.pass(ofMinutes(10));
+    main.joins(scene.fromOutside(1)).sends(new Release(7));
 
     assertVerdicts("violated", "violated", "violated");
     assertWaitsShown("Integer");

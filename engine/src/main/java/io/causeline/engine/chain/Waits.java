@@ -19,6 +19,9 @@ final class Waits {
   /** A thread's records are read only so far back, and only for {@link Timing#PROMISE}. */
   private static final int RECORDS_MAX = 2 * Chain.EVENTS_MAX;
 
+  /** The latest few are read while the slices have them. Each may cost a round of questions. */
+  private static final int READ_THOUGH_OLD = 16;
+
   /** An answer often lacks its request's values, so the latest few are told by their causes too. */
   private static final int TOLD_BY_CAUSES = 8;
 
@@ -100,11 +103,13 @@ final class Waits {
       }
       before = at.type.readsResult() ? at.previous : at.cause;
       boolean mayStop = ofThread || latestRoot != 0 || at.type.role.mayActForAnother();
+      boolean isAmongLatest = RECORDS_MAX - left < READ_THOUGH_OLD;
+      long from = isAmongLatest ? Math.min(recent, graph.moment.horizon() + 1) : recent;
       Vertex next =
-          mayStop ? graph.find(before, Walk.OWN, recent) : graph.findForChain(before, clock);
+          mayStop ? graph.find(before, Walk.OWN, from) : graph.findForChain(before, clock);
       boolean isOld =
           next != null
-              ? next.clock < recent
+              ? next.clock < from
               : Stamp.isRecord(before) && !graph.isLost(before, recent);
       if (left == 0 || (mayStop && isOld)) {
         leftOutAt = at.clock;
