@@ -25,6 +25,7 @@ final class RelationCounter {
   private final Orders orders;
   private final StepWindow stepWindow;
   private final Trials trials;
+  private final OutcomeWait outcomes;
   private final IntArrayList candidates = new IntArrayList();
   private final Set<@Nullable Object> sureValues = new HashSet<>();
   private final Set<@Nullable Object> possibleValues = new HashSet<>();
@@ -44,7 +45,9 @@ final class RelationCounter {
   /** How many events have been looked at. */
   long work;
 
-  RelationCounter(Key key, Orders orders, StepWindow stepWindow, Trials trials) {
+  RelationCounter(
+      Key key, Orders orders, StepWindow stepWindow, Trials trials, OutcomeWait outcomes) {
+    this.outcomes = outcomes;
     this.trials = trials;
     this.key = key;
     this.orders = orders;
@@ -92,12 +95,22 @@ final class RelationCounter {
       return countCandidates(trial, ruling);
     }
     candidates.clear();
+    if (search.doubt != null && outcomes.waits(trial.check, trial.use)) {
+      // The walk's slices may have expired, but the order of an awaited event has been noted.
+      gather(trial);
+      candidates.removeIf((int use) -> !mayBeAwaited(use) || search.candidates.contains(use));
+    }
     candidates.addAll(search.candidates);
     if (countCandidates(trial, ruling)) {
       return true;
     }
     ruling.doubt(search.doubt);
     return false;
+  }
+
+  /** A cell is new again when it is confirmed. */
+  private boolean mayBeAwaited(int use) {
+    return row.is(row.cellOf(use), Cell.UNDECIDED) || row.is(row.cellOf(use), Cell.NEW);
   }
 
   private boolean countCandidates(Trial trial, Ruling ruling) {

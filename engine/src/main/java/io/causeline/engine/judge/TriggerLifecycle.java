@@ -63,7 +63,7 @@ final class TriggerLifecycle {
     Orders orders = new Orders(key);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
-    counter = new RelationCounter(key, orders, stepWindow, trials);
+    counter = new RelationCounter(key, orders, stepWindow, trials, outcomes);
     judge = new Judge(key, orders, counter, stepWindow, new Absence(key, orders, trials, limits));
     evidence = new Evidence(key, orders, new Ways(key, orders));
   }
