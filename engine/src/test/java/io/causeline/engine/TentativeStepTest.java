@@ -1,10 +1,8 @@
 package io.causeline.engine;
 
+import static io.causeline.engine.SlowDock.role;
 import static io.causeline.wire.RecordKind.CONFIRMED;
-import static io.causeline.wire.RecordKind.SEND;
-import static io.causeline.wire.RecordKind.START;
 import static io.causeline.wire.RecordKind.STEP;
-import static io.causeline.wire.RecordKind.TENTATIVE;
 import static io.causeline.wire.RecordKind.WITHDRAWN;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
@@ -17,14 +15,9 @@ import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
-import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
-import io.causeline.wire.Actor;
-import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
-import io.causeline.wire.Role;
-import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import java.time.Instant;
 import java.util.List;
@@ -56,7 +49,7 @@ class TentativeStepTest {
   @MethodSource("rulesThatRestOnTheStep")
   void aHandlerOfSixSecondsIsDecidedWithNoGap(String rule) throws RuleException {
     for (RecordKind outcome : List.of(CONFIRMED, WITHDRAWN)) {
-      Run run = new Run(rule).beginsSlowStep();
+      SlowDock run = new SlowDock(rule).beginsSlowStep();
       Instant begun = run.scene.now();
       run.scene.pass(ofSeconds(6));
       assertThat(run.scene.reports()).isEmpty();
@@ -77,7 +70,7 @@ class TentativeStepTest {
   void aHandlerThatHangsGivesASuspectThatTheNextOwnerReportsOrClears(String rule)
       throws RuleException {
     for (RecordKind outcome : List.of(CONFIRMED, WITHDRAWN)) {
-      Run run = new Run(rule).beginsSlowStep();
+      SlowDock run = new SlowDock(rule).beginsSlowStep();
       Instant begun = run.scene.now();
       run.scene.pass(ofSeconds(3));
       run.changeOwners();
@@ -105,7 +98,7 @@ class TentativeStepTest {
   @ParameterizedTest
   @MethodSource("rulesThatRestOnTheStep")
   void anOutcomeAfterHoursGivesAReportWithItsWholeChain(String rule) throws RuleException {
-    Run run = new Run(rule).beginsSlowStep();
+    SlowDock run = new SlowDock(rule).beginsSlowStep();
     run.scene.pass(ofHours(2));
     run.changeOwners();
 
@@ -123,7 +116,7 @@ class TentativeStepTest {
   @CsvSource({"0, true", "0, false", "1, true", "1, false", "2, true", "2, false"})
   void aSuspectThatNoCheckpointHasIsClearedWhenItsStepIsWithdrawn(int rule, boolean readsFirst)
       throws RuleException {
-    Run run = new Run(rulesThatRestOnTheStep().get(rule)).beginsSlowStep();
+    SlowDock run = new SlowDock(rulesThatRestOnTheStep().get(rule)).beginsSlowStep();
     Scene scene = run.scene;
     scene.pass(ofSeconds(3));
     scene.checkpoint(true);
@@ -146,7 +139,7 @@ class TentativeStepTest {
 
   @Test
   void aHandlerThatHangsCostsNoGapWhereTheRuleHoldsEitherWay() throws RuleException {
-    Run run = new Run(UNPAID);
+    SlowDock run = new SlowDock(UNPAID);
     run.shop.sends("Paid");
     run.beginsSlowStep().scene.pass(ofSeconds(20));
 
@@ -158,7 +151,7 @@ class TentativeStepTest {
 
   @Test
   void aStepWhoseNodeDiesStaysASuspect() throws RuleException {
-    Run run = new Run(UNPAID).beginsSlowStep();
+    SlowDock run = new SlowDock(UNPAID).beginsSlowStep();
     run.scene.pass(ofSeconds(1));
 
     run.scene.east.becomes(NodeState.Status.GONE);
@@ -171,8 +164,8 @@ class TentativeStepTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 20, 600})
   void nothingPassesThroughAWithdrawnStep(int secondsLater) throws RuleException {
-    Run run =
-        new Run(
+    SlowDock run =
+        new SlowDock(
             "when Dock sends Done(shipment: s) must be preceded by Shop sends Load(shipment: s)");
     run.beginsSlowStep(run.shop.sends("Load")).ends(WITHDRAWN);
     run.scene.pass(ofSeconds(secondsLater));
@@ -187,10 +180,10 @@ class TentativeStepTest {
   @ParameterizedTest
   @CsvSource({"Bank, 0", "Fraud, 1"})
   void aSlowSetUpGivesItsKindLater(String kind, int reports) throws RuleException {
-    Run run =
-        new Run(
+    SlowDock run =
+        new SlowDock(
             "when Dock receives Paid(shipment: s) must be caused by Bank sends Paid(shipment: s)");
-    Run.Player payer = run.new Player(role("Factory").mayBecome(List.of("Bank", "Dock")));
+    SlowDock.Player payer = run.new Player(role("Factory").mayBecome(List.of("Bank", "Dock")));
     long paid = payer.sends("Paid");
     run.dock.receives(STEP, "Paid", paid);
     run.scene.pass(ofSeconds(6));
@@ -209,98 +202,5 @@ class TentativeStepTest {
         .allSatisfy(
             report ->
                 assertThat(report.events()).map(Event::who).containsOnly("Fraud/7", "Dock/7"));
-  }
-
-  private static Role role(String kind) {
-    return new Role(kind, List.of(kind), kind, Role.Nature.PLAIN, 1);
-  }
-
-  /** One node's records, all of shipment 7. */
-  private static final class Run {
-    final Scene scene;
-    final BatchWriter writer;
-    final Player shop;
-    final Player dock;
-    long undecided;
-    long beforeUndecided;
-
-    Run(String rule) throws RuleException {
-      scene = new Scene("rule r { " + rule + " }");
-      writer = scene.east.recordsByHand();
-      scene.pass(ofSeconds(2));
-      shop = new Player(role("Shop"));
-      dock = new Player(role("Dock"));
-    }
-
-    /** It is the dock's second step after the send. */
-    Run beginsSlowStep() {
-      long load = shop.sends("Load");
-      dock.receives(STEP, "Hurry", shop.sends("Hurry"));
-      shop.sends("Bill");
-      return beginsSlowStep(load);
-    }
-
-    Run beginsSlowStep(long load) {
-      beforeUndecided = dock.last;
-      undecided = dock.receives(TENTATIVE, "Load", load);
-      return this;
-    }
-
-    void ends(RecordKind outcome) {
-      dock.tells(outcome, undecided, dock.role);
-      if (outcome == WITHDRAWN) {
-        dock.last = beforeUndecided;
-        dock.head = beforeUndecided;
-        dock.step--;
-      }
-      scene.pass(ofSeconds(2));
-    }
-
-    void changeOwners() {
-      scene.checkpoint(true);
-      scene.renewKeyOwners();
-      scene.pass(ofMillis(500));
-    }
-
-    final class Player extends Actor {
-      final Role role;
-      long step;
-      long last = Stamp.NONE;
-      long head;
-
-      Player(Role role) {
-        this.role = role;
-        head = begin(START);
-        writer.cause(Stamp.NONE, 0).message(null);
-      }
-
-      long sends(String type) {
-        return write(SEND, type, head, Stamp.OWN);
-      }
-
-      long receives(RecordKind kind, String type, long send) {
-        step++;
-        head = write(kind, type, send, 0);
-        return head;
-      }
-
-      void tells(RecordKind outcome, long record, Role as) {
-        writer.outcome(outcome, Times.micros(scene.now()), this, as, 7, record);
-      }
-
-      private long write(RecordKind kind, String type, long cause, int index) {
-        begin(kind);
-        writer
-            .cause(cause, index)
-            .message(new Shape(type, List.of(type), List.of("shipment"), 1))
-            .value(7);
-        return last;
-      }
-
-      private long begin(RecordKind kind) {
-        last = writer.begin(kind, Times.micros(scene.now()), this, role, 7, step, false, last);
-        return last;
-      }
-    }
   }
 }

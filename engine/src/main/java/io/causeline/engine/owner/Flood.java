@@ -3,7 +3,6 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Limits;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -40,8 +39,8 @@ final class Flood {
     room = reports;
   }
 
-  /** Call it before each turn. */
-  void review(List<Partition> all, Situation situation) {
+  /** Call it before each turn. {@code stored} is {@link StoredProgress#through}. */
+  void review(List<Partition> all, Situation situation, long stored) {
     long now = situation.now();
     long judged = now;
     long waiting = 0;
@@ -51,7 +50,6 @@ final class Flood {
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
     // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
-    long stored = Collections.min(situation.checkedThrough());
     long lag = Math.max(now - judged, stored == 0 ? 0 : now - stored - STORING_MICROS);
     boolean wellInTime = lag <= Timing.WELL_IN_TIME;
     boolean flooding = limits.isAnyFlooding(judged);

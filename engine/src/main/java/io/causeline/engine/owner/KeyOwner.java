@@ -64,6 +64,7 @@ public final class KeyOwner {
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Overlaps overlaps = new Overlaps(partitions, toKeys);
+  private final StoredProgress stored = new StoredProgress(toKeys);
   private final Passes passes;
   private final LateChecking lateChecking;
   private final Supply supply;
@@ -204,7 +205,8 @@ public final class KeyOwner {
     lateChecking.keepWithinRoom(all);
     if (config.skipsWhenLate) {
       skipWhereLate(all, situation.rosterTime());
-      flood.review(all, situation);
+      stored.tell(all, situation);
+      flood.review(all, situation, stored.through(situation));
       reviewEfforts(all, situation.now());
     }
     jobs.run(dueJobs(all, situation));
@@ -299,6 +301,7 @@ public final class KeyOwner {
         case QUESTION -> overlaps.asked(letter.from, in, now);
         case STATES_WANTED -> loans.asked(letter.from, in);
         case STATES -> loans.answered(letter.from, in, now);
+        case HELD_BACK -> stored.told(in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
       }
     }
@@ -307,7 +310,8 @@ public final class KeyOwner {
   private List<Job> dueJobs(List<Partition> all, Situation situation) {
     List<Job> due = new ArrayList<>();
     boolean timeToSpare =
-        flood.leavesRoomForLatePasses() && lateChecking.hasTimeToSpare(all, situation);
+        flood.leavesRoomForLatePasses()
+            && lateChecking.hasTimeToSpare(all, situation, stored.through(situation));
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {

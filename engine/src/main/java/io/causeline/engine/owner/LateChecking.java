@@ -15,7 +15,6 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -164,13 +163,12 @@ final class LateChecking {
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
-  boolean hasTimeToSpare(List<Partition> all, Situation situation) {
+  boolean hasTimeToSpare(List<Partition> all, Situation situation, long stored) {
     long present = situation.rosterTime();
     return !config.skipsWhenLate
         || all.stream().noneMatch(each -> each.latePass != null)
         || (all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS)
-            && present - Collections.min(situation.checkedThrough())
-                < Timing.AGENT_RESENDS + Timing.RETRY);
+            && present - stored < Timing.AGENT_RESENDS + Timing.RETRY);
   }
 
   /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */
