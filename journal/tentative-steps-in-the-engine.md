@@ -31,8 +31,20 @@ None of these was built.
 | Keep every outcome | The table would grow with the run, in each of 60 checkpoints |
 | Let `checkedThrough` go on during the wait | The gaps for a takeover, a skip and an ended rule all begin at `checkedThrough` less the rule's reach. A waiting trigger would fall out of them silently |
 
-The last has a price. While a violation waits, `status` and the rule for floods take checking to be late, as they did when a slow handler held its node's records.
+The last has a price. While a violation waits, `status` shows an old `checkedThrough`, as it did when a slow handler held its node's records.
 And if a silent node adds its 5 s, it is the leader's wide gap that keeps the 10 s. The property test showed that twice, with reports after 10.4 and 10.6 s, until it modelled that gap in such cases.
+
+## Waiting is not load (slow-flood)
+
+The rule for floods and late checking read the ledger's earliest `checkedThrough` as the cluster's load. With one handler 4 s old, a burst of 3,000 violations of another rule got gaps on idle monitors.
+Now an owner names its partitions that have waited for over 0.3 s to all monitors, and `StoredProgress` leaves those out for 2 s. All 3,000 are reported with no gap. While nothing waits, nothing is sent and nothing changes.
+
+| Option, on paper | Why not |
+|---|---|
+| Excuse all lag since the oldest open record, which every partition knows | One slow handler would hide a ledger that is really late. And a wait for a write's confirmation has no such record |
+| Go by each monitor's furthest partition | It changes the rule under real overload, and fails where a monitor has few partitions |
+
+The monitor's own `Surroundings.isLate`, `Staffing` and the alert on `checked_lag_seconds` still go by the plain figure (slow-lag).
 
 ## Wrong guesses
 
@@ -43,12 +55,15 @@ And if a silent node adds its 5 s, it is the leader's wide gap that keeps the 10
   with alternatives it had not been judged as real, and in a hot key its walk could not be made again once the slices had expired. A suspect that rests only on its trigger now needs no second proof.
 - Two mutants seemed sure to be caught, and were not. Meeting on an actor through a tentative step (0 of 300 cases) needs a lost outcome, since a withdrawn step has left the reply by then.
   Taking one for a first receive (0 of 1,000) fails three cases of `TentativeStepTest` instead. The mutant that is kept, a search that takes a withdrawn step for handled, fails 28 of 300.
+  `SlowHandlerTest` now catches the first, with a stashed step whose outcome never comes.
+- "In a hot key, a forbidden step that is confirmed after 2 minutes is lost." Five scenes with `must not cause` and `must not be followed by` all passed, since such clauses are never walked.
+  It takes a clause that looks back, and a slow set-up (slow-forbidden). The walk cannot be made again, so a waiting trigger now also tries its undecided and newly confirmed events, whose order it has noted.
 - "A new owner shows a suspect again as it replays, and so learns its id." The key waits for that suspect's chain while the replay runs on to the outcome. After a real restart, 1 of 11 suspects of a `never` rule stayed
   though its step was withdrawn. A dropped event now clears the suspects that the ledger has for its trigger. That leaves out a sequence whose earlier events bind variables, since their values need a search.
 
 ## Limits
 
 - An event whose key is unreadable gives its gap at once, even if it is then withdrawn.
-- In a hot key with no archive, a forbidden event that is confirmed after more than 2 minutes may leave its trigger under the gap.
-- A gap stays on record when its suspect is reported or cleared.
+- In a hot key with no archive, a suspect stays if its forbidden event proves to be none after more than 2 minutes: nothing notes that the walk found no other (slow-held-hot).
+- A gap stays on record when its suspect is reported or cleared, and a trigger that proves held stays counted as unchecked (slow-held).
 - A lost outcome is not inferred from the step's followers, so verdicts on that very receive stay unchecked.

@@ -31,7 +31,8 @@ The event gets `waitsLeftOut`, and the chain stays complete. The field is left o
 
 ## Limits
 
-- A thread's records are read for 10 s before its latest wait, and 2,000 at most. A wait of this flow from before that is left out, under the mark.
+- A thread's records are read for 10 s before its latest wait, and 2,000 at most. The latest 16 are read for as long as the slices are kept, which serves a thread that waits long for one answer (old-wait-quiet).
+  A wait of this flow from before that is left out, under the mark, though the contract keeps it (old-wait-busy). Each slice on the way costs a round of questions, so a full cure needs an index of waits by value. No bound but 16 was tried.
 - A latest wait that has expired still makes the chain incomplete, since nothing tells whose it was.
 - Waits within one step of an actor are all kept.
 - The time that a chain takes was not measured. The waits are still fetched, though their causes mostly are not.
