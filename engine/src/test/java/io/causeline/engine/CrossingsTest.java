@@ -47,6 +47,7 @@ class CrossingsTest {
   private static final List<String> RELATIONS =
       List.of("be preceded by", "be caused by", "be followed by", "cause", "through");
 
+  private String ruleFile;
   private Scene scene;
   private Entity payment;
 
@@ -153,6 +154,68 @@ class CrossingsTest {
     scene.pass(ofSeconds(seconds));
     payment.wakes().records(persists(new Ack(7), 2, write));
     assertVerdicts(verdicts);
+  }
+
+  /** The hashing changes just before the named step, in a way that no rule's state depends on. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, write, 2, HHHHH",
+    "true, write, 2, HHHHH",
+    "false, write, 3, VVVVV",
+    "true, write, 3, VVVVV",
+    "false, read, 2, ?????",
+    "true, read, 2, ?????",
+    "false, release, 2, HHHHH"
+  })
+  void positionsThatAreHashedInTwoWaysCannotBeCompared(
+      boolean hashedAtFirst, String changesBefore, long read, String verdicts)
+      throws RuleException {
+    begin("sends");
+    hashIds(hashedAtFirst);
+    // An entity that started after the change would put the hand-offs in doubt too.
+    Entity shipment = scene.east.start("Shipment", 7);
+    Entity dock = scene.west.start("Dock", 1);
+    hashIds(hashedAtFirst ^ changesBefore.equals("write"));
+    shipment.receives(payment.wakes().sends(new Ack(7))).writes(2, PROOF);
+    hashIds(hashedAtFirst ^ !changesBefore.equals("release"));
+    Strand reader = scene.west.thread("reader");
+    reader.records(reads(event(read, PROOF)));
+    hashIds(!hashedAtFirst);
+    dock.receives(reader.sends("paid")).sends(new Release(7));
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void anAgentWithoutTheHashKeyGivesNoPosition(boolean writer, boolean reader)
+      throws RuleException {
+    begin("sends");
+    if (writer) {
+      scene.east.losesItsHashKey();
+    }
+    if (reader) {
+      scene.west.losesItsHashKey();
+    }
+    hashIds(true);
+    Strand store = scene.east.thread("store").takes(payment.wakes().sends(new Ack(7)));
+    store.writes(2, PROOF);
+    releaseAfter(reads(event(2, PROOF)));
+    assertVerdicts("?????");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPersistsMayPrecedeAnEarlyReadThoughHashingBeganBetween(boolean beforeRead)
+      throws RuleException {
+    begin("persists");
+    Sent write = payment.wakes().records(stores(2));
+    hashIds(beforeRead);
+    releaseAfter(reads(event(2, PROOF)));
+    hashIds(true);
+    scene.pass(ofSeconds(1));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    scene.pass(ofSeconds(15));
+    assertThat(verdicts()).isEqualTo("?????");
   }
 
   @Test
@@ -275,9 +338,17 @@ class CrossingsTest {
       rules.append(
           "rule r%d { when %s within 5s }%n".formatted(RELATIONS.indexOf(relation), clause));
     }
-    scene = new Scene(rules.toString());
+    ruleFile = rules.toString();
+    scene = new Scene(ruleFile);
     scene.pass(ofSeconds(6));
     payment = scene.east.start("Payment", 7);
+  }
+
+  private void hashIds(boolean on) throws RuleException {
+    scene.apply((on ? "hash actor Customer\n" : "") + ruleFile);
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofMillis(300));
   }
 
   private Sent acks(BiConsumer<Recorder, Context> write) {

@@ -199,10 +199,11 @@ final class Catalog {
     return thread.parent == null ? List.of() : readerOf(thread.parent).role.kinds();
   }
 
+  /** A thread's name is never hashed, but the positions that it reads in a journal are. */
   private Role threadRole(List<String> giversKinds) {
-    return giversKinds.isEmpty()
-        ? Role.THREAD
-        : new Role("", giversKinds, "", Role.Nature.THREAD, plan.version()).withoutId();
+    boolean own = giversKinds.isEmpty();
+    int version = own ? Role.THREAD.planVersion() : plan.version();
+    return new Role("", giversKinds, "", Role.Nature.THREAD, version, idScheme, own);
   }
 
   private List<String> kindsByGlob(ActorState actor) {

@@ -69,7 +69,7 @@ public final class Coverage {
       case STATES_REACHED -> known.journals.addReached(remark);
       case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(remark));
       case CHANNEL_WRITTEN -> noteWritten(remark);
-      case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
+      case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED, POSITION_SCHEME ->
           known.crossings.add(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);

@@ -24,6 +24,9 @@ public final class CrossingUse {
   private final ByChannel read = new ByChannel();
   private final ByChannel exited = new ByChannel();
 
+  /** By {@code Role.idScheme}: when journals' positions were recorded in that form. */
+  private final Map<Long, Intervals> schemes = new TreeMap<>();
+
   /** A write that is settled stays until every key has been judged past that time. */
   private final Long2ObjectLinkedOpenHashMap<OpenWrite> open =
       new Long2ObjectLinkedOpenHashMap<>(0);
@@ -67,8 +70,13 @@ public final class CrossingUse {
       case CHANNEL_EXITED -> exited.of((int) remark.number()).add(remark.from(), remark.to());
       case WRITES_OPENED -> addOpened(remark);
       case WRITES_SETTLED -> addSettled(remark);
+      case POSITION_SCHEME -> timesOf(remark.number()).add(remark.from(), remark.to());
       default -> throw new IllegalArgumentException(remark.kind() + " is not about crossings");
     }
+  }
+
+  private Intervals timesOf(long scheme) {
+    return schemes.computeIfAbsent(scheme, unused -> new Intervals(SPANS_MAX));
   }
 
   private void addOpened(Remark remark) {
@@ -141,6 +149,12 @@ public final class CrossingUse {
     return read.overlaps(from, to);
   }
 
+  /** Whether one event of a journal may have two positions in this time, as the hashing changed. */
+  public boolean mayBeHashedTwoWays(long from, long to) {
+    return schemes.size() > 1
+        && schemes.values().stream().filter(times -> times.overlaps(from, to)).count() > 1;
+  }
+
   /** Whether a write of this time may have no known position, as far as the frontier shows. */
   public boolean mayHaveExit(int channel, long from, long to, long frontier) {
     return exited.overlaps(channel, from, to)
@@ -183,6 +197,8 @@ public final class CrossingUse {
     settledAt.forEach((key, time) -> out.int64(key).varint(time));
     unlisted.write(out);
     confirmations.write(out);
+    out.varint(schemes.size());
+    schemes.forEach((scheme, times) -> times.write(out.int64(scheme)));
   }
 
   void read(ByteReader in) {
@@ -200,5 +216,8 @@ public final class CrossingUse {
     }
     unlisted.read(in);
     confirmations.read(in);
+    for (int left = in.count(); left > 0; left--) {
+      timesOf(in.int64()).read(in);
+    }
   }
 }

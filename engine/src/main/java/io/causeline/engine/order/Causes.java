@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
@@ -52,7 +53,12 @@ public final class Causes {
   }
 
   private static long earliestEffect(Graph graph, Vertex event) {
-    long clock = Persisted.of(graph, event).earliest(event);
+    Persisted persisted = Persisted.of(graph, event);
+    long clock = persisted.earliest(event);
+    if (persisted.doubt() != null) {
+      // A read that was not found may be as early as the write.
+      clock = Math.min(clock, Math.max(0, event.clock - Timing.WRITE_AWAITED));
+    }
     long skew = graph.skewSince(clock);
     return graph.coverage.mayCross(clock - skew, Long.MAX_VALUE) ? clock - skew : clock;
   }

@@ -138,9 +138,10 @@ public record Persisted(
     }
     Doubt doubt = use.lacksOpenWrites(from, to) || found.size() < open.size() ? Doubt.ORDER : null;
     for (CrossingRecord write : writes) {
-      if (Stream.of(true, false)
-          .flatMap(sure -> positions.readsOf(write, sure).stream())
-          .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)) {
+      if (positions.mayLackReads(write)
+          || Stream.of(true, false)
+              .flatMap(sure -> positions.readsOf(write, sure).stream())
+              .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)) {
         boolean awaited = graph.coverage.awaitsWrite(write.record.id, write.record.clock, frontier);
         doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
       }

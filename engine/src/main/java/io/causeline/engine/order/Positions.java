@@ -29,7 +29,7 @@ final class Positions {
    * The writes that a read may have read.
    *
    * @param sure it has read the only one
-   * @param partial some slice could not tell
+   * @param partial there may be others that were not found
    */
   record Sources(List<Write> writes, boolean sure, boolean partial) {
     static final Sources NONE = new Sources(List.of(), false, false);
@@ -137,7 +137,18 @@ final class Positions {
       }
     }
     boolean sure = writes.size() == 1 && writes.get(0).proof != 0 && read.proof != 0;
-    return new Sources(writes, sure, !sure && records.isPartial(writesKey(read), from, end));
+    boolean partial =
+        !sure
+            && (records.isPartial(writesKey(read), from, end)
+                || mayHaveOtherPosition(read, from, read.record.clock + skew));
+    return new Sources(writes, sure, partial);
+  }
+
+  /** A journal's position is hashed while any id is, so it changes with the rules and the key. */
+  private boolean mayHaveOtherPosition(CrossingRecord one, long from, long to) {
+    return one.transport == Transport.JOURNAL
+        && use.mayBeHashedTwoWays(from, to)
+        && use.wasRead(one.channel(), from, to);
   }
 
   private static @Nullable Write writeOf(Vertex record) {
@@ -204,11 +215,12 @@ final class Positions {
         .toList();
   }
 
-  /** Whether some slice could not tell of a write's reads. */
+  /** Whether a write may have reads that were not found. */
   boolean mayLackReads(CrossingRecord write) {
-    return !write.transport.isRequest()
-        && LongStream.concat(firstKeys(write), keysOfReads(write))
-            .anyMatch(key -> records.isPartial(key, since, end));
+    return mayHaveOtherPosition(write, write.record.clock - skew, until)
+        || (!write.transport.isRequest()
+            && LongStream.concat(firstKeys(write), keysOfReads(write))
+                .anyMatch(key -> records.isPartial(key, since, end)));
   }
 
   /** The confirmations of the journal's event that a read may have read. */

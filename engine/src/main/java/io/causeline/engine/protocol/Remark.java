@@ -90,7 +90,9 @@ public record Remark(
     /** The open writes with these keys have one. The number is a journal's longest delay. */
     WRITES_SETTLED,
     /** The subject's slot names events that are never recorded, and some happened. */
-    UNRECORDED
+    UNRECORDED,
+    /** Positions in journals were recorded in the form that the number stands for. */
+    POSITION_SCHEME
   }
 
   /** One that tells of no missing or lost records. */

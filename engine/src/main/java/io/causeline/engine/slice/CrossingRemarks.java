@@ -6,6 +6,8 @@ import io.causeline.engine.protocol.OpenWrite;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Role;
 import io.causeline.wire.Transport;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -30,6 +32,9 @@ final class CrossingRemarks {
 
   void add(CrossingRecord crossing) {
     Vertex record = crossing.record;
+    if (crossing.transport == Transport.JOURNAL && crossing.mark != Mark.ANSWERED) {
+      notePosition(record.type.role, record.clock);
+    }
     switch (crossing.mark) {
       case WRITE -> {
         use(Remark.Kind.CHANNEL_WRITTEN, crossing.channel(), record.clock);
@@ -60,6 +65,11 @@ final class CrossingRemarks {
         }
       }
     }
+  }
+
+  /** Notes in what form a record has given a position in a journal. */
+  void notePosition(Role role, long clock) {
+    remarks.widen(Remark.Kind.POSITION_SCHEME, "", "", role.idScheme(), clock);
   }
 
   private static long journalKey(CrossingRecord write) {

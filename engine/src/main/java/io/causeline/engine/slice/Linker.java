@@ -18,6 +18,7 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
+import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Role;
@@ -404,6 +405,9 @@ final class Linker {
             : new long[] {handling.firstClock, handling.lastClock}) {
       for (String kind : handling.steppedKinds) {
         remarks.widen(Remark.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
+      }
+      if (handling.type.mark == JournalMark.WRITING) {
+        remarks.crossings.notePosition(role, clock);
       }
       if (handling.boundsIncarnation && hidesIdentity(role)) {
         remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);

@@ -303,7 +303,9 @@ final class Agents {
     writer.cause(sentAs(entry.cause), entry.causeIndex);
     if (Crossings.isMarked(entry)) {
       writer.message(entry.shape);
-      entry.values.forEach(writer::value);
+      for (int field = 0; field < entry.values.size(); field++) {
+        writer.value(disguise.builtInValue(node, entry, field));
+      }
     } else if (oldPlan && entry.shape != null) {
       writer.message(
           oldShapes.computeIfAbsent(

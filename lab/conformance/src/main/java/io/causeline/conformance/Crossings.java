@@ -68,6 +68,14 @@ final class Crossings {
         && (entry.shape.mark() != Mark.NONE || JournalMark.of(entry.kind, entry.shape) != null);
   }
 
+  /** Whether a marked record's first value is a position in a journal. Only those are negative. */
+  static boolean isOfJournal(Entry marked) {
+    return Set.of("state", "position")
+            .contains(Objects.requireNonNull(marked.shape).fields().get(0))
+        && marked.values.get(0) instanceof Long position
+        && position < 0;
+  }
+
   private List<Entry> all() {
     return recording.nodes.stream().flatMap(List::stream).toList();
   }

@@ -60,7 +60,7 @@ final class Disguise {
 
   /** A new plan gives every actor a new role. */
   Role role(int node, Entry entry, Role role) {
-    if (entry.clock < hashesFrom[node] || role.nature() == Role.Nature.THREAD) {
+    if (entry.clock < hashesFrom[node]) {
       return role;
     }
     return node == keylessNode
@@ -87,6 +87,14 @@ final class Disguise {
     return spoilt ? Values.UNREADABLE : value;
   }
 
+  /** Of the built-in records' values, the positions in journals are hashed while any id is. */
+  @Nullable Object builtInValue(int node, Entry entry, int field) {
+    Object value = entry.values.get(field);
+    return field == 0 && entry.clock >= hashesFrom[node] && Crossings.isOfJournal(entry)
+        ? hash(node, Objects.requireNonNull(value))
+        : value;
+  }
+
   private Object hash(int node, Object value) {
     return node == keylessNode || Values.UNREADABLE.equals(value)
         ? Values.UNREADABLE
@@ -101,6 +109,6 @@ final class Disguise {
         role.nature(),
         role.planVersion(),
         scheme,
-        true);
+        role.idComparable());
   }
 }
