@@ -1,0 +1,87 @@
+package io.causeline.engine;
+
+import static io.causeline.wire.RecordKind.SEND;
+import static io.causeline.wire.RecordKind.STRAND;
+import static io.causeline.wire.RecordKind.WITHDRAWN;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.state.SuspectedTriggers;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/** A slow step that is withdrawn should leave nothing behind. */
+class WithdrawnStepTest {
+  private static final String RULE =
+      "when %s sends Load(shipment: s) then Dock receives Load(shipment: s)"
+          + " must be preceded by any sends Paid(shipment: s)";
+
+  @Test
+  void itsSuspectIsClearedIfTheStepBindsEveryVariable() throws RuleException {
+    assertSuspectIsCleared(RULE.formatted("Shop"));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void itsSuspectIsClearedIfAnEarlierEventBindsAVariable() throws RuleException {
+    assertSuspectIsCleared(RULE.formatted("Shop(shop)"));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aContinuationDoesNotShowItsNumber() throws RuleException {
+    SlowDock run =
+        new SlowDock(
+            "when Dock sends Done(shipment: s)"
+                + " must be followed by any sends Paid(shipment: s) within 3s");
+    SlowDock.Player dock = run.beginsSlowStep().dock;
+    long now = Times.micros(run.scene.now());
+    long strand = run.writer.begin(STRAND, now, dock, dock.role, 7, dock.step, true, Stamp.NONE);
+    run.writer.cause(run.beforeUndecided, 1).message(null);
+    run.writer.begin(SEND, now, dock, dock.role, 7, dock.step, true, strand);
+    run.writer
+        .cause(strand, Stamp.OWN)
+        .message(new Shape("Done", List.of("Done"), List.of("shipment"), 1))
+        .value(7);
+    run.scene.pass(ofSeconds(1));
+
+    run.ends(WITHDRAWN);
+    run.scene.pass(ofSeconds(2));
+
+    assertThat(run.scene.reports())
+        .flatMap(Report::events)
+        .filteredOn(event -> "Done".equals(event.message()))
+        .map(Event::step)
+        .containsExactly(dock.step);
+  }
+
+  /** The new owner starts from a checkpoint that is older than the suspect. */
+  private static void assertSuspectIsCleared(String rule) throws RuleException {
+    SlowDock run = new SlowDock(rule).beginsSlowStep();
+    Scene scene = run.scene;
+    scene.pass(ofSeconds(3));
+    scene.checkpoint(true);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.suspects()).hasSize(1);
+    var stored = new SuspectedTriggers(List.of(scene.suspects().get(0).trigger()));
+
+    scene.renewKeyOwners();
+    IntStream.range(0, Keys.PARTITIONS).forEach(it -> scene.engine.noteSuspects(it, stored));
+    scene.delayMessages(ofMillis(300));
+    run.ends(WITHDRAWN);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.suspects()).as("the suspects after the withdrawal").isEmpty();
+  }
+}
