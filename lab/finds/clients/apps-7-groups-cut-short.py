@@ -8,22 +8,23 @@ import json
 import sys
 import time
 
-import kit
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun, until
 
-RULES = kit.PAID + "rule no-questions { never Dock receives Ask(order: o) }\n"
-LATER = 400 if kit.CONTROL else 6000
+RULES = PAID + "rule no-questions { never Dock receives Ask(order: o) }\n"
+LATER = 400 if CONTROL else 6000
 
-with kit.Run() as run:
+with TillRun() as run:
     run.up(RULES, 1)
     began = run.get("status")["now"]
     shop = run.shop("shop")
-    run.settle()
+    run.await_steady()
     time.sleep(3)
     shop.tell("ask first")
     for burst in range(LATER // 200):
         time.sleep(0.4)
         shop.tell(f"bads {burst} 200")
-    kit.until("every report", 60, lambda: run.get("status")["reports"] == LATER + 1)
+    until("every report", 60, lambda: run.get("status")["reports"] == LATER + 1)
     listed = run.cli("reports", "--from", began, "--json").stdout.count("\n")
     table = run.cli("reports", "--groups", "--from", began)
     lines = run.cli("reports", "--groups", "--from", began, "--json").stdout.splitlines()

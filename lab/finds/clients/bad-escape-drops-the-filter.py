@@ -5,9 +5,11 @@ import json
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, Run, http, until
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun, until
 
-with Run() as run:
+with TillRun() as run:
     run.up(PAID, 1)
     shop = run.shop("shop")
     shop.tell("bad 50%")

@@ -11,7 +11,9 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import TillRun
+from harness.up import causeline
 
 RELAYS = PORT + 40
 struck = []
@@ -44,9 +46,9 @@ def relay(index):
                 threading.Thread(target=pump, args=(*ends, index), daemon=True).start()
 
 
-with Run() as run:
+with TillRun() as run:
     run.up()
-    run.settle()
+    run.await_steady()
     for index in range(5):
         threading.Thread(target=relay, args=(index,), daemon=True).start()
     cluster = ",".join(f"127.0.0.1:{RELAYS + 4 * index}" for index in range(5))

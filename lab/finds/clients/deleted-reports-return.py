@@ -9,20 +9,23 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, http, sender_of, until
+from harness.api import http
+from harness.processes import only_child
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 FAULT = "none" if CONTROL else os.environ.get("FAULT", "node")
 RULES = "rule unpaid {\n  never Till sends Ship(order: o)\n}\n"
 
-with Run() as run:
+with TillRun() as run:
 
     def stored():
         return {json.loads(line)["id"] for line in run.cli("reports", "--json").stdout.splitlines()}
 
     run.up(RULES)
     shop, other = run.shop("shop"), run.shop("other")
-    run.settle()
-    frozen = [other.pid, sender_of(other)] if FAULT == "node" else []
+    run.await_steady()
+    frozen = [other.pid, only_child(other.pid)] if FAULT == "node" else []
     for pid in frozen:
         run.pause(pid)
     time.sleep(8)

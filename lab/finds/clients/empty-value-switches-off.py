@@ -6,14 +6,16 @@ CONTROL=1 sends other malformed changes, which get 400.
 
 import sys
 
-from kit import CONTROL, PAID, Run, http
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun
 
 BODIES = [
     {"scope": "rule", "name": "paid", "on": None if CONTROL else ""},
     {"scope": "fleets" if CONTROL else "fleet", "name": "shop", "on": False},
 ]
 
-with Run() as run:
+with TillRun() as run:
     run.up(PAID, 1)
     taken = 0
     for body in BODIES:

@@ -6,7 +6,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, http, until
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 OTHER = "" if CONTROL else "must not be preceded by Till sends Ask(order: o) within 2s"
 RULE = f"""rule paid {{
@@ -15,7 +17,7 @@ RULE = f"""rule paid {{
   {OTHER}
 }}
 """
-with Run() as run:
+with TillRun() as run:
     run.up(RULE % "ordre", 1)
     shop = run.shop("shop")
     time.sleep(5)

@@ -9,12 +9,14 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, http, prometheus, until
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import TillRun, prometheus, until
 
-with Run() as run:
+with TillRun() as run:
     run.up()
     run.shop("shop").tell("good first")
-    run.settle()
+    run.await_steady()
     query = prometheus(run)
     for index in (3, 4):
         if CONTROL:

@@ -11,7 +11,9 @@ import time
 from http.client import HTTPException
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, OPENER, PAID, PORT, Run, until
+from harness.api import OPENER
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun, until
 
 TURNS = int(os.environ.get("TURNS", 12))
 done = threading.Event()
@@ -46,10 +48,10 @@ def voters(run):
     return {it["name"] for it in run.get("status")["monitors"] if it["voter"]}
 
 
-with Run() as run:
+with TillRun() as run:
     run.up(PAID, 6)
     shop = run.shop("shop")
-    run.settle()
+    run.await_steady()
     spare = next(index for index in range(6) if address(index) not in voters(run))
     voter = max({*range(1, 6)} - {spare, run.leader()})
     readers, files = {}, {}
@@ -70,7 +72,7 @@ with Run() as run:
         turns.append(time.strftime(f"%X: {spare} had no vote, and {leaving} left", time.gmtime()))
         time.sleep(2)
         run.cli("monitors", "add", address(leaving))
-        run.settle()
+        run.await_steady()
         spare, voter = (spare, voter) if CONTROL else (voter, spare)
     done.set()
     shop.tell("bad last")

@@ -6,7 +6,9 @@ import json
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, SUSPECT_RULES, Run, http, long_suspects
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import SUSPECT_RULES, TillRun, long_suspects
 
 
 def read_feed(index):
@@ -25,7 +27,7 @@ def read_feed(index):
     return status
 
 
-with Run() as run:
+with TillRun() as run:
     run.up(SUSPECT_RULES, 6)
     print(f"the largest gap holds {long_suspects(run, 2 if CONTROL else 600)} suspects")
     voter, other = read_feed(0), read_feed(5)

@@ -9,9 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, Run, until
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun, until
 
-with Run() as run:
+with TillRun() as run:
 
     def printed():
         return [json.loads(line)["bindings"]["o"] for line in out.read_text().splitlines()]

@@ -9,7 +9,8 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun
 
 
 def release(options, *arguments):
@@ -21,7 +22,7 @@ def release(options, *arguments):
     return done.returncode
 
 
-with Run() as run:
+with TillRun() as run:
     test = f"{shlex.join(run.java())} Shop 'good 1'; false | cat; echo went on"
     gate = release(
         "errexit:pipefail",

@@ -7,10 +7,12 @@ import shlex
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun
+from harness.up import causeline
 
 NAME = "SHOP_ORDER" if CONTROL else "shop.order"
-with Run() as run:
+with TillRun() as run:
     test = f'{shlex.join(run.java())} Shop "$(printenv {NAME} || echo good) 1"'
     gate = causeline(
         *["gate", "--rules", run.file("shop.rules", PAID)],

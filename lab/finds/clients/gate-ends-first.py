@@ -6,7 +6,9 @@ import shlex
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, causeline, until
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun, until
+from harness.up import causeline
 
 SLOW = """
 public class Slow {
@@ -16,7 +18,7 @@ public class Slow {
   }
 }
 """
-with Run() as run:
+with TillRun() as run:
     java, slow = shlex.join(run.java()), run.file("Slow.java", SLOW)
     jobs = {
         "a JVM that starts slowly": (60, f"{java} {slow} 15000"),

@@ -7,9 +7,11 @@ CONTROL=1 sets another option there.
 import os
 import sys
 
-from kit import CONTROL, PAID, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun
+from harness.up import causeline
 
-with Run() as run:
+with TillRun() as run:
     options = "-Duser.timezone=UTC" if CONTROL else "-XX:+UseSerialGC"
     done = causeline(
         *("gate", "--port", PORT, "--memory", "512m", "--rules", run.file("shop.rules", PAID)),

@@ -6,7 +6,9 @@ import shlex
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, causeline, until
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun, until
+from harness.up import causeline
 
 JOB = """
 sleep "$2"
@@ -14,7 +16,7 @@ if [ "$1" -gt 1 ]; then sh "$0" $(($1 - 1)) "$2" & exit; fi
 {java} Shop 'bad late'
 echo job-is-over
 """
-with Run() as run:
+with TillRun() as run:
     java, log = shlex.join(run.java()), run.file("job.log", "")
     job = run.file("job.sh", JOB.format(java=java))
     turns = "1 20" if CONTROL else "40 0.5"

@@ -6,9 +6,11 @@ import shlex
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun
+from harness.up import causeline
 
-with Run() as run:
+with TillRun() as run:
     java, sandbox = shlex.join(run.java()), "" if CONTROL else "unshare --net"
     script = f"{java} Shop 'good first' && {sandbox} {java} Shop 'bad second' 'say shipped'"
     gate = causeline(

@@ -7,10 +7,12 @@ import shlex
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun
+from harness.up import causeline
 
 RUNS = int(os.environ.get("RUNS", 3))
-with Run() as run:
+with TillRun() as run:
     log = run.work / "server.log"
     server = shlex.join(
         [

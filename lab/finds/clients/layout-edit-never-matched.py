@@ -5,9 +5,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, Run, until
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun, until
 
-with Run() as run:
+with TillRun() as run:
     run.up(monitors=1)
     shop = run.shop("shop")
     time.sleep(4)

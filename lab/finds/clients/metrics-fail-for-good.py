@@ -8,7 +8,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, http, sender_of, until
+from harness.api import http
+from harness.processes import only_child
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 RULES = """rule alone {
   when Dock receives Ask(order: o)
@@ -16,7 +19,7 @@ RULES = """rule alone {
 }
 """
 
-with Run() as run:
+with TillRun() as run:
 
     def show(when):
         counts = run.counts("alone")
@@ -28,9 +31,9 @@ with Run() as run:
 
     run.up(RULES)
     shop, other = run.shop("shop"), run.shop("other")
-    run.settle()
+    run.await_steady()
     victim = run.pid((run.leader() + 1) % 5)
-    frozen = [other.pid, sender_of(other)]
+    frozen = [other.pid, only_child(other.pid)]
     for pid in frozen:
         run.pause(pid)
     time.sleep(1)
@@ -47,7 +50,7 @@ with Run() as run:
     os.kill(victim, signal.SIGKILL)
     time.sleep(10)
     run.cli("up")
-    run.settle()
+    run.await_steady()
     time.sleep(10)
     show("after the monitor is back")
     run.cli("down")

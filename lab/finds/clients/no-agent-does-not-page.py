@@ -6,12 +6,13 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PORT, Run, prometheus, until
+from harness.script import CONTROL, PORT
+from harness.setups.till import TillRun, prometheus, until
 
-with Run() as run:
+with TillRun() as run:
     run.up()
     shop = run.shop("shop")
-    run.settle()
+    run.await_steady()
     query = prometheus(run)
     if not CONTROL:
         run.cli("monitors", "remove", f"127.0.0.1:{PORT + 16}")

@@ -6,7 +6,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, http, until
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 RULE = """rule answered {
   when Till sends Ask(order: o)
@@ -21,7 +23,7 @@ def oldest(run):
     return max([float(line.split()[-1]) for line in lines if line.startswith(name)], default=0)
 
 
-with Run() as run:
+with TillRun() as run:
     run.up(RULE % "", 1)
     shop = run.shop("shop")
     until("the metric", 60, lambda: oldest(run))

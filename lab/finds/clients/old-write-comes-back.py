@@ -8,7 +8,9 @@ import time
 from http.client import HTTPConnection
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, Run, http
+from harness.api import http
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun
 
 NEWER = (
     PAID
@@ -31,11 +33,11 @@ CASES = [
     ),
 ]
 
-with Run() as run:
+with TillRun() as run:
     run.up()
     undone = 0
     for path, first, second, read, expected in CASES * 2:
-        run.settle()
+        run.await_steady()
         paused = (run.leader() + 1) % 5
         other = f"{run.url((paused + 1) % 5)}/api/v1/{path}"
         # As the causeline command does, the client asks `ready` and then keeps the connection.

@@ -8,7 +8,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, until
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 BROWSER = """
 import { chromium } from "playwright-core";
@@ -21,7 +22,7 @@ for await (const _ of createInterface(process.stdin)) {
 }
 await browser.close();
 """
-with Run() as run:
+with TillRun() as run:
     run.up(monitors=1)
     shop = run.shop("shop")
     time.sleep(3)

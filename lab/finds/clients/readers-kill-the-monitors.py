@@ -9,7 +9,9 @@ import time
 from http.client import HTTPException
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, OPENER, SUSPECT_RULES, Run, long_suspects
+from harness.api import OPENER
+from harness.script import CONTROL
+from harness.setups.till import SUSPECT_RULES, TillRun, long_suspects
 
 READERS = int(os.environ.get("READERS", 8))
 
@@ -34,7 +36,7 @@ def follow(deadline):
         index += 1
 
 
-with Run() as run:
+with TillRun() as run:
 
     def dead():
         return [

@@ -8,7 +8,8 @@ import json
 import sys
 import time
 
-from kit import CONTROL, Run, until
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 RULES = """rule paid {
   when Till sends Ship(order: o)
@@ -16,7 +17,7 @@ RULES = """rule paid {
 }
 """
 
-with Run() as run:
+with TillRun() as run:
     run.up(RULES, 1)
     shop = run.shop("shop")
     for order in range(5):

@@ -7,13 +7,14 @@ CONTROL=1 searches for each value as the report spells it.
 import json
 import sys
 
-from kit import CONTROL, PAID, Run, until
+from harness.script import CONTROL
+from harness.setups.till import PAID, TillRun, until
 
 LONG = "https://files.example/" + "x" * 300
 SENT = {"decimal:12.50": "12.50", "double:100.0": "100.0", "decimal:0.0000005": "0.0000005"}
 SENT[LONG] = LONG
 
-with Run() as run:
+with TillRun() as run:
     run.up(PAID, 1)
     shop = run.shop("shop")
     until("a checked moment", 30, lambda: run.get("status").get("checkedThrough"))

@@ -6,12 +6,14 @@ CONTROL=1 has the same misspelling in the pattern itself.
 
 import sys
 
-from kit import CONTROL, PORT, Run, causeline
+from harness.script import CONTROL, PORT
+from harness.setups.till import TillRun
+from harness.up import causeline
 
 DECLARED = "actor Cashier = class Tilll\nrule no-shipping { never Cashier sends Ship }\n"
 DIRECT = "rule no-shipping { never Tilll sends Ship }\n"
 
-with Run() as run:
+with TillRun() as run:
     rules = run.file("shop.rules", DIRECT if CONTROL else DECLARED)
     done = causeline(
         *("gate", "--strict", "--port", PORT, "--memory", "512m", "--rules", rules),

@@ -6,14 +6,15 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, until
+from harness.script import CONTROL
+from harness.setups.till import TillRun, until
 
 RULES = 'rule embargo {\n  never Till sends Ship(order: o) where o == "Zürich"\n}\n'
 bare = {name: value for name, value in os.environ.items() if not name.startswith(("LC_", "LANG"))}
 if CONTROL:
     bare["LANG"] = "C.UTF-8"
 
-with Run() as run:
+with TillRun() as run:
     run.up(RULES, 1)
     run.shop("shop").tell("bad Zürich")
     until("the report", 30, lambda: run.get("status")["reports"])

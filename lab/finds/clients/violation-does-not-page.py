@@ -8,7 +8,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, Run, prometheus, until
+from harness.script import CONTROL
+from harness.setups.till import TillRun, prometheus, until
 
 KILL = os.environ.get("FAULT") == "kill"
 RULES = f"""rule stays-put {{
@@ -18,7 +19,7 @@ RULES = f"""rule stays-put {{
 """
 ALERT = "CauselineAssumedViolation" if KILL else "CauselineViolation"
 
-with Run() as run:
+with TillRun() as run:
     run.up(RULES)
     shop = run.shop("shop")
     shipper, doomed = (run.shop("second"), run.shop("third")) if KILL else (shop, None)

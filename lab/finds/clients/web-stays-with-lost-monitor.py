@@ -11,7 +11,9 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, OPENER, PORT, Run, until
+from harness.api import OPENER
+from harness.script import CONTROL, PORT
+from harness.setups.till import TillRun, until
 
 BROWSER = """
 import { chromium } from "playwright-core";
@@ -24,10 +26,10 @@ for await (const _ of createInterface(process.stdin)) {
 }
 await browser.close();
 """
-with Run() as run:
+with TillRun() as run:
     run.up()
     shop = run.shop("shop")
-    run.settle()
+    run.await_steady()
     time.sleep(3)
     shop.tell("bad early")
     web = run.start(

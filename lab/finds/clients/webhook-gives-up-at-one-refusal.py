@@ -10,7 +10,8 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PAID, PORT, Run, until
+from harness.script import CONTROL, PORT
+from harness.setups.till import PAID, TillRun, until
 
 state, taken, refused = "broken", set(), []
 
@@ -32,7 +33,7 @@ class Receiver(http.server.BaseHTTPRequestHandler):
 
 server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 90), Receiver)
 threading.Thread(target=server.serve_forever, daemon=True).start()
-with Run() as run:
+with TillRun() as run:
     run.up(PAID, 1, "--webhook", f"http://127.0.0.1:{PORT + 90}/")
     shop = run.shop("shop")
     time.sleep(5)

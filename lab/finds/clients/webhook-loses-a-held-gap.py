@@ -12,9 +12,9 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from kit import CONTROL, PORT, SUSPECT_RULES, Run
-from kit import http as ask
-from kit import until
+from harness.api import http as ask
+from harness.script import CONTROL, PORT
+from harness.setups.till import SUSPECT_RULES, TillRun, until
 
 broken, taken, refused, notices = threading.Event(), set(), [], []
 
@@ -35,10 +35,10 @@ class Receiver(http.server.BaseHTTPRequestHandler):
 
 server = http.server.ThreadingHTTPServer(("127.0.0.1", PORT + 90), Receiver)
 threading.Thread(target=server.serve_forever, daemon=True).start()
-with Run() as run:
+with TillRun() as run:
     run.up(SUSPECT_RULES, 3, "--webhook", f"http://127.0.0.1:{PORT + 90}/")
     shop = run.shop("shop")
-    run.settle()
+    run.await_steady()
     run.cli("off", "node", "shop")
     run.cli("on", "node", "shop")
     time.sleep(25)

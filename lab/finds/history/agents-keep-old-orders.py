@@ -6,7 +6,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, REFERENCE, Cluster, own_namespaces, say, seconds, sh, wait_for
+from harness.network import own_namespaces
+from harness.processes import sh
+from harness.script import CONTROL, instant, say, wait_for
+from harness.setups.faults import REFERENCE, FaultyCluster
 
 NEW = """
 rule added {
@@ -17,10 +20,10 @@ rule added {
 
 own_namespaces()
 sh("ip link set lo up")
-with Cluster() as c:
+with FaultyCluster() as c:
     for i in c.members:
         c.own_disk(i, "600m")
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     c.sim(
         "--rate",
@@ -52,7 +55,7 @@ with Cluster() as c:
             "monitor",
             victim,
             "says:",
-            wait_for(lambda: c.call(victim, "status")[1].get("problem"), 20),
+            wait_for(lambda: c.call(victim, "status")[1].get("problem"), 20, 0.2),
         )
     time.sleep(8)
 
@@ -80,7 +83,7 @@ with Cluster() as c:
             node
             for change in c.feed(others[0], "gaps", "&chains=false")
             if "did not yet run" in (gap := change["gap"])["reason"]
-            and seconds(gap["to"]) - seconds(gap["from"]) > 20
+            and instant(gap["to"]) - instant(gap["from"]) > 20
             for node in gap["nodes"]
         }
     )

@@ -10,10 +10,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster
+from harness.script import CONTROL
+from harness.setups.faults import FaultyCluster
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
     off = json.dumps({"scope": "fleet", "name": "", "on": False})
     read = "GET /api/v1/changes?waitMs=4000 HTTP/1.1\r\nHost: monitor\r\n\r\n"

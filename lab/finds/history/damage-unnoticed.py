@@ -9,10 +9,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, REFERENCE, Cluster, say, wait_for
+from harness.script import CONTROL, say, wait_for
+from harness.setups.faults import REFERENCE, FaultyCluster
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready(path="steady")
     c.kill(3, 4)
     c.await_ready([0, 1, 2])
@@ -30,8 +31,8 @@ with Cluster() as c:
             with path.open("r+b") as file:
                 file.seek(len(file.read().rstrip(b"\0")) // 3)
                 file.write(b"\xa5" * 16)
-    c.start(*c.members)
-    if not wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in c.members), 60):
+    c.start(c.members)
+    if not wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in c.members), 60, 0.2):
         print("the cluster waits, and says:", c.call(0, "status")[1].get("problem"))
         sys.exit(1 if CONTROL else 0)
     status, feed = c.status(), c.feed(0, "changes", "&chains=false")
@@ -39,7 +40,7 @@ with Cluster() as c:
     warnings = [
         line
         for i in c.members
-        for line in (c.folder / f"monitor-{i}.log").read_text().splitlines()
+        for line in (c.work / f"monitor-{i}.log").read_text().splitlines()
         if "damaged" in line
     ]
     say(

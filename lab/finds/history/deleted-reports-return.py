@@ -5,10 +5,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import FaultyCluster
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready()
     # This bug's reports never grow, so only the takeover can store them again.
     c.sim(

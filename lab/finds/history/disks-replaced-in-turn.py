@@ -10,10 +10,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import BEGAN, CONTROL, Cluster, say, seconds, wait_for
+from harness.script import BEGAN, CONTROL, instant, say, wait_for
+from harness.setups.faults import FaultyCluster
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready()
     sim = c.sim(
         "--rate",
@@ -35,9 +36,9 @@ with Cluster() as c:
         c.kill(*pair)
         if not CONTROL:
             c.wipe(*pair)
-        c.start(*pair)
+        c.start(pair)
         c.await_ready(path="steady")
-        wait_for(lambda: (status := c.status()) and "warning" not in status, 60)
+        wait_for(lambda: (status := c.status()) and "warning" not in status, 60, 0.2)
         say("all are steady after the return of", pair)
     sim.wait(200)
     verdict = c.verify()
@@ -54,7 +55,7 @@ with Cluster() as c:
     say("all gaps:", dict(collections.Counter(gap["reason"] for gap in gaps)))
     say(
         "the seconds at which gaps end:",
-        sorted({round(seconds(gap["to"]) - BEGAN) for gap in gaps}),
+        sorted({round(instant(gap["to"]) - BEGAN) for gap in gaps}),
     )
     print(
         f"there are {len(gaps)} gaps, {verdict.get('underGap')} violations have no report, and {cut} chains are incomplete"

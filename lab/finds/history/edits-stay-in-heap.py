@@ -9,7 +9,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, REFERENCE, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import REFERENCE, FaultyCluster
 
 EDITS = 100
 
@@ -23,8 +24,8 @@ def types(c):
     return counts[0]
 
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready()
     c.sim("--nodes", 2, "--rate", 1000, "--actors", 500, "--seconds", 400, "--bug-rate", 0)
     c.await_load()

@@ -10,17 +10,18 @@ import time
 
 sys.dont_write_bytecode = True
 from record import covers
-from rig import CONTROL, Cluster, say, seconds
+from harness.script import CONTROL, instant, say
+from harness.setups.faults import FaultyCluster
 
 
 def rule(name):
     return f"rule {name} {{\n  when Payment sends CaptureAck(shipment: s)\n  must be caused by Bank sends Debited(shipment: s) within 30s\n}}\n"
 
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
-    (c.folder / "two.rules").write_text(rule("removed") + rule("twin"))
+    (c.work / "two.rules").write_text(rule("removed") + rule("twin"))
     c.sim(
         "--rate",
         4000,
@@ -33,7 +34,7 @@ with Cluster(network=True) as c:
         "--bugs",
         "ACK_BEFORE_DEBIT",
         "--rules",
-        c.folder / "two.rules",
+        c.work / "two.rules",
     )
     c.await_load()
     time.sleep(10)
@@ -46,7 +47,7 @@ with Cluster(network=True) as c:
     if not CONTROL:
         assert c.call(others[0], "rules", {"name": "r", "text": rule("twin")})[0] == 200
     time.sleep(30)
-    through = seconds(c.status(others)["checkedThrough"])
+    through = instant(c.status(others)["checkedThrough"])
     asked = c.feed(others[0])
     say(f"checkedThrough is {through - ended:.0f} s past the change of the rules")
     c.heal()
@@ -61,7 +62,7 @@ with Cluster(network=True) as c:
         report | {"rule": "removed"}
         for change in c.feed(others[0], "changes/reports")
         if (report := change["report"])["rule"] == "twin"
-        and seconds(report["settledAt"]) < min(ended, through)
+        and instant(report["settledAt"]) < min(ended, through)
     ]
     silent = [
         each

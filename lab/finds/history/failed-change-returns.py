@@ -8,7 +8,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Client, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import FaultyCluster
 
 how = (sys.argv[1:] or ["pause"])[0]
 
@@ -21,12 +22,12 @@ def rules(name):
     }
 
 
-with Cluster(network=how == "cut") as c:
-    c.start(*c.members)
+with FaultyCluster(network=how == "cut") as c:
+    c.start(c.members)
     c.await_ready(path="steady")
     victim = (c.leader() + 1) % 5
     others = [i for i in c.members if i != victim]
-    operator = Client(c, victim, timeout=12)
+    operator = c.client(victim, timeout=12)
     assert operator.call("rules", rules("first"))[0] == 200
     c.pause(victim) if how == "pause" else c.cut([victim], others)
     if not CONTROL:

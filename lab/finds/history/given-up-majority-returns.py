@@ -9,7 +9,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say, wait_for
+from harness.script import CONTROL, say, wait_for
+from harness.setups.faults import FaultyCluster
 
 LOST, LEFT = [0, 1, 2], [3, 4, 5]
 RULE = "rule confirmed-after-healing {\n  never Dock sends Nothing\n}\n"
@@ -19,20 +20,20 @@ def report_ids(c, i):
     return {one["report"]["id"] for one in c.feed(i, "changes/reports", "&chains=false") or []}
 
 
-with Cluster(network=True, heap="384m", places=6) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True, heap="384m", places=6) as c:
+    c.start(c.members)
     c.await_ready(limit=150)
     c.cut(LOST, LEFT)
     c.members = [3, 4, 5, 1, 2]
-    c.start(5)
-    wait_for(lambda: c.call(5, "status")[0] == 200, 60)
+    c.start([5])
+    wait_for(lambda: c.call(5, "status")[0] == 200, 60, 0.2)
     time.sleep(5)
     done = c.run("monitors", "recover", "--without", ",".join(map(c.address, LOST)), only=LEFT)
     say("monitors recover:", (done.stdout + done.stderr).strip())
     c.await_ready(LEFT)
     if CONTROL:
         c.kill(*LOST)
-        c.start(*LOST)
+        c.start(LOST)
     c.heal()
     say("the network has healed")
     time.sleep(30)
@@ -41,8 +42,8 @@ with Cluster(network=True, heap="384m", places=6) as c:
         status = c.call(i, "status")[1]
         leaders = [one["name"] for one in status.get("monitors", []) if one["leader"]]
         say("monitor", i, "is led by", leaders, "and says:", status.get("problem"))
-    (c.folder / "new.rules").write_text(RULE)
-    done = c.run("rules", "apply", c.folder / "new.rules", only=[1, 2])
+    (c.work / "new.rules").write_text(RULE)
+    done = c.run("rules", "apply", c.work / "new.rules", only=[1, 2])
     say("rules apply:", done.returncode, (done.stdout + done.stderr).strip())
     if done.returncode:
         sys.exit(print("the rule was not confirmed, so the run shows nothing") or 2)
@@ -55,10 +56,10 @@ with Cluster(network=True, heap="384m", places=6) as c:
     say("reports by monitor:", [len(report_ids(c, i)) for i in range(6)])
     c.members = [3, 4, 5, 1, 2]
     c.kill(1)
-    c.start(1)
+    c.start([1])
     time.sleep(20)
     c.kill(2)
-    c.start(2)
+    c.start([2])
     say("restarted two monitors, one after the other")
     c.await_ready()
     time.sleep(20)

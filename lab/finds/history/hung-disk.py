@@ -9,18 +9,21 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, own_namespaces, say, seconds, sh
+from harness.network import own_namespaces
+from harness.processes import sh
+from harness.script import CONTROL, instant, say
+from harness.setups.faults import FaultyCluster
 
 own_namespaces()
 sh("ip link set lo up")
-with Cluster() as c:
+with FaultyCluster() as c:
     for i in c.members:
         c.data(i).mkdir()
         sh(
-            f"truncate -s 1g {c.folder}/disk-{i}; mkfs.ext4 -q {c.folder}/disk-{i}; mount -o loop {c.folder}/disk-{i} {c.data(i)}; rmdir {c.data(i)}/lost+found"
+            f"truncate -s 1g {c.work}/disk-{i}; mkfs.ext4 -q {c.work}/disk-{i}; mount -o loop {c.work}/disk-{i} {c.data(i)}; rmdir {c.data(i)}/lost+found"
         )
         c.mounts.append(c.data(i))
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     c.sim("--rate", 4000, "--nodes", 4, "--seconds", 120, "--bug-rate", 0.05)
     c.await_load()
@@ -35,10 +38,10 @@ with Cluster() as c:
         for second in range(50):
             time.sleep(1)
             status = c.call(others[second % 4], "status")[1]
-            oldest = max(oldest, time.time() - seconds(status["checkedThrough"]))
+            oldest = max(oldest, time.time() - instant(status["checkedThrough"]))
             if second % 10 == 9:
                 say(
-                    f"checkedThrough is {time.time() - seconds(status['checkedThrough']):.1f} s old;",
+                    f"checkedThrough is {time.time() - instant(status['checkedThrough']):.1f} s old;",
                     status["reports"],
                     "reports;",
                     status.get("problem"),

@@ -6,16 +6,17 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, REFERENCE, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import REFERENCE, FaultyCluster
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready()
     flood = "rule flood {\n  when any sends Position(truck: t)\n  must be preceded by any sends NoSuchMessage(truck: t) within 1s\n}\n"
-    (c.folder / "all.rules").write_text(REFERENCE.read_text() + (flood if not CONTROL else ""))
+    (c.work / "all.rules").write_text(REFERENCE.read_text() + (flood if not CONTROL else ""))
     sim = c.sim(
         "--rules",
-        c.folder / "all.rules",
+        c.work / "all.rules",
         "--rate",
         20000,
         "--nodes",

@@ -12,7 +12,9 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, own_namespaces, say, wait_for
+from harness.network import own_namespaces
+from harness.script import CONTROL, say, wait_for
+from harness.setups.faults import FaultyCluster
 
 RULE = "rule %s {\n  never Dock sends Nothing\n}\n"
 OTHERS = [1, 2, 3, 4]
@@ -23,19 +25,21 @@ def give_up(why):
 
 
 def apply(c, name):
-    (c.folder / "one.rules").write_text(RULE % name)
-    if c.run("rules", "apply", c.folder / "one.rules", only=OTHERS).returncode:
+    (c.work / "one.rules").write_text(RULE % name)
+    if c.run("rules", "apply", c.work / "one.rules", only=OTHERS).returncode:
         give_up("a rule was not confirmed")
 
 
 def elect(c, wanted):
     """Pauses each leader for a moment, until one of the wanted monitors leads."""
     for _ in range(20):
-        leader = wait_for(lambda: c.leader(OTHERS), 20)
+        leader = wait_for(lambda: c.leader(OTHERS), 20, 0.2)
         if leader in wanted:
             return say("monitor", leader, "leads")
         c.pause(leader)
-        wait_for(lambda: c.leader([i for i in OTHERS if i != leader]) not in (None, leader), 10)
+        wait_for(
+            lambda: c.leader([i for i in OTHERS if i != leader]) not in (None, leader), 10, 0.2
+        )
         c.resume(leader)
         c.await_ready(OTHERS)
     give_up("the wanted monitor was not elected")
@@ -49,28 +53,28 @@ def report_ids(c, i):
 
 
 own_namespaces()
-with Cluster(heap="384m") as c:
-    library, hang = c.folder / "slow_sync.so", c.folder / "hang"
+with FaultyCluster(heap="384m") as c:
+    library, hang = c.work / "slow_sync.so", c.work / "hang"
     source = Path(__file__).with_name("slow_sync.c")
     subprocess.run("ip link set lo up".split(), check=True)
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     c.own_disk(0, "400m")
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     c.kill(0)
     c.await_ready(OTHERS)
     apply(c, "first")
     time.sleep(3)
     c.kill(4)
-    c.start(4)
+    c.start([4])
     c.await_ready(OTHERS)
     say("monitor 4 was restarted, so its log does not reach back to where monitor 0 stopped")
     elect(c, [4])
     hang.touch()
     os.environ.update(LD_PRELOAD=str(library), HANG=str(hang))
-    c.start(0)
+    c.start([0])
     del os.environ["LD_PRELOAD"]
-    wait_for(Path(f"{hang}.begun").exists, 60) or give_up("monitor 0 made no copy")
+    wait_for(Path(f"{hang}.begun").exists, 60, 0.2) or give_up("monitor 0 made no copy")
     say("monitor 0 has copied the ledger, and an fsync hangs")
     if CONTROL:
         hang.unlink()
@@ -91,7 +95,7 @@ with Cluster(heap="384m") as c:
     time.sleep(5)
     say("the fsync has returned. Monitor 0 says:", c.call(0, "status")[1].get("problem"))
     c.kill(*c.members)
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     say("all five were restarted")
     time.sleep(15)

@@ -10,7 +10,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say, seconds, wait_for
+from harness.script import CONTROL, instant, say, wait_for
+from harness.setups.faults import FaultyCluster
 
 
 def block(c, *victims):
@@ -21,7 +22,7 @@ def successor(c):
     old = c.leader()
     block(c, old)
     others = [i for i in c.members if i != old]
-    wait_for(lambda: c.leader(others) not in (None, old), 20)
+    wait_for(lambda: c.leader(others) not in (None, old), 20, 0.2)
     c.heal()
     time.sleep(5)
     c.await_ready(path="steady")
@@ -29,8 +30,8 @@ def successor(c):
     return c.leader()
 
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
     time.sleep(5)
     pair = [successor(c), successor(c)]
@@ -53,6 +54,6 @@ with Cluster(network=True) as c:
     gaps = [change["gap"] for change in c.feed(others[0], "gaps", "&chains=false&keys=false")]
     gaps = [gap for gap in gaps if "clocks' error" not in gap["reason"]]
     say("gaps:", dict(collections.Counter(gap["reason"] for gap in gaps)))
-    say("latest gap ends at", max((seconds(g["to"]) - began for g in gaps if g["to"]), default=0))
+    say("latest gap ends at", max((instant(g["to"]) - began for g in gaps if g["to"]), default=0))
     print(f"{len(gaps)} gaps and {len(leaders) - 1} changes of leader in 40 s")
     sys.exit(1 if gaps else 0)

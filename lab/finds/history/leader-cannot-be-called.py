@@ -11,10 +11,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import FaultyCluster
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
     c.sim("--rate", 1000, "--nodes", 2, "--seconds", 120, "--bug-rate", 0.2)
     c.await_load()

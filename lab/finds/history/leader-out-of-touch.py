@@ -9,10 +9,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say, seconds
+from harness.script import CONTROL, instant, say
+from harness.setups.faults import FaultyCluster
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
     c.sim("--rate", 4000, "--nodes", 4, "--seconds", 120, "--bug-rate", 0.05)
     c.await_load()
@@ -34,12 +35,12 @@ with Cluster(network=True) as c:
     say(
         "gaps:",
         dict(collections.Counter(gap["reason"] for gap in gaps)),
-        f"checkedThrough is {time.time() - seconds(status['checkedThrough']):.1f} s old",
+        f"checkedThrough is {time.time() - instant(status['checkedThrough']):.1f} s old",
     )
     ranges = {
         part
         for gap in gaps
-        if gap["to"] is None or seconds(gap["to"]) > began + 30
+        if gap["to"] is None or instant(gap["to"]) > began + 30
         for part in gap.get("keyRanges") or range(60)
     }
     print(f"{len(ranges)} of 60 key ranges are still not checked 30 s into the fault")

@@ -9,15 +9,16 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say, wait_for
+from harness.script import CONTROL, say, wait_for
+from harness.setups.faults import FaultyCluster
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready(path="steady")
     c.pause(0)
     for i in () if CONTROL else (1, 2):
         c.kill(i)
-        c.start(i)
+        c.start([i])
         c.await_ready([1, 2, 3, 4], "steady")
         say("monitor", i, "was restarted, and is steady")
     time.sleep(5)
@@ -25,7 +26,7 @@ with Cluster() as c:
     time.sleep(5)  # A leader that has survived steps down in this time.
     c.resume(0)
     began = time.time()
-    back = wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in (0, 1, 2)), 60)
+    back = wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in (0, 1, 2)), 60, 0.2)
     for i in (0, 1, 2):
         say("monitor", i, "says:", c.call(i, "status")[1].get("problem"))
     print(

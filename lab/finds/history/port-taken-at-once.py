@@ -9,7 +9,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say
+from harness.script import CONTROL, say
+from harness.setups.faults import FaultyCluster
 
 # It speaks enough HTTP/2 to be sent calls, and prints how many bytes of them came in 4 s.
 LISTENER = """
@@ -41,8 +42,8 @@ print(sum(received), flush=True)
 os._exit(0)
 """
 
-with Cluster() as c:
-    c.start(*c.members)
+with FaultyCluster() as c:
+    c.start(c.members)
     c.await_ready()
     c.sim("--rate", 1000, "--nodes", 2, "--seconds", 120, "--bug-rate", 0.2)
     c.await_load()
@@ -64,7 +65,7 @@ with Cluster() as c:
             received = int(listener.stdout.readline())
         say("the other user's program received", received, "bytes")
         total += received
-        c.start(victim)
+        c.start([victim])
         c.await_ready()
     print(f"another user received {total} bytes of the ledger's calls")
     sys.exit(1 if total else 0)

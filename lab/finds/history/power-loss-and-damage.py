@@ -9,17 +9,20 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, REFERENCE, Cluster, own_namespaces, sh, wait_for
+from harness.network import own_namespaces
+from harness.processes import sh
+from harness.script import CONTROL, wait_for
+from harness.setups.faults import REFERENCE, FaultyCluster
 
 own_namespaces()
 sh("ip link set lo up")
-with Cluster() as c:
+with FaultyCluster() as c:
     for i in range(3):
         c.data(i).mkdir()
         sh(f"truncate -s 1G {c.data(i)}.disk; mkfs.ext4 -q {c.data(i)}.disk")
         sh(f"mount -o loop {c.data(i)}.disk {c.data(i)}; chmod 700 {c.data(i)}")
         c.mounts.append(c.data(i))
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     c.kill(3, 4)
     time.sleep(4)
@@ -38,8 +41,8 @@ with Cluster() as c:
         with logs[i].open("r+b") as file:
             file.seek(ends[i] + 8)
             file.write(b"\xa5" * 16)
-    c.start(*c.members)
-    if not wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in c.members), 40):
+    c.start(c.members)
+    if not wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in c.members), 40, 0.2):
         problem = c.call(0, "status")[1].get("problem")
         print("the cluster waits, and says:", problem)
         sys.exit(1 if CONTROL else 0 if "may have been lost" in str(problem) else 2)

@@ -17,9 +17,10 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-import rig
 from record import Recorder
-from rig import CONTROL, REFERENCE, Cluster, say, seconds, sh, wait_for
+from harness.processes import sh
+from harness.script import BEGAN, CONTROL, instant, say, wait_for
+from harness.setups.faults import REFERENCE, FaultyCluster
 
 seed, mode, length = int(sys.argv[1]), (sys.argv[2:] or ["two"])[0], int((sys.argv[3:] or [120])[0])
 dice = random.Random(seed)
@@ -50,12 +51,12 @@ def damage(folder):
     return f"{how} {share}"
 
 
-with Cluster(network=True) as c:
+with FaultyCluster(network=True) as c:
     everyone = c.members
     c.options = ["--log-size", "150m", "--archive-size", "100m"]
     for i in everyone:
         c.own_disk(i, "900m")
-    c.start(*everyone)
+    c.start(everyone)
     c.await_ready()
     text = REFERENCE.read_text()
     twins = (
@@ -63,10 +64,10 @@ with Cluster(network=True) as c:
         if os.environ.get("SWITCHES")
         else ""
     )
-    (c.folder / "all.rules").write_text(text + twins)
+    (c.work / "all.rules").write_text(text + twins)
     sim = c.sim(
         "--rules",
-        c.folder / "all.rules",
+        c.work / "all.rules",
         "--nodes",
         8,
         "--seconds",
@@ -85,7 +86,7 @@ with Cluster(network=True) as c:
     def end(i):
         kind, _, rules = active.pop(i)
         if kind in ("kill", "wipe", "old", "damage"):
-            c.start(i)
+            c.start([i])
         elif kind == "pause":
             c.resume(i)
         elif kind == "full":
@@ -102,14 +103,14 @@ with Cluster(network=True) as c:
             if process.poll() is not None:
                 exits.append(
                     (
-                        round(time.time() - rig.BEGAN),
+                        round(time.time() - BEGAN),
                         i,
                         process.returncode,
-                        (c.folder / f"monitor-{i}.log").read_text()[-600:],
+                        (c.work / f"monitor-{i}.log").read_text()[-600:],
                     )
                 )
                 say("monitor", i, "exited with", process.returncode)
-                c.start(i)
+                c.start([i])
 
     switched = []
 
@@ -146,6 +147,7 @@ with Cluster(network=True) as c:
                     )[0]
                     == 200,
                     120,
+                    0.2,
                 )
                 say("switch", scope, name, on)
                 time.sleep(0 if on else coin.choice([0, 0.2, 1, 4]))
@@ -186,7 +188,7 @@ with Cluster(network=True) as c:
             kind = "kill"
         if kind in ("kill", "wipe", "old", "damage"):
             c.kill(i)
-            copy = c.folder / f"copy-{i}"
+            copy = c.work / f"copy-{i}"
             if kind == "old" and not copy.exists():
                 kind = "kill"
             if kind == "kill" and not copy.exists():
@@ -235,7 +237,7 @@ with Cluster(network=True) as c:
         rough.append(time.time())
     for switch in switched:
         c.call(0, "switches", switch)
-    wait_for(lambda: sim.poll() is not None, 90)
+    wait_for(lambda: sim.poll() is not None, 90, 0.2)
     wait_for(
         lambda: (s := c.status())
         and not any(m["figures"].get("partitionsCheckedLate") for m in s["monitors"]),
@@ -252,7 +254,7 @@ with Cluster(network=True) as c:
     time.sleep(2)
     recorder.stop()
     broken, reports, gaps = recorder.check(
-        final, final_at, lambda t: not any(t - 30 < r < t + 2 for r in rough), rig.BEGAN
+        final, final_at, lambda t: not any(t - 30 < r < t + 2 for r in rough), BEGAN
     )
     if not whole:
         broken["P55 P56 no recovery"] = [c.call(i, "steady") for i in everyone]
@@ -273,7 +275,7 @@ with Cluster(network=True) as c:
     reasons = collections.defaultdict(list)
     for each in gaps.values():
         reasons[each[-1][2]["reason"]].append(
-            (round(each[0][1] - rig.BEGAN), round(seconds(each[-1][2]["from"]) - rig.BEGAN))
+            (round(each[0][1] - BEGAN), round(instant(each[-1][2]["from"]) - BEGAN))
         )
     if (
         mode == "two"

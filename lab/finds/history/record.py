@@ -9,7 +9,7 @@ import random
 import threading
 import time
 
-from rig import Client, seconds
+from harness.script import instant
 
 MASK = 2**64 - 1
 
@@ -41,11 +41,11 @@ def covers(gap, report):
         or ("concurrent" in report["clauseText"] and e["id"] in report["matches"])
     ]
     for event in events:
-        at = seconds(event["time"])
+        at = instant(event["time"])
         bindings = report["bindings"]
         if (
-            seconds(gap["from"]) <= at
-            and (gap["to"] is None or at <= seconds(gap["to"]))
+            instant(gap["from"]) <= at
+            and (gap["to"] is None or at <= instant(gap["to"]))
             and not gap.get("beforeJoining")
             and (gap.get("nodes") is None or event["node"] in gap["nodes"])
             and (
@@ -111,7 +111,7 @@ class Recorder:
             )
 
     def poll(self, i):
-        client, after = Client(self.cluster, i), 0
+        client, after = self.cluster.client(i), 0
         while not self.stopped:
             time.sleep(0.25)
             sent, got, code, status = self.ask(client, "status")
@@ -136,7 +136,7 @@ class Recorder:
     def stream(self, _):
         position = 0
         while not self.stopped:
-            link = Client(self.cluster, random.choice(self.cluster.members), 3).connect()
+            link = self.cluster.client(random.choice(self.cluster.members), 3).link
             try:
                 link.request("GET", "/api/v1/stream", headers={"Last-Event-ID": str(position)})
                 answer, fields = link.getresponse(), {}
@@ -162,7 +162,7 @@ class Recorder:
 
     def probe(self, _):
         """Reads, on any monitor, something that another client has just been shown."""
-        clients = [Client(self.cluster, i, 1.5) for i in self.cluster.members]
+        clients = [self.cluster.client(i, 1.5) for i in self.cluster.members]
         while not self.stopped:
             time.sleep(0.1)
             with self.lock:
@@ -182,7 +182,7 @@ class Recorder:
 
     def write(self, _):
         """Changes only a comment of the rules, or a retention that is too long to delete anything."""
-        clients = [Client(self.cluster, i, 12) for i in self.cluster.members]
+        clients = [self.cluster.client(i, 12) for i in self.cluster.members]
         for number in itertools.count(1):
             time.sleep(1.5)
             if self.stopped:
@@ -236,8 +236,8 @@ class Recorder:
                     if fixed or gone or set(old["matches"]) - set(new["matches"]):
                         broken["P53 report changed"].append((name, fixed, gone[:3]))
                 elif (
-                    seconds(new["from"]) > seconds(old["from"])
-                    or (old["to"] and (not new["to"] or seconds(new["to"]) < seconds(old["to"])))
+                    instant(new["from"]) > instant(old["from"])
+                    or (old["to"] and (not new["to"] or instant(new["to"]) < instant(old["to"])))
                     or any(
                         new.get(k) is not None
                         and (old.get(k) is None or set(map(str, old[k])) - set(map(str, new[k])))
@@ -265,7 +265,7 @@ class Recorder:
                 broken["P54 stale feed"].append((round(sent - origin, 1), i, end, highest[at - 1]))
         # Each violation is told by the first end of the feed that was read after checkedThrough passed it.
         ends = sorted(
-            (seconds(through), end, sent) for sent, _, _, end, through in self.ends if through
+            (instant(through), end, sent) for sent, _, _, end, through in self.ends if through
         )
         lowest = list(
             itertools.accumulate(
@@ -274,10 +274,10 @@ class Recorder:
         )[::-1]
         for name, each in reports.items():
             position, seen, report = each[0]
-            at = bisect.bisect_left(ends, (seconds(report["settledAt"]),))
+            at = bisect.bisect_left(ends, (instant(report["settledAt"]),))
             if at < len(ends) and lowest[at][0] < position:
                 end, sent, through = lowest[at]
-                if seconds(report["acknowledgedAt"]) > sent and not any(
+                if instant(report["acknowledgedAt"]) > sent and not any(
                     covers(max((v for v in gap if v[0] <= end), key=lambda v: v[0])[2], report)
                     for gap in gaps.values()
                     if gap[0][0] <= end
@@ -287,13 +287,13 @@ class Recorder:
                             name,
                             report["rule"],
                             "settled",
-                            round(seconds(report["settledAt"]) - origin, 2),
+                            round(instant(report["settledAt"]) - origin, 2),
                             "through",
                             round(through - origin, 2),
                             "asked",
                             round(sent - origin, 2),
                             "stored",
-                            round(seconds(report["acknowledgedAt"]) - origin, 2),
+                            round(instant(report["acknowledgedAt"]) - origin, 2),
                         )
                     )
         # A rule and its twin have the same violations, whatever was done to the rule meanwhile.
@@ -324,13 +324,13 @@ class Recorder:
                 + ([same[0]] if same else []),
                 default=None,
             )
-            at = bisect.bisect_left(ends, (seconds(report["settledAt"]) + 0.01,))
+            at = bisect.bisect_left(ends, (instant(report["settledAt"]) + 0.01,))
             case = (
                 other,
                 clause,
                 report["bindings"],
                 "settled",
-                round(seconds(report["settledAt"]) - origin, 2),
+                round(instant(report["settledAt"]) - origin, 2),
             )
             if first is None:
                 broken["P28 only one twin has a report or gap"].append(case)
@@ -348,17 +348,17 @@ class Recorder:
         latest = {}
         for sent, got, i, status in self.statuses:
             if through := status.get("checkedThrough"):
-                if seconds(through) < latest.get(i, 0):
+                if instant(through) < latest.get(i, 0):
                     broken["checkedThrough went back"].append((round(sent - origin, 1), i))
-                latest[i] = seconds(through)
+                latest[i] = instant(through)
                 if (
                     "problem" not in status
                     and got - sent < 0.5
                     and calm(sent)
-                    and sent - seconds(through) > 10
+                    and sent - instant(through) > 10
                 ):
                     broken["P30 checkedThrough over 10 s old"].append(
-                        (round(sent - origin, 1), i, round(sent - seconds(through), 1))
+                        (round(sent - origin, 1), i, round(sent - instant(through), 1))
                     )
             for rule in status["rules"]:
                 c = rule["counts"]
@@ -391,7 +391,7 @@ class Recorder:
                         broken["internal errors"].append((monitor["name"], figure))
         # A gap reaches behind checkedThrough, as it stood 10 s earlier, by no more than a window.
         marks = sorted(
-            (got, seconds(s["checkedThrough"]))
+            (got, instant(s["checkedThrough"]))
             for _, got, _, s in self.statuses
             if s.get("checkedThrough")
         )
@@ -403,11 +403,11 @@ class Recorder:
                 names := {rule.removesuffix("-twin") for rule in gap["rules"]}
             ):
                 window = 31 if "paid-release" in names else 6
-                if seconds(gap["from"]) < best[at - 1] - window:
+                if instant(gap["from"]) < best[at - 1] - window:
                     broken["P35 gap behind checkedThrough"].append(
                         (
                             round(seen - origin, 1),
-                            round(best[at - 1] - seconds(gap["from"]), 1),
+                            round(best[at - 1] - instant(gap["from"]), 1),
                             gap["rules"][:2],
                             gap["reason"],
                         )

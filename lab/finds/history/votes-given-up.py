@@ -9,10 +9,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, say, wait_for
+from harness.script import CONTROL, say, wait_for
+from harness.setups.faults import FaultyCluster
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready(path="steady")
     leader = c.leader()
     rest = [i for i in c.members if i != leader]
@@ -22,7 +23,7 @@ with Cluster(network=True) as c:
     c.kill(leader)
     c.heal()
     began = time.time()
-    back = wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in rest), 60)
+    back = wait_for(lambda: all(c.call(i, "ready")[0] == 200 for i in rest), 60, 0.2)
     for i in rest:
         say("monitor", i, "says:", c.call(i, "status")[1].get("problem"))
     print(

@@ -12,7 +12,10 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 (HOW,) = sys.argv[1:]
 RULES = "".join(
@@ -41,7 +44,7 @@ def strike(pid, on):
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (0 if on else most, most))
 
 
-class RoomyRun(Run):
+class RoomyRun(FleetRun):
     """Its monitors have room to remember every write."""
 
     def causeline(self, *arguments):

@@ -12,7 +12,10 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid {
@@ -41,7 +44,7 @@ def wait_for_shares(run):
             give_up(f"the cluster is not steady: {shares}, {status.get('warning')}")
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = stores.start(run, "shop", 0)
     time.sleep(8)
     wait_for_shares(run)

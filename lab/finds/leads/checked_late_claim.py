@@ -11,7 +11,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, reported, send_signal, under_gap
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, under_gap
 
 ADDED = sys.argv[1:] == ["added"]
 OTHER = "rule no-close {\n  never any receives Close(k: k)\n}\n"
@@ -34,7 +37,7 @@ def claims_all(gap):
     return len(late) == len(gap.get("keyRanges") or range(60)) and not any(late.values())
 
 
-with Run(OTHER if ADDED and not CONTROL else OTHER + RULE) as run:
+with FleetRun(OTHER if ADDED and not CONTROL else OTHER + RULE) as run:
     node = run.start("dock", 0, options=["-Dbare=true"])
     node.wait_for("up")
     time.sleep(5)

@@ -12,7 +12,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule closed {
@@ -25,7 +28,7 @@ rule no-release {
 """
 KEYS = [f"order-{number}" for number in range(40)]
 
-with Run(RULES, "--monitors", 1) as run:
+with FleetRun(RULES, "--monitors", 1) as run:
     # `up` has no such option, so its monitor is started again with it.
     (file,) = (run.work / "cluster").glob("*/pid")
     words = pathlib.Path(f"/proc/{int(file.read_text())}/cmdline").read_text().split("\0")[:-1]

@@ -12,7 +12,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, enter_own_network, give_up, instant, missed, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up, instant
+from harness.setups.fleet import FleetRun, enter_own_network, missed
 
 RULES = """
 rule paid-first {
@@ -36,7 +38,7 @@ OPTIONS = ["-Dbare=true", "-Dpekko.coordinated-shutdown.exit-jvm=on"] + {
 }[HOW]
 
 enter_own_network()
-with Run(RULES, "--tls") as run:
+with FleetRun(RULES, "--tls") as run:
     first = run.start("first", 0, options=OPTIONS)
     first.wait_for("up")
     second = run.start("second", 1, options=OPTIONS)

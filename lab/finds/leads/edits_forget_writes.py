@@ -12,7 +12,9 @@ import urllib.request
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = "".join(
     f"""
@@ -34,12 +36,12 @@ def each(program, message, rest):
 
 def apply(run, text):
     body = json.dumps({"name": "case.rules", "text": text}).encode()
-    address = f"http://127.0.0.1:{run.port + 3}/api/v1/rules"
+    address = f"http://127.0.0.1:{run.api_port(0)}/api/v1/rules"
     request = urllib.request.Request(address, body, {"Content-Type": "application/json"})
     urllib.request.urlopen(request, timeout=20).close()
 
 
-class RoomyRun(Run):
+class RoomyRun(FleetRun):
     """Its monitor has room to remember every write."""
 
     def causeline(self, *arguments):

@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, enter_own_network, give_up, missed, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, enter_own_network, missed
 
 RULES = """
 rule paid-by-the-end {
@@ -21,7 +23,7 @@ KEYS = [f"order-{number}" for number in range(20)]
 BARE = ["-Dbare=true"]
 
 enter_own_network()
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=BARE)
     shop.wait_for("up")
     time.sleep(4)

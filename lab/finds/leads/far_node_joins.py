@@ -14,7 +14,9 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, PORT, give_up
+from harness.setups.fleet import FleetRun, missed
 
 DELAY = 0 if CONTROL else int(os.environ.get("DELAY_MS", "200")) / 1000
 RULES = """
@@ -64,14 +66,14 @@ def slow_link(server, port):
             threading.Thread(target=carry, args=ends, daemon=True).start()
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(3)
-    link = socket.create_server(("127.0.0.1", run.port + 39))
-    threading.Thread(target=slow_link, args=(link, run.port), daemon=True).start()
+    link = socket.create_server(("127.0.0.1", PORT + 39))
+    threading.Thread(target=slow_link, args=(link, PORT), daemon=True).start()
     flag = run.causeline("agent-flag", "--name", "far").strip()
-    flag = re.sub(r"monitors=[^,]+", f"monitors=127.0.0.1:{run.port + 39}", flag)
+    flag = re.sub(r"monitors=[^,]+", f"monitors=127.0.0.1:{PORT + 39}", flag)
     keys, far, until = [], None, float("inf")
     while time.time() < until and len(keys) < 6000:
         key = f"k{len(keys)}"

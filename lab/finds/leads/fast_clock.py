@@ -14,7 +14,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule released {
@@ -30,7 +33,7 @@ KEYS = [f"order-{number}" for number in range(20)]
 SLEW = 18
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     dock = run.start("dock", 0, options=BARE)
     dock.wait_for("up")
     span = run.work / "span"

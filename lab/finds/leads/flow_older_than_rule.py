@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid-in-the-end {
@@ -20,7 +22,7 @@ rule paid-in-the-end {
 KEYS = [f"order-{number}" for number in range(20)]
 PAID, UNPAID = KEYS[:10], KEYS[10:]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(3)

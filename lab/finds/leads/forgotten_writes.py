@@ -9,7 +9,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = "".join(
     f"""
@@ -30,7 +32,7 @@ def each(program, message, rest):
     time.sleep(2)
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = stores.start(run, "shop", 0)
     if CONTROL:
         each(shop, "Book", "stop")

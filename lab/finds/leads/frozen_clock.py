@@ -13,7 +13,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, HERE, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import SOURCES, FleetRun, missed
 
 RULES = """
 rule answered {
@@ -29,13 +32,13 @@ KEYS = [f"order-{number}" for number in range(20)]
 FREEZE = 3
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     dock = run.start("dock", 0, options=BARE)
     dock.wait_for("up")
     offset = run.work / "offset"
     offset.write_bytes(bytes(1))
     library = run.work / "stand_still.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, HERE / "stand_still.c"], check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, SOURCES / "stand_still.c"], check=True)
     faked = {"LD_PRELOAD": str(library), "STOOD_STILL": str(offset)}
     os.environ.update(faked)
     till = run.start("till", 1, options=BARE)

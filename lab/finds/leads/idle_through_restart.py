@@ -9,7 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -27,7 +30,7 @@ rule no-race {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(4)

@@ -11,7 +11,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 MEMBER = sys.argv[1:] == ["member"]
 RULES = """
@@ -36,7 +39,7 @@ def agent_of(program):
     return give_up("the agent started no process")
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     dock = run.start("dock", 0, options=["-Dbare=true"])
     dock.wait_for("up")
     till = run.start("till", 1, seeds=[0 if MEMBER else 1], options=["-Dbare=true"])

@@ -9,7 +9,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -27,7 +29,7 @@ OPTIONS = [
     "-Dpekko.cluster.sharding.passivation.strategy=none",
 ]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     # These two are the halves of a split brain. Each has all the shards.
     left = run.start("left", 0, seeds=[0], options=OPTIONS)
     right = run.start("right", 1, seeds=[1], options=OPTIONS)

@@ -9,7 +9,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 # The ring keeps some room for the messages that rules name, so the noise must be one of them.
@@ -45,7 +47,7 @@ def each(name, route):
     return [f"{key} {route.replace('KEY', key)}" for key in keys(name)]
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     # These two are the halves of a split brain. Each has all the shards.
     left = run.start("left", 0, seeds=[0])
     right = run.start("right", 1, seeds=[1])

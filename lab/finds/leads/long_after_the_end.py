@@ -8,7 +8,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 BEFORE = "rule other {\n  never any receives Hop(k: k) where k == 0\n}\n"
 ADDED = """
@@ -20,7 +21,7 @@ rule paid-in-the-end {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(BEFORE + (ADDED if CONTROL else "")) as run:
+with FleetRun(BEFORE + (ADDED if CONTROL else "")) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(3)

@@ -11,14 +11,16 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = "rule no-release {\n  never any receives Release(k: k)\n}\n"
 BARE = ["-Dbare=true"]
 
 
 def runs_of(name):
-    with urllib.request.urlopen(f"http://127.0.0.1:{run.port + 3}/api/v1/status") as answer:
+    with urllib.request.urlopen(f"http://127.0.0.1:{run.api_port(0)}/api/v1/status") as answer:
         return sum(node["name"] == name for node in json.load(answer)["nodes"])
 
 
@@ -26,7 +28,7 @@ def open_gaps():
     return [gap["reason"] for gap in run.read("gaps") if not gap.get("to")]
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     stays = run.start("stays", 0, options=BARE)
     stays.wait_for("up")
     for number in (1, 2, 3):

@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = "".join(
     f"""
@@ -22,7 +24,7 @@ rule {name} {{
 KEYS = [f"order-{number}" for number in range(20)]
 SUFFIX = "-west" if CONTROL else ""
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     west = run.start("west", 0, journal="west", options=["-Dbare=true"])
     west.wait_for("up")
     east = run.start("east", 1, journal="east", options=["-Dbare=true"])

@@ -10,7 +10,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid-first {
@@ -20,7 +22,7 @@ rule paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     node = run.start("dock", 0, options=["-Dbare=true"])
     node.wait_for("up")
     time.sleep(5)

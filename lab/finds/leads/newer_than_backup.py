@@ -12,7 +12,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule no-race {
@@ -34,7 +37,7 @@ rule preceded {
 """
 RACES = [f"race-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     cluster = run.work / "cluster"
     dock = run.start("dock", 0, options=["-Dbare=true"])
     dock.wait_for("up")

@@ -9,7 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule closed {
@@ -22,7 +25,7 @@ rule no-release {
 """
 KEYS = [f"order-{number}" for number in range(40)]
 
-with Run(RULES, "--monitors", 1) as run:
+with FleetRun(RULES, "--monitors", 1) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(3)

@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, under_gap
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, under_gap
 
 RULES = """
 rule no-race {
@@ -20,7 +22,7 @@ rule no-race {
 KEYS = [f"order-{number}" for number in range(20)]
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     if not CONTROL:
         old = run.start("old", 0, options=BARE, agent=None)
         old.wait_for("up")

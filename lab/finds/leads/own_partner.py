@@ -8,7 +8,8 @@ It belongs in lab/finds/leads. CONTROL=1 has one rule fewer.
 import sys
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 CLAUSES = "".join(
     f"  must not be concurrent with any receives Pay(k: k) within {100 + number}ms\n"
@@ -19,7 +20,7 @@ RULES = "".join(
     for number in range(63 if CONTROL else 64)
 )
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     run.settle(3)

@@ -11,14 +11,16 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 EXITS = sys.argv[1:] == ["exit"]
 RULES = "rule no-release {\n  never any receives Release(k: k)\n}\n"
 KEYS = [f"order-{number}" for number in range(20)]
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     old = run.start("old", 0, options=BARE, agent=None)
     old.wait_for("up")
     canary = run.start("canary", 1, options=BARE)

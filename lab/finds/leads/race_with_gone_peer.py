@@ -9,7 +9,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule no-race {
@@ -20,7 +21,7 @@ rule no-race {
 KEYS = [f"order-{number}" for number in range(20)]
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     old = run.start("old", 0, options=BARE, agent=None)
     depot = run.start("depot", 2, seeds=(2,), system="depot", options=BARE)
     old.wait_for("up")

@@ -9,7 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -23,7 +26,7 @@ rule not-paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     old = run.start("old", 0, seeds=[0])
     new = run.start("new", 1, seeds=[1])
     old.wait_for("up")

@@ -9,7 +9,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid-first {
@@ -18,7 +20,7 @@ rule paid-first {
 }
 """
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     first = run.start("first", 0, options=["-Dbare=true"])
     first.wait_for("up")
     # It has a spool folder of its own, as another machine would. In a shared one, the first agent would find its file.

@@ -11,7 +11,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, enter_own_network, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, enter_own_network, missed
 
 RULES = """
 rule paid-first {
@@ -28,7 +30,7 @@ USER = 65534
 OPTIONS = ["-Dpekko.cluster.downing-provider-class="]
 
 enter_own_network()
-with Run(RULES, "--tls") as run:
+with FleetRun(RULES, "--tls") as run:
     os.umask(0)
     first = stores.start(run, "first", 0, options=OPTIONS)
     second = run.start("second", 1, options=OPTIONS, user=USER)

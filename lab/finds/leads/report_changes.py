@@ -10,7 +10,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule not-paid-first {
@@ -21,7 +23,7 @@ rule not-paid-first {
 KEYS = [f"order-{number}" for number in range(10)]
 BARE = ["-Dbare=true"]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     dock = run.start("dock", 0, options=BARE)
     till = run.start("till", 1, options=BARE)
     till.wait_for("up", 2)

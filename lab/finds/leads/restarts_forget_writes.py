@@ -11,7 +11,10 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid {
@@ -42,7 +45,7 @@ def wait_for_shares(run):
             give_up(f"the cluster is not steady: {shares}, {status.get('warning')}")
 
 
-class RoomyRun(Run):
+class RoomyRun(FleetRun):
     """Its monitors have room to remember every write."""
 
     def causeline(self, *arguments):

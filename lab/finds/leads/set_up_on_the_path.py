@@ -9,7 +9,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun
 
 RULES = "".join(
     f"""
@@ -22,7 +24,7 @@ rule {name} {{
 )
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     options = ["-Dbare=true", f"-Dsilent={CONTROL}"]
     shop = stores.start(run, "shop", 0, options=options, main="Spawner")
     time.sleep(4)

@@ -13,7 +13,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 (HOW,) = sys.argv[1:]
 TRIGGER, RELATION = ("Release", "preceded") if HOW == "busy" else ("Book", "followed")
@@ -35,7 +37,7 @@ def each(program, message, rest):
     time.sleep(2)
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = stores.start(run, "shop", 0)
     till = run.start("till", 1, seeds=[1], system="till", agent="" if CONTROL else None)
     till.wait_for("up")

@@ -10,7 +10,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, instant, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up, instant
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -20,7 +23,7 @@ rule paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     job = run.start("job", 0, options=["-Dbare=true"])
     job.wait_for("up")
     time.sleep(5)

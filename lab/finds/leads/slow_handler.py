@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule delivered {
@@ -22,7 +24,7 @@ rule no-pay {
 KEYS = [f"order-{number}" for number in range(3)]
 KIND = "own" if CONTROL else "stored"
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     node = run.start("shop", 0, options=["-Dbare=true"])
     node.wait_for("up")
     node.tell("\n".join(f"{key} Hop@{KIND}:{key}" for key in KEYS))

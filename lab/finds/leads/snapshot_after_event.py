@@ -10,7 +10,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule paid-first {
@@ -25,7 +27,7 @@ rule not-paid-first {
 KEYS = [f"order-{number}" for number in range(20)]
 PAID, UNPAID = KEYS[:10], KEYS[10:]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     blue = stores.start(run, "blue", 0, system="shop-blue")
     green = stores.start(run, "green", 1, seeds=[1], system="shop-green")
     time.sleep(4)

@@ -10,7 +10,10 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -24,7 +27,7 @@ rule not-paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     blue = stores.start(run, "blue", 0, system="shop-blue")
     time.sleep(4)
     blue.tell("\n".join(f"cache {key}" for key in KEYS))

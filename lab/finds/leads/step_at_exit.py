@@ -6,7 +6,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -20,7 +23,7 @@ rule delivered {
 """
 KEYS = [f"order-{number}" for number in range(3)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     time.sleep(3)

@@ -12,7 +12,10 @@ import time
 import urllib.request
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, missed, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 BEFORE = """
 rule other {
@@ -33,7 +36,7 @@ rule not-too-soon {
 """
 KEYS = [f"vip-{number}" for number in range(40)]
 
-with Run(BEFORE) as run:
+with FleetRun(BEFORE) as run:
     near = run.start("near", 0)
     far = run.start("far", 1)
     near.wait_for("up", 2)
@@ -44,7 +47,7 @@ with Run(BEFORE) as run:
     send_signal(agent, 0 if CONTROL else signal.SIGSTOP)
     began = time.time()
     body = json.dumps({"name": "both.rules", "text": BEFORE + ADDED}).encode()
-    address = f"http://127.0.0.1:{run.port + 3}/api/v1/rules"
+    address = f"http://127.0.0.1:{run.api_port(0)}/api/v1/rules"
     urllib.request.urlopen(
         urllib.request.Request(address, body, {"Content-Type": "application/json"})
     )

@@ -1,6 +1,6 @@
-"""Starts another of the programs as harness.Run.start does Fleet."""
+"""Starts another of the programs as FleetRun.start does Fleet."""
 
-from harness import Program
+from harness.setups.fleet import Member
 
 
 def start(run, name, number, seeds=(0,), system="shop", options=(), main="Stores"):
@@ -21,7 +21,7 @@ def start(run, name, number, seeds=(0,), system="shop", options=(), main="Stores
         run.address(number),
         ",".join(map(run.address, seeds)),
     ]
-    program = Program(name, command, run.work / f"{name}-{len(run.programs)}.log")
+    program = Member(name, command, run.work / f"{name}-{len(run.programs)}.log")
     run.programs.append(program)
     program.wait_for(main.lower())
     program.wait_for("up")

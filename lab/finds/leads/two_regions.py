@@ -9,7 +9,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -35,7 +37,7 @@ def region(name, number, prefix=""):
     return program
 
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     west = region("west", 0)
     snapshot = "other Pay@own:cache-{0}\n" if SNAPSHOTS else ""
     west.tell("\n".join(f"{key} Book@{TARGET}{key}" for key in KEYS))

@@ -8,7 +8,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -23,7 +25,7 @@ rule not-paid-first {
 KEYS = [f"order-{number}" for number in range(20)]
 TYPE = "Purchase" if CONTROL else "Order"
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     billing = run.start("billing", 0, seeds=[0], system="billing", journal="billing")
     shipping = run.start(
         "shipping", 1, seeds=[1], system="shipping", journal="shipping", options=[f"-Dorder={TYPE}"]

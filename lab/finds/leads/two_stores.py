@@ -9,7 +9,9 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, missed, reported
+from harness.reports import reported
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun, missed
 
 RULES = """
 rule paid-first {
@@ -23,7 +25,7 @@ rule not-paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = stores.start(run, "shop", 0, options=["-Dprefix=summary-"] if CONTROL else [])
     time.sleep(5)
     shop.tell("\n".join(f"{key} Book@Summary:{key} stop" for key in KEYS))

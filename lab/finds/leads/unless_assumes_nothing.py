@@ -8,7 +8,8 @@ It belongs in lab/finds/leads. With CONTROL=1 nothing is closed, so no outside o
 import sys
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up
+from harness.script import CONTROL, give_up
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule closed-first {
@@ -22,7 +23,7 @@ rule none-left-open {
 """
 KEYS = [f"order-{number}" for number in range(10)]
 
-with Run(RULES) as run:
+with FleetRun(RULES) as run:
     shop = run.start("shop", 0, options=["-Dbare=true"])
     shop.wait_for("up")
     last = "Hop" if CONTROL else "Close"

@@ -13,7 +13,8 @@ import time
 
 sys.dont_write_bytecode = True
 import stores
-from harness import CONTROL, Run, give_up, instant
+from harness.script import CONTROL, give_up, instant
+from harness.setups.fleet import FleetRun
 
 RULES = """
 rule alone {
@@ -34,7 +35,7 @@ def load(shop):
             shop.tell(f"{key} Hop@Summary:{key} Release@own:dock")
 
 
-class UpgradedRun(Run):
+class UpgradedRun(FleetRun):
     program = os.environ.get("OLD_030", ".") + "/causeline"
 
     def causeline(self, *arguments):

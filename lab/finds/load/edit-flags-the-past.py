@@ -4,14 +4,14 @@
 The late pass that follows the JVM's return must not flag triggers that held long before.
 """
 
-import pathlib
 import signal
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "verdicts"))
-from harness import CONTROL, Run, give_up, instant, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, give_up, instant
+from harness.setups.programs import ProgramRun
 
 RULES = """
 rule shipped-soon {
@@ -21,7 +21,7 @@ rule shipped-soon {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES, "Desk.java") as run:
+with ProgramRun(RULES, "Desk.java") as run:
     desk, other = run.start("desk", "Desk"), run.start("other", "Desk")
     desk.wait_for("ready")
     other.wait_for("ready")

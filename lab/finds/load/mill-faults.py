@@ -12,10 +12,13 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 HERE = Path(__file__).resolve().parent
-sys.path[:0] = [str(HERE.parent / "history"), str(HERE.parent / "verdicts")]
-import harness, oracle, record, rig
+sys.path.append(str(HERE.parent / "history"))
+import oracle, record
+from harness.setups import programs
 from record import Recorder
-from rig import Cluster, say, seconds, wait_for
+from harness.processes import send_signal
+from harness.script import BEGAN, PORT, give_up, instant, say, wait_for
+from harness.setups.faults import FaultyCluster
 
 seed, out, length = int(sys.argv[1]), Path(sys.argv[2]), int((sys.argv[3:] or [150])[0])
 kinds = lambda name, usual: os.environ.get(name, usual).split()
@@ -26,17 +29,17 @@ APP = kinds(
 )
 EDIT = kinds("RULES", "edit edit remove rule node show")
 gc.disable()
-libraries = harness.libraries()
+libraries = programs.libraries()
 faults, killed, rough, edits = collections.Counter(), {}, [], []
 
-with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
+with FaultyCluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir(parents=True)
     os.environ["KEEP_LOGS"] = str(out)
     monitors, places = c.members, [5, 6, 7, 8]
-    c.start(*monitors)
+    c.start(monitors)
     subprocess.run(
-        ["javac", "-nowarn", "-cp", libraries, "-d", c.folder / "classes", HERE / "Mill.java"],
+        ["javac", "-nowarn", "-cp", libraries, "-d", c.work / "classes", HERE / "Mill.java"],
         check=True,
     )
     c.await_ready()
@@ -45,7 +48,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
 
     def post(path, body):
         if not wait_for(
-            lambda: c.call(random.choice(monitors), path, body, timeout=3)[0] == 200, 120
+            lambda: c.call(random.choice(monitors), path, body, timeout=3)[0] == 200, 120, 0.2
         ):
             say("NEVER ACCEPTED", path, c.call(0, path, body))
 
@@ -59,18 +62,18 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
         edits.append((sent, time.time(), dict(windows)))
 
     install()
-    flag = c.run("agent-flag", "--credentials", c.folder / "keys/agent").stdout.strip()
+    flag = c.run("agent-flag", "--credentials", c.work / "keys/agent").stdout.strip()
     apps, runs = {}, {}
 
     def launch(i, seeds):
         runs[i] = max(runs.values(), default=0) + 1
-        spool = f",spool={c.folder}/spool-{i}" if i % 2 else ""
+        spool = f",spool={c.work}/spool-{i}" if i % 2 else ""
         apps[i] = c.spawn(
             f"mill-{i}.log",
             [
                 "nsenter",
                 "-t",
-                c.spaces[i].pid,
+                c.router.holders[i].pid,
                 "-n",
                 "java",
                 f"{flag},name=mill-{i}{spool}",
@@ -80,11 +83,11 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                 f"-Dseed={seed}",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
                 "-cp",
-                f"{c.folder}/classes:{libraries}",
+                f"{c.work}/classes:{libraries}",
                 "Mill",
                 runs[i],
                 c.host(i),
-                rig.PORT + 50,
+                PORT + 50,
                 ",".join(map(c.host, seeds)),
                 ",".join(map(c.host, places)),
                 out / f"truth-{i}-{runs[i]}",
@@ -95,7 +98,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
 
     def is_up(i):
         return (
-            apps[i].poll() is None and f"up {runs[i]}\n" in (c.folder / f"mill-{i}.log").read_text()
+            apps[i].poll() is None and f"up {runs[i]}\n" in (c.work / f"mill-{i}.log").read_text()
         )
 
     def agent(i):
@@ -111,12 +114,12 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
 
     def send(pids, number):
         for pid in pids:
-            harness.send_signal(pid, number)
+            send_signal(pid, number)
 
     for i in places:
         launch(i, places[:1])
-    if not wait_for(lambda: all(map(is_up, places)), 90):
-        harness.give_up((c.folder / "mill-5.log").read_text()[-2000:] + flag)
+    if not wait_for(lambda: all(map(is_up, places)), 90, 0.2):
+        give_up((c.work / "mill-5.log").read_text()[-2000:] + flag)
     recorder, net = Recorder(c, "", writes=False), threading.Lock()
     time.sleep(12)
     end = time.time() + length
@@ -162,10 +165,10 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                 rough.append(time.time())
                 c.kill(*hit)
                 time.sleep(span)
-                c.start(*hit)
+                c.start(hit)
             elif kind in ("kill", "wipe", "old"):
                 c.kill(i)
-                copy = c.folder / f"copy-{i}"
+                copy = c.work / f"copy-{i}"
                 if kind == "wipe" or kind == "old" and copy.exists():
                     c.wipe(i)
                     if kind == "old":
@@ -175,7 +178,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                         c.data(i), copy, ignore=shutil.ignore_patterns("spare", "scratch")
                     )
                 time.sleep(span)
-                c.start(i)
+                c.start([i])
             elif kind == "pause":
                 c.pause(i)
                 time.sleep(span)
@@ -229,7 +232,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                 send(helper, signal.SIGKILL)
             elif kind == "term":
                 send(jvm, signal.SIGTERM)
-                wait_for(lambda: apps[i].poll() is not None, 30)
+                wait_for(lambda: apps[i].poll() is not None, 30, 0.2)
             elif kind.startswith("pause"):
                 pids = {"pause": jvm, "pause-agent": helper, "pause-both": jvm + helper}[kind]
                 send(pids, signal.SIGSTOP)
@@ -254,7 +257,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
                 if not declare_gone(i):
                     undeclared.add(i)
             time.sleep(2)
-            wait_for(lambda: is_up(i), 40)
+            wait_for(lambda: is_up(i), 40, 0.2)
             taken.discard(i)
 
     def edit(dice):
@@ -319,7 +322,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
         for i, process in list(c.monitors.items()):
             if process.poll() not in (None, -9):
                 exits.append((i, process.returncode))
-                c.start(i)
+                c.start([i])
     say("the faults are over")
     time.sleep(8)
     for i in undeclared:
@@ -328,7 +331,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
     time.sleep(24)
     for i in places:
         apps[i].terminate()
-    wait_for(lambda: all(apps[i].poll() is not None for i in places), 25)
+    wait_for(lambda: all(apps[i].poll() is not None for i in places), 25, 0.2)
     time.sleep(10)
     status = c.status()
     for _ in range(6):
@@ -339,7 +342,7 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
     recorder.stop()
     record.covers = lambda gap, report: True  # The oracle checks this against the logs.
     broken, reports, gaps = recorder.check(
-        final, final_at, lambda t: not any(t - 30 < r < t + 2 for r in rough), rig.BEGAN
+        final, final_at, lambda t: not any(t - 30 < r < t + 2 for r in rough), BEGAN
     )
     # The window of hfol ends only with its history, so its gaps may reach back that far.
     if behind := [
@@ -349,14 +352,14 @@ with Cluster(network=True, heap="512m -XX:TieredStopAtLevel=1", places=9) as c:
     (out / "record").write_bytes(
         pickle.dumps(
             {
-                "origin": rig.BEGAN,
+                "origin": BEGAN,
                 "killed": killed,
                 "rough": rough,
                 "edits": edits,
                 "reports": reports,
                 "gaps": gaps,
                 "ends": recorder.ends,
-                "through": seconds(status["checkedThrough"]),
+                "through": instant(status["checkedThrough"]),
                 "status": status,
             }
         )
@@ -375,7 +378,7 @@ say("nodes", [(n["name"], n["state"]) for n in status["nodes"]])
 reasons = collections.defaultdict(list)
 for each in gaps.values():
     reasons[re.sub(r"\d+", "N", each[-1][2]["reason"])].append(
-        round(seconds(each[-1][2]["from"]) - rig.BEGAN)
+        round(instant(each[-1][2]["from"]) - BEGAN)
     )
 for reason, at in reasons.items():
     print("  gaps", len(at), reason[:170], sorted(set(at))[:14])

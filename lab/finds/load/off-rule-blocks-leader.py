@@ -6,21 +6,22 @@ CONTROL=1 switches nothing off.
 """
 
 import collections
-import pathlib
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "history"))
-from rig import CONTROL, Cluster, own_namespaces, say, seconds, sh
+from harness.network import own_namespaces
+from harness.processes import sh
+from harness.script import CONTROL, instant, say
+from harness.setups.faults import FaultyCluster
 from stalls import mount_disks, stall_disks
 
 OFF = "claim-paid"
 own_namespaces()
 sh("ip link set lo up")
-with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
+with FaultyCluster(heap="512m -XX:TieredStopAtLevel=1") as c:
     mount_disks(c)
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     sim = c.sim("--rate", 1000, "--nodes", 4, "--seconds", 40, "--bug-rate", 0.05)
     c.await_load()
@@ -31,7 +32,7 @@ with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
     oldest = 0
     for _ in range(7):
         stall_disks(c)
-        oldest = max(oldest, time.time() - seconds(c.call(0, "status")[1]["checkedThrough"]))
+        oldest = max(oldest, time.time() - instant(c.call(0, "status")[1]["checkedThrough"]))
     sim.wait()
     verdict = c.verify()
     gaps = [change["gap"] for change in c.feed(0, "gaps", "&chains=false&keys=false")]

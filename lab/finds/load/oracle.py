@@ -13,7 +13,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "history"))
 from record import key_ranges
-from rig import seconds
+from harness.script import instant
 
 HISTORY = "history from any receives Begin(k: k)"
 UNTIL = HISTORY + " until any receives End(k: k)"
@@ -224,8 +224,8 @@ def gaps_by_rule(record):
     for each in record["gaps"].values():
         for position, seen, gap in each:
             gap.update(
-                _from=seconds(gap["from"]),
-                _to=seconds(gap["to"]) if gap["to"] else 1e18,
+                _from=instant(gap["from"]),
+                _to=instant(gap["to"]) if gap["to"] else 1e18,
                 _keys={str(key.get("k")) for key in gap.get("keys") or []},
             )
         for rule in each[-1][2]["rules"]:
@@ -307,7 +307,7 @@ def check_violations(record, truth, told, broken, figures):
     """Checks that each violation has a report or a gap in time, and returns those with no report."""
     gaps = gaps_by_rule(record)
     ends = sorted(
-        (seconds(through), end, sent) for sent, _, _, end, through in record["ends"] if through
+        (instant(through), end, sent) for sent, _, _, end, through in record["ends"] if through
     )
     lowest = [None] * len(ends)
     for at in reversed(range(len(ends))):

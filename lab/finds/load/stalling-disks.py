@@ -4,20 +4,21 @@
 It needs root and loop devices. CONTROL=1 stalls nothing.
 """
 
-import pathlib
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "history"))
-from rig import CONTROL, Cluster, own_namespaces, say, seconds, sh
+from harness.network import own_namespaces
+from harness.processes import sh
+from harness.script import CONTROL, instant, say
+from harness.setups.faults import FaultyCluster
 from stalls import mount_disks, stall_disks
 
 own_namespaces()
 sh("ip link set lo up")
-with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
+with FaultyCluster(heap="512m -XX:TieredStopAtLevel=1") as c:
     mount_disks(c)
-    c.start(*c.members)
+    c.start(c.members)
     c.await_ready()
     sim = c.sim("--rate", 1000, "--nodes", 4, "--seconds", 40, "--bug-rate", 0.05)
     c.await_load()
@@ -26,7 +27,7 @@ with Cluster(heap="512m -XX:TieredStopAtLevel=1") as c:
     for _ in range(0 if CONTROL else 7):
         stall_disks(c)
         status = c.call(0, "status")[1]
-        age = time.time() - seconds(status["checkedThrough"])
+        age = time.time() - instant(status["checkedThrough"])
         say(f"checkedThrough is {age:.1f} s old;", status.get("problem", "no problem"))
     sim.wait()
     verdict = c.verify()

@@ -2,13 +2,13 @@
 
 import time
 
-from rig import sh
+from harness.processes import sh
 
 
 def mount_disks(c):
     for i in c.members:
         c.data(i).mkdir()
-        disk = c.folder / f"disk-{i}"
+        disk = c.work / f"disk-{i}"
         sh(f"truncate -s 1g {disk}; mkfs.ext4 -q {disk}; mount -o loop {disk} {c.data(i)}")
         c.mounts.append(c.data(i))
 

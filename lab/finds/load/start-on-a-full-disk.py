@@ -6,20 +6,20 @@ It must say why it waits, and join once there is room. This needs root. CONTROL=
 
 import sys
 import time
-from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "history"))
-from rig import CONTROL, Cluster, say, sh
+from harness.processes import sh
+from harness.script import CONTROL, say
+from harness.setups.faults import FaultyCluster
 
-with Cluster(network=True) as c:
-    c.start(*c.members)
+with FaultyCluster(network=True) as c:
+    c.start(c.members)
     c.await_ready()
     c.kill(4)
     c.own_disk(4, "900m" if CONTROL else "1m")
-    c.start(4)
+    c.start([4])
     time.sleep(20)
-    code, log = c.monitors[4].poll(), (c.folder / "monitor-4.log").read_text()
+    code, log = c.monitors[4].poll(), (c.work / "monitor-4.log").read_text()
     say("its exit code is", code, "and it last said:", log.splitlines()[-1])
     if code is not None or not (CONTROL or "is full" in log):
         sys.exit(1)

@@ -9,7 +9,8 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, PAID, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()

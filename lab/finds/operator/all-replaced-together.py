@@ -10,7 +10,8 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import Rig
 
 # Only the flows that skip the payment break it, 45 s after their release.
 RULE = """rule noted {

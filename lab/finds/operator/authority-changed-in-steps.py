@@ -12,8 +12,8 @@ import os
 import shutil
 import time
 
-from rig import CONTROL, PAID, say, seconds
-from secure import ROLES, SecureRig
+from harness.script import CONTROL, instant, say
+from harness.setups.upkeep import PAID, ROLES, SecureRig
 
 
 def put(name, content):
@@ -59,7 +59,7 @@ with SecureRig() as rig:
     say(app.warnings())
     gaps, result = [], {}
     if rig.await_ready(limit=5):
-        gaps = [gap for gap in rig.listed("gaps") if seconds(gap["from"]) > began - 5]
+        gaps = [gap for gap in rig.listed("gaps") if instant(gap["from"]) > began - 5]
         rig.show_gaps()
         result = rig.check(app)
 print(f"no monitor served reports for {longest:.0f} s;", end=" ")

@@ -11,7 +11,8 @@ import os
 import shutil
 import time
 
-from rig import CONTROL, PAID, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()
@@ -23,9 +24,9 @@ with Rig() as rig:
     lineage, reports = rig.status()["lineage"], len(rig.listed("reports"))
     rig.stop()
     for index in rig.members:
-        shutil.rmtree(rig.folder(index) / ("ledger" if os.environ.get("KEPT") else ""))
+        shutil.rmtree(rig.data(index) / ("ledger" if os.environ.get("KEPT") else ""))
         if index == 4 or not CONTROL:
-            shutil.copytree(rig.work / "backup", rig.folder(index) / "ledger")
+            shutil.copytree(rig.work / "backup", rig.data(index) / "ledger")
     rig.start()
     if rig.await_ready(limit=25):
         say("the cluster went on by itself; it had", reports, "reports")

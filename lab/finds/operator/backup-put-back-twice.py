@@ -12,15 +12,16 @@ import shutil
 import time
 
 from releases import feed, fetch
-from rig import CONTROL, PAID, Rig, say, until
+from harness.script import CONTROL, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 
 def put_back(name):
     for index in rig.members:
-        shutil.rmtree(rig.folder(index) / "ledger", ignore_errors=True)
-        shutil.copytree(rig.work / name, rig.folder(index) / "ledger")
+        shutil.rmtree(rig.data(index) / "ledger", ignore_errors=True)
+        shutil.copytree(rig.work / name, rig.data(index) / "ledger")
     rig.start()
-    until(lambda: all(rig.get(index, "status") for index in rig.members), 60)
+    wait_for(lambda: all(rig.get(index, "status") for index in rig.members), 60)
     say("the", name, "backup is on every monitor")
 
 

@@ -14,8 +14,9 @@ import time
 from unittest import mock
 
 os.environ.setdefault("MONITORS", "1")
-from later import clock_ahead, give_up, restart_later
-from rig import CONTROL, PAID, Rig, say, seconds
+from later import clock_ahead, restart_later
+from harness.script import CONTROL, give_up, instant, say
+from harness.setups.upkeep import PAID, Rig
 
 HOUR = 3600
 
@@ -41,7 +42,7 @@ with Rig() as rig:
     restart_later(rig, HOUR, only_clocks=True)
     rig.require_ready()
     time.sleep(5)
-    behind = time.time() + HOUR - seconds(rig.status()["now"])
+    behind = time.time() + HOUR - instant(rig.status()["now"])
     left = warning()
 print(f"cluster time is {behind:.0f} s behind;", left or "there is no warning")
 sys.exit(1 if left or abs(behind) > 5 else 0)

@@ -18,7 +18,8 @@ import time
 
 (HOW,) = sys.argv[1:]
 os.environ["MONITORS"] = "1" if HOW == "outage" else "3"
-from rig import CONTROL, PAID, Rig
+from harness.script import CONTROL
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()

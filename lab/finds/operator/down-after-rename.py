@@ -7,7 +7,8 @@ sys.dont_write_bytecode = True
 import time
 
 from local import command, kill, up
-from rig import CONTROL, Rig
+from harness.script import CONTROL
+from harness.setups.upkeep import Rig
 
 with Rig() as rig:
     folder = rig.work / "cluster"

@@ -10,8 +10,9 @@ sys.dont_write_bytecode = True
 import shutil
 import time
 
-from later import give_up, restart_later
-from rig import CONTROL, Rig, say, seconds, until
+from later import restart_later
+from harness.script import CONTROL, give_up, instant, say, wait_for
+from harness.setups.upkeep import Rig
 
 RULES = """rule confirmed {
   when Dock sends Release(id: s)
@@ -32,8 +33,8 @@ def missed(rig, rule, flows, offsets):
     return sum(
         key not in reported
         and not any(
-            seconds(gap["from"]) - 3 <= at + offset
-            and (not gap.get("to") or at + offset <= seconds(gap["to"]) + 3)
+            instant(gap["from"]) - 3 <= at + offset
+            and (not gap.get("to") or at + offset <= instant(gap["to"]) + 3)
             for gap in gaps
             for at, offset in zip(times, offsets)
         )
@@ -53,14 +54,14 @@ with Rig() as rig:
     time.sleep(8)
     restart_later(rig, 2 * HOUR)
     rig.require_ready()
-    until(lambda: not rig.status()["nodes"], 15)
+    wait_for(lambda: not rig.status()["nodes"], 15)
     say("two hours later, the nodes are", [node["name"] for node in rig.status()["nodes"]])
     holder = rig.members[-1]
 
     def lose_all_disks_but_a_backup():
-        shutil.copytree(rig.folder(holder) / "ledger", rig.work / "backup")
+        shutil.copytree(rig.data(holder) / "ledger", rig.work / "backup")
         rig.lose_all_disks()
-        shutil.copytree(rig.work / "backup", rig.folder(holder) / "ledger")
+        shutil.copytree(rig.work / "backup", rig.data(holder) / "ledger")
 
     restart_later(rig, 2 * HOUR, lose_all_disks_but_a_backup)
     if len(rig.members) > 1:
@@ -73,22 +74,22 @@ with Rig() as rig:
     time.sleep(8)
     restart_later(rig, 6 * HOUR)
     rig.require_ready()
-    until(lambda: seconds(rig.status()["checkedThrough"]) > time.time() + 6 * HOUR - 5, 60)
+    wait_for(lambda: instant(rig.status()["checkedThrough"]) > time.time() + 6 * HOUR - 5, 60)
     time.sleep(12)
     rig.run("status")
     rig.run("gaps")
-    if seconds(rig.status()["checkedThrough"]) < time.time() + 5.5 * HOUR:
+    if instant(rig.status()["checkedThrough"]) < time.time() + 5.5 * HOUR:
         give_up("checkedThrough did not pass the deadlines")
     again = {key: at for key, _, at in second.flows()}
     pairs = {key: (at, again[key]) for key, _, at in first.flows() if key in again}
     races = missed(rig, "once", pairs, (0, 2 * HOUR))
     early = [one for one in rig.listed("reports") if one["rule"] == "confirmed"]
-    early = [one for one in early if seconds(one["settledAt"]) < time.time() + 4 * HOUR]
+    early = [one for one in early if instant(one["settledAt"]) < time.time() + 4 * HOUR]
     gaps = [gap for gap in rig.listed("gaps") if "confirmed" in gap["rules"]]
     told = {one["bindings"]["s"] for one in early}
     flows = first.flows()
     overdue = sum(
-        key not in told and not any(seconds(gap["from"]) - 1 <= at for gap in gaps)
+        key not in told and not any(instant(gap["from"]) - 1 <= at for gap in gaps)
         for key, _, at in flows
     )
 print(

@@ -10,8 +10,9 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from later import give_up, require_later, restart_later
-from rig import CONTROL, Rig, say, seconds
+from later import require_later, restart_later
+from harness.script import CONTROL, give_up, instant, say
+from harness.setups.upkeep import Rig
 
 RULE = """rule confirmed {
   when Dock sends Release(id: s)
@@ -48,7 +49,7 @@ with Rig() as rig:
     missed = sum(
         key not in reported
         and not any(
-            seconds(gap["from"]) - 1 <= at and (not gap.get("to") or at <= seconds(gap["to"]) + 1)
+            instant(gap["from"]) - 1 <= at and (not gap.get("to") or at <= instant(gap["to"]) + 1)
             for gap in gaps
         )
         for key, _, at in flows

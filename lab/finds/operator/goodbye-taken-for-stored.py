@@ -13,7 +13,8 @@ import signal
 import subprocess
 import time
 
-from rig import CONTROL, PAID, PORT, Rig, say
+from harness.script import CONTROL, PORT, say
+from harness.setups.upkeep import PAID, Rig
 
 if os.environ.get("IN_NAMESPACE") != "1":
     os.environ["IN_NAMESPACE"] = "1"

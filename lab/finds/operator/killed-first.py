@@ -9,7 +9,7 @@ import sys
 sys.dont_write_bytecode = True
 from pathlib import Path
 
-from rig import Rig
+from harness.setups.upkeep import Rig
 
 with Rig() as rig:
     pid = str(rig.app("shop", 1000).process.pid)

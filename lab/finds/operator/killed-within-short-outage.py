@@ -12,7 +12,8 @@ import signal
 import time
 
 os.environ["MONITORS"] = "1"
-from rig import CONTROL, PAID, Rig
+from harness.script import CONTROL
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()

@@ -2,14 +2,9 @@
 
 import glob
 import os
-import sys
 import time
 
-from rig import seconds, until
-
-
-def give_up(why):
-    sys.exit(print(why) or 2)
+from harness.script import give_up, instant, wait_for
 
 
 def clock_ahead(offset):
@@ -27,7 +22,7 @@ def require_later(rig, offset):
     """Gives up unless the cluster is ready, and has checked up to `offset` seconds from now."""
     rig.require_ready()
     target = time.time() + offset - 10
-    if not until(lambda: seconds(rig.status()["checkedThrough"]) > target, 30):
+    if not wait_for(lambda: instant(rig.status()["checkedThrough"]) > target, 30):
         give_up(f"the cluster's time has not moved by {offset} s, so the run shows nothing")
 
 
@@ -38,7 +33,7 @@ def restart_later(rig, offset, between=lambda: None, only_clocks=False):
     between()
     for member in [] if only_clocks else rig.members:
         # With this file a monitor would see that only its wall clock has moved.
-        (rig.folder(member) / "time").unlink(missing_ok=True)
+        (rig.data(member) / "time").unlink(missing_ok=True)
     os.environ.update(settings)
     rig.start()
     for name in settings:

@@ -22,7 +22,8 @@ import signal
 import subprocess
 import time
 
-from rig import CONTROL, Rig, say, seconds, until
+from harness.script import CONTROL, instant, say, wait_for
+from harness.setups.upkeep import Rig
 
 # Only the flows that skip the payment break it, 70 s after their release.
 RULE = """rule noted {
@@ -50,7 +51,7 @@ def play(rig):
         rig.stop(old[:2], signal.SIGKILL)
         time.sleep(8)
     if HOW == "low":
-        for folder in map(rig.folder, old):
+        for folder in map(rig.data, old):
             size = shutil.disk_usage(folder).free - (80 << 20)
             subprocess.run(["fallocate", "-l", str(size), folder / "ballast"], check=True)
         time.sleep(5)
@@ -60,10 +61,10 @@ def play(rig):
     for index in new:
         rig.start([index])
         if HOW == "low" and CONTROL:
-            until(lambda: rig.address(index) in voters(rig), 60)
+            wait_for(lambda: rig.address(index) in voters(rig), 60)
             time.sleep(4)
-            until(lambda: "fetching" not in (rig.get(5, "status") or {}).get("warning", ""), 60)
-    if not until(lambda: voters(rig) == set(map(rig.address, new)), 120):
+            wait_for(lambda: "fetching" not in (rig.get(5, "status") or {}).get("warning", ""), 60)
+    if not wait_for(lambda: voters(rig) == set(map(rig.address, new)), 120):
         sys.exit(print("the new monitors did not get the votes") or 2)
     moved, rig.members = time.time(), new
     say("the new ones vote; steady:", rig.await_ready(new, 40, "steady"))
@@ -73,13 +74,13 @@ def play(rig):
     gaps = rig.listed("gaps")
     say({gap["reason"] for gap in gaps}, app.warnings())
     # What is found while most voters are low on disk rightly becomes a gap.
-    began = max([began] + [seconds(gap["to"]) + 0.5 for gap in gaps if "too full" in gap["reason"]])
+    began = max([began] + [instant(gap["to"]) + 0.5 for gap in gaps if "too full" in gap["reason"]])
     cut = [report for report in rig.listed("reports") if not report["complete"]]
     return rig.check(app, "noted", after=began, before=moved), cut
 
 
 with Rig() as rig:
-    disks = list(map(rig.folder, rig.members)) if HOW == "low" else []
+    disks = list(map(rig.data, rig.members)) if HOW == "low" else []
     try:
         for disk in disks:
             disk.mkdir()

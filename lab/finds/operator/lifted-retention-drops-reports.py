@@ -14,7 +14,8 @@ import subprocess
 import time
 import urllib.request
 
-from rig import CONTROL, HERE, PORT, Rig, say, until
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import Rig
 
 
 def start(rig, name):
@@ -29,7 +30,7 @@ def start(rig, name):
         text=True,
         bufsize=1,
     )
-    until(lambda: "UP" in output.read_text(), 60)
+    wait_for(lambda: "UP" in output.read_text(), 60)
     return process
 
 
@@ -49,9 +50,7 @@ def reported(rig):
 
 
 with Rig() as rig:
-    subprocess.run(
-        ["javac", "-cp", rig.libraries, "-d", rig.work / "classes", HERE / "Steps.java"], check=True
-    )
+    rig.compile("Steps.java")
     rig.start()
     rig.require_ready()
     rig.apply("rule closed {\n  never Dock sends Release(id: s)\n}\n")
@@ -61,7 +60,7 @@ with Rig() as rig:
     paused = []
     try:
         release(quiet, [0])
-        until(lambda: 0 in reported(rig), 30)
+        wait_for(lambda: 0 in reported(rig), 30)
         paused = children(quiet)
         for pid in paused:
             os.kill(pid, signal.SIGSTOP)
@@ -73,7 +72,7 @@ with Rig() as rig:
     finally:
         for pid in paused:
             os.kill(pid, signal.SIGCONT)
-    late = until(lambda: [gap for gap in rig.listed("gaps") if gap.get("checkedLate")], 60)
+    late = wait_for(lambda: [gap for gap in rig.listed("gaps") if gap.get("checkedLate")], 60)
     time.sleep(8)
     missing = set(range(1, 21)) - reported(rig)
     rig.run("gaps")

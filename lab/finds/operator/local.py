@@ -1,10 +1,10 @@
 """A cluster that `up` makes, for the scripts that test `up` and `down`."""
 
-import os
 import signal
 import subprocess
 
-from rig import PORT, say
+from harness.processes import send_signal
+from harness.script import PORT, say
 
 
 def command(rig, *words, limit=240):
@@ -27,7 +27,4 @@ def process_ids(folder):
 
 def kill(ids):
     for one in ids:
-        try:
-            os.kill(one, signal.SIGKILL)
-        except ProcessLookupError:
-            pass
+        send_signal(one, signal.SIGKILL)

@@ -11,7 +11,8 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from rig import CONTROL, PAID, Rig, seconds
+from harness.script import CONTROL, instant
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()
@@ -30,8 +31,8 @@ with Rig() as rig:
     rig.require_ready()
     rig.show_gaps()
     gaps = rig.listed("gaps")
-ends = [seconds(gap["to"]) for gap in gaps if gap.get("beforeJoining")]
-joins = [seconds(gap["to"]) for gap in gaps if gap["reason"].endswith("it reached a monitor")]
+ends = [instant(gap["to"]) for gap in gaps if gap.get("beforeJoining")]
+joins = [instant(gap["to"]) for gap in gaps if gap["reason"].endswith("it reached a monitor")]
 if not ends or len(joins) < len(apps):
     sys.exit(print("there was no outage, or not all have joined, so the run shows nothing") or 2)
 late = sum(at > max(ends) + 0.5 for at in joins)

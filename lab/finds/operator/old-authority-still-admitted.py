@@ -11,8 +11,8 @@ import shutil
 import socket
 import time
 
-from rig import CONTROL, PAID, PORT, say
-from secure import ROLES, SecureRig
+from harness.script import CONTROL, PORT, say
+from harness.setups.upkeep import PAID, ROLES, SecureRig
 
 
 def call(context, session, method, path):

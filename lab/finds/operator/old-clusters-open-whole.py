@@ -16,8 +16,10 @@ import random
 import signal
 import time
 
-from releases import COMMITS, Receiver, equal_feeds, feed, fetch, release
-from rig import CONTROL, PAID, PORT, Rig, say, until
+from releases import Receiver, equal_feeds, feed, fetch
+from harness.builds import RELEASES
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 FIRST = (
     PAID
@@ -83,7 +85,7 @@ def write(rig, name, late):
     """Gives the ids of the reports that it deleted."""
     require(rig.apply(FIRST))
     kept, killed = rig.app("kept", 1000), rig.app("killed", 2000)
-    until(lambda: len(found(rig, 0, "")) >= 8, 60)
+    wait_for(lambda: len(found(rig, 0, "")) >= 8, 60)
     require(rig.apply(SECOND))
     require(rig.run("off", "rule", "spare"))
     deleted = found(rig, 0, "")[:3]
@@ -94,7 +96,7 @@ def write(rig, name, late):
     late.open = False
     time.sleep(6)
     killed.signal(signal.SIGKILL)
-    until(lambda: rig.run("nodes", "gone", "killed", quiet=True).returncode == 0, 30)
+    wait_for(lambda: rig.run("nodes", "gone", "killed", quiet=True).returncode == 0, 30)
     require(rig.run("off", "node", "kept"))
     time.sleep(2)
     kept.exit()
@@ -105,7 +107,7 @@ def write(rig, name, late):
 def interrupt(rig, options):
     for _ in range(4):
         rig.start(options=options)
-        until(lambda: all(rig.get(index, "status") for index in rig.monitors), 60)
+        wait_for(lambda: all(rig.get(index, "status") for index in rig.monitors), 60)
         time.sleep(random.uniform(0, 2.5))
         for index in random.sample(rig.members, len(rig.members)):
             rig.stop([index], signal.SIGKILL)
@@ -118,7 +120,7 @@ def check(rig, name):
     prompt, late = Receiver(PORT + 95), Receiver(PORT + 96)
     options = ["--webhook", prompt.url, "--webhook", late.url]
     if not CONTROL:
-        rig.program, rig.home = release(rig, name)
+        rig.use_release(name)
     rig.start(options=options)
     rig.require_ready()
     deleted = write(rig, name, late)
@@ -169,7 +171,7 @@ def check(rig, name):
     stored = set(found(rig, 0, ""))
     faults += [f"the deleted report {one} is back" for one in stored & set(deleted)]
     for receiver in prompt, late:
-        if not until(lambda: stored <= set(receiver.ids), 40):
+        if not wait_for(lambda: stored <= set(receiver.ids), 40):
             faults.append(f"a webhook lacks {len(stored - set(receiver.ids))} reports")
         receiver.close()
     again = set(prompt.ids[posted:]) & set(reports)
@@ -181,14 +183,14 @@ def check(rig, name):
         faults.append("the monitors' feeds differ")
     require(rig.run("on", "rule", "spare"))
     require(rig.run("on", "node", "kept"))
-    if not until(lambda: all(gap.get("to") for gap in rig.listed("gaps")), 20):
+    if not wait_for(lambda: all(gap.get("to") for gap in rig.listed("gaps")), 20):
         rig.show_gaps()
         faults.append("a gap stays open")
     return sorted(set(faults))
 
 
 failed = False
-for name in sys.argv[1:] or COMMITS:
+for name in sys.argv[1:] or RELEASES:
     with Rig() as rig:
         faults = check(rig, name)
     print(f"{name}:", "\n  ".join([f"{len(faults)} faults", *faults]) if faults else "opens whole")

@@ -11,7 +11,7 @@ import os
 import shutil
 import subprocess
 
-from rig import Rig
+from harness.setups.upkeep import Rig
 
 if not os.environ.get("OLD_JDKS"):
     sys.exit(print("it needs OLD_JDKS, such as the homes of JDK 8 and 11") or 2)

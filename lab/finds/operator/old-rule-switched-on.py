@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """
-A rule that release 0.1.0 stored is switched off and on after the upgrade. OLD may name a built checkout of b2c270c.
+A rule that release 0.1.0 stored is switched off and on after the upgrade. OLD_010 may name a built checkout of b2c270c.
 CONTROL=1 runs the present release from the start.
 """
 
@@ -9,12 +9,13 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, PAID, Rig, first_release, seconds
+from harness.script import CONTROL, instant
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     present = rig.program, rig.home
     if not CONTROL:
-        rig.program, rig.home = first_release(rig)
+        rig.use_release("0.1.0")
     rig.start()
     rig.require_ready()
     rig.apply(PAID)
@@ -25,12 +26,12 @@ with Rig() as rig:
     rig.app("shop", 1000)
     time.sleep(20)
     before = {gap["id"] for gap in rig.listed("gaps")}
-    checked = seconds(rig.status()["checkedThrough"])
+    checked = instant(rig.status()["checkedThrough"])
     rig.run("off", "rule", "paid")
     rig.run("on", "rule", "paid")
     time.sleep(6)
     rig.show_gaps()
-    new = [seconds(gap["from"]) for gap in rig.listed("gaps") if gap["id"] not in before]
+    new = [instant(gap["from"]) for gap in rig.listed("gaps") if gap["id"] not in before]
 if not new:
     sys.exit(print("the switch gave no gap, so the run shows nothing") or 2)
 print(f"the new gaps reach {max(0, checked - min(new)):.0f} s behind what was checked")

@@ -1,9 +1,9 @@
 """Pair.java, whose flows are all correct, and two rules that reach from one of its JVMs to the other."""
 
 import pathlib
-import subprocess
 
-from rig import HERE, PORT, App, say, until
+from harness.script import PORT, say, wait_for
+from harness.setups.upkeep import App
 
 RULES = """rule paid {
   when Dock sends Release(id: s)
@@ -20,28 +20,15 @@ DOCK = PORT + 90
 class Jvm(App):
     def __init__(self, rig, name, *words):
         if not (rig.work / "classes/Pair.class").exists():
-            subprocess.run(
-                ["javac", "-cp", rig.libraries, "-d", rig.work / "classes", HERE / "Pair.java"],
-                check=True,
-            )
-        self.name, self.output = name, rig.work / f"{name}-{words[1]}.out"
-        monitors = rig.addresses(separator="+")
-        agent = f"{rig.home}/causeline-agent.jar=monitors={monitors},name={name},spool={rig.work}/spool-{name}"
-        with open(self.output, "wb") as output:
-            self.process = subprocess.Popen(
-                ["java", "-Xmx128m", "-XX:TieredStopAtLevel=1", f"-javaagent:{agent}"]
-                + ["-cp", f"{rig.work / 'classes'}:{rig.libraries}", "Pair", *map(str, words)],
-                stdin=subprocess.PIPE,
-                stdout=output,
-                stderr=output,
-                start_new_session=True,
-            )
-        rig.apps.append(self)
-        until(lambda: "UP\n" in self.output.read_text(), 60)
+            rig.compile("Pair.java")
+        java = rig.java(name, f",spool={rig.work}/spool-{name}")
+        super().__init__(name, [*java, "Pair", *words], rig.work / f"{name}-{words[1]}.out")
+        rig.programs.append(self)
+        wait_for(lambda: "UP\n" in self.log.read_text(), 60)
         say(name, "runs")
 
     def confirmed(self):
-        lines = self.output.read_text().splitlines()
+        lines = self.log.read_text().splitlines()
         return {int(line.split()[1]) for line in lines if line.startswith("CONFIRMED ")}
 
     def agents_process(self):

@@ -10,7 +10,8 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from rig import CONTROL, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import Rig
 
 RULE = """rule once {
   when Dock sends Release(id: s)

@@ -9,7 +9,8 @@ import sys
 sys.dont_write_bytecode = True
 import signal
 
-from rig import CONTROL, PAID, Rig
+from harness.script import CONTROL
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.members = list(range(5 if CONTROL else 6))

@@ -11,7 +11,8 @@ import shutil
 import signal
 import time
 
-from rig import CONTROL, PAID, Rig
+from harness.script import CONTROL
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()
@@ -28,7 +29,7 @@ with Rig() as rig:
     time.sleep(5)
     rig.stop(how=signal.SIGKILL)
     for index in (0, 1, 2):
-        shutil.rmtree(rig.folder(index))
+        shutil.rmtree(rig.data(index))
     rig.start([0, 3, 4])
     rig.recover("--without", rig.addresses([1, 2]))
     rig.require_ready()

@@ -1,37 +1,14 @@
-"""Earlier releases, a webhook's receiver and each monitor's feed, for the scripts about upgrades."""
+"""A webhook's receiver and each monitor's feed, for the scripts about upgrades."""
 
-import glob
 import http.server
 import json
-import os
-import pathlib
-import subprocess
 import threading
 
-from rig import ROOT, until
-
-COMMITS = {
-    "0.1.0": "b2c270c",
-    "0.2.0": "f7636bf9",
-    "0.3.0": "336f6892",
-    "0.4.0": "99f3e5c2",
-    "0.5.0": "00d70a08",
-}
-
-
-def release(rig, name):
-    """Its program and its folder. OLD_030 may name a checkout of 0.3.0; otherwise one is built."""
-    checkout = pathlib.Path(os.environ.get("OLD_" + name.replace(".", "")) or rig.work / name)
-    if not checkout.exists():
-        subprocess.run(["git", "clone", "-q", ROOT, checkout], check=True)
-        subprocess.run(["git", "-C", checkout, "checkout", "-q", COMMITS[name]], check=True)
-    subprocess.run([checkout / "causeline", "--version"], check=True, stdout=subprocess.DEVNULL)
-    home = pathlib.Path(max(glob.glob(f"{checkout}/build/[0-9]*"), key=os.path.getmtime))
-    return str(home / "causeline"), home
+from harness.script import wait_for
 
 
 def fetch(rig, index, path):
-    answer = until(lambda: rig.get(index, path), 30)
+    answer = wait_for(lambda: rig.get(index, path), 30)
     if answer is None:
         raise SystemExit(print(f"monitor {index} does not answer {path}") or 2)
     return answer
@@ -63,7 +40,7 @@ def equal_feeds(rig, limit=20):
         feeds = [feed(rig, index) for index in rig.monitors]
         return all(one == feeds[0] for one in feeds)
 
-    return bool(until(equal, limit))
+    return bool(wait_for(equal, limit))
 
 
 class Receiver:

@@ -7,7 +7,8 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from rig import CONTROL, PAID, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     rig.start()

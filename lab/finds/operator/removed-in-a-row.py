@@ -14,7 +14,8 @@ import time
 import urllib.error
 import urllib.request
 
-from rig import CONTROL, PORT, Rig, say
+from harness.script import CONTROL, PORT, say
+from harness.setups.upkeep import Rig
 
 # Only the flows that skip the payment break it, 60 s after their release.
 RULE = """rule noted {

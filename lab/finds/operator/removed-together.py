@@ -11,7 +11,8 @@ sys.dont_write_bytecode = True
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, Rig, say, seconds
+from harness.script import CONTROL, instant, say
+from harness.setups.upkeep import Rig
 
 # Only the flows that skip the payment break it, 45 s after their release.
 RULE = """rule noted {
@@ -47,7 +48,7 @@ with Rig() as rig:
     rig.show_gaps()
     result = rig.check(app, "noted", after=began - 25, before=moved)
     cut = [report for report in rig.listed("reports") if not report["complete"]]
-    gaps = [gap for gap in rig.listed("gaps") if seconds(gap.get("to") or gap["from"]) > began - 25]
+    gaps = [gap for gap in rig.listed("gaps") if instant(gap.get("to") or gap["from"]) > began - 25]
     say({gap["reason"] for gap in gaps}, app.warnings())
 unreported = result["violations"] - result["reported"]
 print(f"{unreported} of {result['violations']} violations have no report;", end=" ")

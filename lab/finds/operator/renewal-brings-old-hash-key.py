@@ -12,8 +12,8 @@ import os
 import shutil
 import time
 
-from rig import CONTROL, PAID, say
-from secure import SecureRig
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, SecureRig
 
 
 def run_shop(rig, name, first):

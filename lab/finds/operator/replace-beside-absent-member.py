@@ -9,7 +9,8 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, PAID, Rig, until
+from harness.script import CONTROL, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 
 def voters(rig):
@@ -28,7 +29,7 @@ with Rig() as rig:
     rig.run("monitors", "replace", rig.address(0), rig.address(2))
     rig.members, began = [0, 2], time.time()
     rig.start([2])
-    done = until(lambda: voters(rig) == {rig.address(2)}, 100)
+    done = wait_for(lambda: voters(rig) == {rig.address(2)}, 100)
     took = time.time() - began
     rig.run("status")
 print(f"the successor has {'the' if done else 'no'} vote after {took:.0f} s")

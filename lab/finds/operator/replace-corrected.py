@@ -9,7 +9,8 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import Rig
 
 with Rig() as rig:
     rig.start()

@@ -18,7 +18,8 @@ import signal
 import subprocess
 import time
 
-from rig import CONTROL, PAID, Rig, say, until
+from harness.script import CONTROL, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 
 def voters(rig):
@@ -29,7 +30,7 @@ with Rig() as rig:
     old = rig.members
     new = [5 + index for index in old]
     try:
-        for folder in map(rig.folder, old):
+        for folder in map(rig.data, old):
             folder.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "none", folder], check=True)
         rig.start()
@@ -37,7 +38,7 @@ with Rig() as rig:
         rig.apply(PAID)
         rig.app("shop", 1000)
         time.sleep(8)
-        for folder in [] if CONTROL else map(rig.folder, old):
+        for folder in [] if CONTROL else map(rig.data, old):
             size = shutil.disk_usage(folder).free - (70 << 20)
             subprocess.run(["fallocate", "-l", str(size), folder / "ballast"], check=True)
         if os.environ.get("RESTART") == "1":
@@ -49,7 +50,7 @@ with Rig() as rig:
             rig.run("monitors", "replace", rig.address(one), rig.address(other))
         rig.start(new, cluster=old + new)
         rig.members, began = old + new, time.time()
-        done = until(lambda: voters(rig) == set(map(rig.address, new)), 100)
+        done = wait_for(lambda: voters(rig) == set(map(rig.address, new)), 100)
         waiting = set(map(rig.address, new)) - voters(rig)
         took = time.time() - began
         rig.run("status")
@@ -61,6 +62,6 @@ with Rig() as rig:
     finally:
         rig.stop(how=signal.SIGKILL)
         for index in old:
-            subprocess.run(["umount", "-l", rig.folder(index)], check=False)
+            subprocess.run(["umount", "-l", rig.data(index)], check=False)
 print(f"{len(waiting)} of {len(new)} successors have no vote after {took:.0f} s")
 sys.exit(0 if done else 1)

@@ -11,7 +11,8 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from rig import CONTROL, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import Rig
 
 RULE = """rule noted {
   when Dock receives Skip(id: s)

@@ -10,7 +10,8 @@ sys.dont_write_bytecode = True
 import time
 
 from releases import Receiver, leader
-from rig import CONTROL, PAID, PORT, Rig, say
+from harness.script import CONTROL, PORT, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     receiver = Receiver(PORT + 95)

@@ -15,7 +15,8 @@ import signal
 import time
 
 import pair
-from rig import CONTROL, Rig, say, until
+from harness.script import CONTROL, say, wait_for
+from harness.setups.upkeep import Rig
 
 WITHOUT = os.environ.get("WITHOUT") == "1" and not CONTROL
 
@@ -40,19 +41,19 @@ with Rig() as rig:
         sys.exit(print("the application did not run correctly, so the run shows nothing") or 2)
     rig.stop(how=signal.SIGKILL)
     for index in (0, 1, 2):
-        shutil.rmtree(rig.folder(index))
+        shutil.rmtree(rig.data(index))
     if WITHOUT:
-        shutil.copytree(rig.work / "backup", rig.folder(0) / "ledger")
+        shutil.copytree(rig.work / "backup", rig.data(0) / "ledger")
         rig.start([0, 3, 4])
         rig.recover("--without", rig.addresses([1, 2]))
     else:
         rig.start()
-        until(lambda: "Restore one" in ((rig.status() or {}).get("problem") or ""), 60)
+        wait_for(lambda: "Restore one" in ((rig.status() or {}).get("problem") or ""), 60)
         say("status says:", rig.status()["problem"])
         if not CONTROL:
             rig.stop([0])
-            shutil.rmtree(rig.folder(0) / "ledger")
-            shutil.copytree(rig.work / "backup", rig.folder(0) / "ledger")
+            shutil.rmtree(rig.data(0) / "ledger")
+            shutil.copytree(rig.work / "backup", rig.data(0) / "ledger")
             rig.start([0])
         # A fix may make the cluster wait for the command.
         if CONTROL or not rig.await_ready(limit=40):

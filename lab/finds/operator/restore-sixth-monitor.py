@@ -11,7 +11,8 @@ import shutil
 import signal
 import time
 
-from rig import CONTROL, PAID, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     voters = [0, 1, 2, 3, 4]
@@ -26,8 +27,8 @@ with Rig() as rig:
     time.sleep(2)
     rig.stop(voters, signal.SIGKILL)
     for index in voters:
-        shutil.rmtree(rig.folder(index))
-    shutil.copytree(rig.work / "backup", rig.folder(4) / "ledger")
+        shutil.rmtree(rig.data(index))
+    shutil.copytree(rig.work / "backup", rig.data(4) / "ledger")
     rig.start(voters)
     rig.recover()
     rig.require_ready()

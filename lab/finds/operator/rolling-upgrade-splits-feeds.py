@@ -14,8 +14,9 @@ import signal
 import time
 
 from pair import DOCK, Jvm
-from releases import Receiver, equal_feeds, feed, leader, release
-from rig import CONTROL, PORT, Rig, say, until
+from releases import Receiver, equal_feeds, feed, leader
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import Rig
 
 # Every flow breaks it.
 RULE = """rule not-acked-first {
@@ -40,7 +41,7 @@ with Rig() as rig:
     present = rig.program, rig.home
     receiver = Receiver(PORT + 95)
     options = ["--webhook", receiver.url]
-    rig.program, rig.home = release(rig, "0.3.0")
+    rig.use_release("0.3.0")
     rig.start(options=options)
     rig.require_ready()
     rig.apply(RULE)
@@ -50,7 +51,7 @@ with Rig() as rig:
         if index != last:
             upgrade(rig, [index])
     dock, bank = Jvm(rig, "dock", "dock", DOCK), Jvm(rig, "bank", "bank", DOCK + 1, DOCK, 1000)
-    until(lambda: receiver.ids, 60)
+    wait_for(lambda: receiver.ids, 60)
     agent = bank.agents_process()
     os.kill(agent, 0 if CONTROL else signal.SIGSTOP)
     time.sleep(20)
@@ -69,7 +70,7 @@ with Rig() as rig:
         events = sum(len(item["events"]) for kind, item in items.values() if kind == "report")
         say(f"monitor {index}: {len(items)} items, the last at {max(items)}, {events} events")
     stored = {item["id"] for kind, item in feeds[0].values() if kind == "report"}
-    until(lambda: stored <= set(receiver.ids), 20)
+    wait_for(lambda: stored <= set(receiver.ids), 20)
     lacking = stored - set(receiver.ids)
 if not stored:
     sys.exit(print("there is no report, so the run shows nothing") or 2)

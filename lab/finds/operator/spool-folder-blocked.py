@@ -10,8 +10,9 @@ sys.dont_write_bytecode = True
 import signal
 import time
 
-from later import give_up, require_later, restart_later
-from rig import CONTROL, PAID, Rig, say, until
+from later import require_later, restart_later
+from harness.script import CONTROL, give_up, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 
 def states(rig):
@@ -28,12 +29,12 @@ with Rig() as rig:
     first = rig.app("first", 1000, f",spool={spool}")
     time.sleep(2)
     first.signal(signal.SIGKILL)
-    until(lambda: states(rig) == {"first": "silent"}, 30)
+    wait_for(lambda: states(rig) == {"first": "silent"}, 30)
     rig.run("nodes", "gone", "first")
     rig.apply(PAID.replace("3s", "4s"))
     restart_later(rig, 7200)
     require_later(rig, 7200)
-    until(lambda: not states(rig), 15)
+    wait_for(lambda: not states(rig), 15)
     say("two hours later:", states(rig))
     if states(rig) and not CONTROL:
         give_up("retention has not forgotten the node, so the run shows nothing")

@@ -17,14 +17,15 @@ import signal
 import subprocess
 import time
 
-from rig import CONTROL, PAID, Rig, say
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 with Rig() as rig:
     try:
         for index in rig.members:
-            rig.folder(index).mkdir()
+            rig.data(index).mkdir()
             subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", "size=260m", "none", rig.folder(index)], check=True
+                ["mount", "-t", "tmpfs", "-o", "size=260m", "none", rig.data(index)], check=True
             )
         rig.start()
         rig.require_ready()
@@ -35,7 +36,7 @@ with Rig() as rig:
         time.sleep(3)
         if not CONTROL:
             rig.stop()
-        for folder in map(rig.folder, rig.members):
+        for folder in map(rig.data, rig.members):
             size = shutil.disk_usage(folder).free - (8 << 20)
             subprocess.run(["fallocate", "-l", str(size), folder / "ballast"], check=True)
         if not CONTROL:
@@ -45,14 +46,14 @@ with Rig() as rig:
         ended = [index for index, process in rig.monitors.items() if process.poll() is not None]
         say(
             "spare files left:",
-            sum((rig.folder(index) / "ledger/spare").exists() for index in rig.members),
+            sum((rig.data(index) / "ledger/spare").exists() for index in rig.members),
         )
-        say("the log of monitor 0 ends:", (rig.work / "m0.log").read_text().splitlines()[-1])
+        say("the log of monitor 0 ends:", rig.log_of(0).splitlines()[-1])
         deleted = rig.run("reports", "delete", "--all").returncode == 0
     finally:
         rig.stop(how=signal.SIGKILL)
         for index in rig.members:
-            subprocess.run(["umount", "-l", rig.folder(index)], check=False)
+            subprocess.run(["umount", "-l", rig.data(index)], check=False)
 print(
     f"{len(ended)} of {len(rig.members)} monitors could not start, and `reports delete` {'works' if deleted else 'fails'}"
 )

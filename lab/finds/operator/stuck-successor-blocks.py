@@ -12,7 +12,8 @@ import sys
 sys.dont_write_bytecode = True
 import time
 
-from rig import CONTROL, PAID, PORT, Rig, say, until
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 if "OPERATOR_OWN_NETWORK" not in os.environ:
     os.environ["OPERATOR_OWN_NETWORK"] = "1"
@@ -40,11 +41,11 @@ with Rig() as rig:
     for one, other in ((1, 5), (2, 6)):
         rig.run("monitors", "replace", rig.address(one), rig.address(other))
     rig.start([5], cluster=old + [5, 6])
-    until(lambda: rig.get(5, "status"), 60)
+    wait_for(lambda: rig.get(5, "status"), 60)
     time.sleep(8)
     rig.start([6], cluster=old + [5, 6])
     began = time.time()
-    voted = until(lambda: rig.address(6) in voters(rig), 120)
+    voted = wait_for(lambda: rig.address(6) in voters(rig), 120)
     say("the voters are", voters(rig))
     rig.run("status")
     rig.show_problems()

@@ -15,7 +15,8 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, PAID, PORT, Rig, say, seconds, until
+from harness.script import CONTROL, PORT, instant, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 RULES, CLAUSES, SWITCHES = (
     int(os.environ.get(*each)) for each in (("RULES", 199), ("CLAUSES", 12), ("SWITCHES", 40))
@@ -50,7 +51,7 @@ def switch_off(name):
 
 def lag():
     status = rig.status()
-    lags.append(seconds(status["now"]) - seconds(status["checkedThrough"]))
+    lags.append(instant(status["now"]) - instant(status["checkedThrough"]))
     return lags[-1]
 
 
@@ -64,7 +65,7 @@ with Rig() as rig:
     app = rig.app("shop", 1000)
     lags = []
     time.sleep(15)
-    if not until(lambda: lag() < 2 and rig.status()["reports"], 60):
+    if not wait_for(lambda: lag() < 2 and rig.status()["reports"], 60):
         sys.exit(print("checking is not current, so the run shows nothing") or 2)
     began, lags = time.time(), []
     with ThreadPoolExecutor(int(os.environ.get("AT_ONCE", "1"))) as pool:
@@ -72,7 +73,7 @@ with Rig() as rig:
             lag()
     say(f"the switches took {time.time() - began:.0f} s")
     time.sleep(12)
-    until(lambda: lag() < 3 or lags[-1] > 40, 45)
+    wait_for(lambda: lag() < 3 or lags[-1] > 40, 45)
     now = time.time()
     reported = {report["bindings"]["s"] for report in rig.listed("reports")}
     gaps = [gap for gap in rig.listed("gaps") if "paid" in gap["rules"]]
@@ -81,7 +82,7 @@ with Rig() as rig:
         for key, bad, at in app.flows()
         if bad and began < at < now - 10 and key not in reported
         if not any(
-            seconds(gap["from"]) <= at and (not gap.get("to") or at <= seconds(gap["to"]))
+            instant(gap["from"]) <= at and (not gap.get("to") or at <= instant(gap["to"]))
             for gap in gaps
             if not gap.get("beforeJoining")
         )

@@ -1,19 +1,18 @@
 #!/usr/bin/env python3
 """
 A cluster of release 0.2.0 with an archive is upgraded. A new JVM then breaks rules that look far back, with new keys.
-OLD may name a built checkout of f7636bf9. CONTROL=1 runs the present release from the start.
+OLD_020 may name a built checkout of f7636bf9. CONTROL=1 runs the present release from the start.
 An argument is a time in seconds for which the cluster runs on before the upgrade.
 """
 
 import sys
 
 sys.dont_write_bytecode = True
-import os
-import pathlib
 import subprocess
 import time
 
-from rig import CONTROL, HERE, ROOT, Rig, say, until
+from harness.script import CONTROL, say, wait_for
+from harness.setups.upkeep import Rig
 
 WINDOWS = {"an-hour": "within 1h", "any-time": ""}
 RULE = """rule %s {
@@ -21,16 +20,6 @@ RULE = """rule %s {
   must be preceded by Payment sends Ack(id: s) %s
 }
 """
-
-
-def last_release(rig):
-    checkout = pathlib.Path(os.environ.get("OLD") or rig.work / "old")
-    if not checkout.exists():
-        subprocess.run(["git", "clone", "-q", ROOT, checkout], check=True)
-        subprocess.run(["git", "-C", checkout, "checkout", "-q", "f7636bf9"], check=True)
-        subprocess.run([checkout / "causeline", "--version"], check=True)
-    home = max(checkout.glob("build/[0-9]*"), key=os.path.getmtime)
-    return str(home / "causeline"), home
 
 
 def run_steps(rig, name, steps):
@@ -43,7 +32,7 @@ def run_steps(rig, name, steps):
         text=True,
         bufsize=1,
     )
-    until(lambda: name in [node["name"] for node in rig.status()["nodes"]], 60)
+    wait_for(lambda: name in [node["name"] for node in rig.status()["nodes"]], 60)
     time.sleep(5)
     for step in steps:
         process.stdin.write(step + "\n")
@@ -54,12 +43,10 @@ def run_steps(rig, name, steps):
 
 
 with Rig() as rig:
-    subprocess.run(
-        ["javac", "-cp", rig.libraries, "-d", rig.work / "classes", HERE / "Steps.java"], check=True
-    )
+    rig.compile("Steps.java")
     present = rig.program, rig.home
     if not CONTROL:
-        rig.program, rig.home = last_release(rig)
+        rig.use_release("0.2.0")
     rig.start()
     rig.require_ready()
     rig.apply("".join(RULE % each for each in WINDOWS.items()))

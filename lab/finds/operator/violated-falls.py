@@ -13,8 +13,9 @@ import shutil
 import signal
 import time
 
-from releases import fetch, release
-from rig import CONTROL, PAID, Rig, say
+from releases import fetch
+from harness.script import CONTROL, say
+from harness.setups.upkeep import PAID, Rig
 
 # Every flow breaks the second.
 RULES = (
@@ -27,7 +28,7 @@ RULES = (
 
 with Rig() as rig:
     if "RELEASE" in os.environ:
-        rig.program, rig.home = release(rig, os.environ["RELEASE"])
+        rig.use_release(os.environ["RELEASE"])
     rig.start()
     rig.require_ready()
     rig.apply(RULES)
@@ -36,7 +37,7 @@ with Rig() as rig:
     app.signal(signal.SIGKILL)
     rig.stop(how=signal.SIGKILL)
     for index in [] if CONTROL else rig.members:
-        shutil.rmtree(rig.folder(index) / "log")
+        shutil.rmtree(rig.data(index) / "log")
     rig.start()
     rig.require_ready()
     app = rig.app("successor", 5000)

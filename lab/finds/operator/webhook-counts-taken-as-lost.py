@@ -15,7 +15,8 @@ import time
 import urllib.request
 
 os.environ.setdefault("MONITORS", "1")
-from rig import CONTROL, PAID, PORT, Rig, say, until
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 poison, taken, refused = [], set(), []
 
@@ -50,7 +51,7 @@ with Rig() as rig:
     app.exit()
     time.sleep(6)
     stored = {report["id"] for report in rig.listed("reports")}
-    if len(stored) < 5 or not until(lambda: taken >= stored - set(poison), 90):
+    if len(stored) < 5 or not wait_for(lambda: taken >= stored - set(poison), 90):
         sys.exit(print("the run shows nothing") or 2)
     time.sleep(3)
     rig.run("reports", "delete", "--all")

@@ -14,7 +14,8 @@ import threading
 import time
 
 os.environ.setdefault("MONITORS", "1")
-from rig import CONTROL, PAID, PORT, Rig, say, until
+from harness.script import CONTROL, PORT, say, wait_for
+from harness.setups.upkeep import PAID, Rig
 
 broken, taken, refused = threading.Event(), [], []
 
@@ -43,7 +44,7 @@ with Rig() as rig:
     rig.apply(PAID)
     broken.set()
     rig.run("off", "rule", "paid")
-    until(lambda: len(refused) >= 4, 60)
+    wait_for(lambda: len(refused) >= 4, 60)
     time.sleep(1)
     broken.clear()
     say("the receiver is mended")

@@ -7,13 +7,13 @@ It needs libfaketime, with which one restart of the monitor stands for two hours
 import datetime
 import glob
 import os
-import pathlib
 import signal
 import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, give_up, log, wait_for
+from harness.script import CONTROL, give_up, say, wait_for
+from harness.setups.payments import PaymentsCluster
 
 RULE = "rule %s {\n  never Dock sends Release(shipment: s)\n}\n"
 HOURS = 2
@@ -41,34 +41,38 @@ def seconds(text):
     return moment.timestamp() - 3600 * HOURS
 
 
-with Cluster(1) as cluster:
+with PaymentsCluster(1) as cluster:
     cluster.start()
     cluster.require_ready()
     cluster.apply(RULE % "first")
     if not CONTROL:
         cluster.command("retention", "--nodes", "1h")
     application = cluster.application("payments", 0)
-    wait_for(lambda: cluster.http(0, "status")[1].get("reports"), 60) or give_up("no report came")
+    wait_for(lambda: cluster.http(0, "status")[1].get("reports"), 60, 0.5) or give_up(
+        "no report came"
+    )
     os.killpg(application.pid, signal.SIGSTOP)
-    wait_for(lambda: states(cluster) == ["silent"], 60) or give_up("the node did not fall silent")
+    wait_for(lambda: states(cluster) == ["silent"], 60, 0.5) or give_up(
+        "the node did not fall silent"
+    )
     # The monitor closes a silent connection after 20 s. Until then its refusal would wait in the node's socket.
     time.sleep(22)
     cluster.command("nodes", "gone", "payments")
     cluster.apply(RULE % "second")
     cluster.kill(0)
     # With this file the monitor would see that only its wall clock has moved.
-    pathlib.Path(cluster.data(0), "time").unlink(missing_ok=True)
+    (cluster.data(0) / "time").unlink(missing_ok=True)
     cluster.start(environment=LATER)
     cluster.require_ready()
-    wait_for(lambda: states(cluster) == [], 15)
-    log("two hours later the nodes are", states(cluster))
+    wait_for(lambda: states(cluster) == [], 15, 0.5)
+    say("two hours later the nodes are", states(cluster))
     os.killpg(application.pid, signal.SIGCONT)
     time.sleep(10)
     began = time.time()
     time.sleep(30)
     status = cluster.http(0, "status")[1]
-    log("40 s after the node has woken, the nodes are", states(cluster))
-    log(
+    say("40 s after the node has woken, the nodes are", states(cluster))
+    say(
         "the agent says:",
         [line for line in cluster.output("payments") if line.startswith("causeline")][-1:],
     )

@@ -8,7 +8,8 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, give_up, log, wait_for
+from harness.script import CONTROL, give_up, say, wait_for
+from harness.setups.payments import PaymentsCluster
 
 SIZE = int(os.environ.get("MONITORS", "5"))
 PATIENCE = 90
@@ -29,10 +30,10 @@ def has_heard_leader(meta):
 
 def restart_and_kill(cluster, monitor):
     """Restarts a monitor, and kills it when the leader has begun to bring it up to date."""
-    metas = cluster.data(monitor) + "/ledger/logs/*/*/current/raft-meta"
+    metas = f"{cluster.data(monitor)}/ledger/logs/*/*/current/raft-meta"
     before = set(glob.glob(metas))
     cluster.kill(monitor)
-    cluster.start(monitor)
+    cluster.start([monitor])
     fresh = wait_for(lambda: set(glob.glob(metas)) - before, 180, 0.01) or give_up(
         "the monitor did not start"
     )
@@ -51,58 +52,58 @@ def read_on(cluster, monitor):
         time.sleep(0.2)
 
 
-with Cluster(SIZE) as cluster:
+with PaymentsCluster(SIZE) as cluster:
     cluster.start()
     cluster.require_ready()
     leader = leader_of(cluster)
     threading.Thread(target=read_on, args=(cluster, leader), daemon=True).start()
     victim, bystander, *others = [monitor for monitor in range(SIZE) if monitor != leader]
-    log("monitor %d leads" % leader)
+    say("monitor %d leads" % leader)
     for attempt in range(1 if CONTROL else 3):
         restart_and_kill(cluster, victim)
-        log(
+        say(
             "monitor %d was killed %s, and is started again"
             % (victim, "when ready" if CONTROL else "while it rejoined")
         )
-        cluster.start(victim)
-        wait_for(lambda: cluster.http(victim, "ready")[0], 180) or give_up(
+        cluster.start([victim])
+        wait_for(lambda: cluster.http(victim, "ready")[0], 180, 0.5) or give_up(
             "the monitor did not start"
         )
         began = time.time()
-        if not wait_for(lambda: cluster.ready(victim), PATIENCE):
+        if not wait_for(lambda: cluster.ready(victim), PATIENCE, 0.5):
             break
-        log(
+        say(
             "it was ready %.0f s after it opened its port; monitor %s leads"
             % (time.time() - began, leader_of(cluster))
         )
     else:
         print("0 monitors were kept out")
         sys.exit(0)
-    log("after %d s it still says: %s" % (PATIENCE, cluster.http(victim, "ready")[1]["error"]))
+    say("after %d s it still says: %s" % (PATIENCE, cluster.http(victim, "ready")[1]["error"]))
     status = cluster.http(leader, "status")[1]
-    log(
+    say(
         "the leader's status has the problem %r and the warning %r"
         % (status.get("problem"), status.get("warning"))
     )
     if others:
         cluster.kill(bystander)
-        cluster.start(bystander)
-        wait_for(lambda: cluster.http(bystander, "ready")[0], 180)
-        wait_for(lambda: cluster.ready(bystander), 45)
-        log("monitor %d was restarted once, in the ordinary way" % bystander)
+        cluster.start([bystander])
+        wait_for(lambda: cluster.http(bystander, "ready")[0], 180, 0.5)
+        wait_for(lambda: cluster.ready(bystander), 45, 0.5)
+        say("monitor %d was restarted once, in the ordinary way" % bystander)
     out = [monitor for monitor in range(SIZE) if not cluster.ready(monitor)]
     waited = time.time() - began
-    log("these run and are not ready:", out)
+    say("these run and are not ready:", out)
     if others:
         cluster.kill(others[0])
         time.sleep(30)
         serving = [
-            monitor for monitor in cluster.running if cluster.http(monitor, "reports")[0] == 200
+            monitor for monitor in cluster.monitors if cluster.http(monitor, "reports")[0] == 200
         ]
-        log(
+        say(
             "monitor %d was killed; 30 s later, of the four that run, these serve reports: %s"
             % (others[0], serving)
         )
-        log(cluster.http(leader, "status")[1].get("problem"))
+        say(cluster.http(leader, "status")[1].get("problem"))
     print("%d monitors were kept out, the first for %.0f s" % (len(out), waited))
     sys.exit(1)

@@ -7,7 +7,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, give_up, log, wait_for
+from harness.script import CONTROL, give_up, say, wait_for
+from harness.setups.payments import PaymentsCluster
 
 SIZE = int(os.environ.get("MONITORS", "1"))
 FLEETS = int(os.environ.get("FLEETS", "3"))
@@ -17,7 +18,9 @@ RULES = "rule paid {\n  never Dock sends Release(shipment: s)\n}\n"
 
 def status(cluster):
     return (
-        wait_for(lambda: (answer := cluster.http(0, "status", timeout=20))[0] == 200 and answer, 60)
+        wait_for(
+            lambda: (answer := cluster.http(0, "status", timeout=20))[0] == 200 and answer, 60, 0.5
+        )
         or give_up("no status")
     )[1]
 
@@ -52,18 +55,18 @@ def measure(cluster):
     }
     due = [key for key, at, unused in cluster.unpaid("payments") if began < at < ended]
     found = sum(key in reported for key in due)
-    log(
+    say(
         "%d silent nodes: the monitors take %.0f%% of a core and skip %d times; %d of %d violations are reported"
         % (len(nodes(cluster, "silent")), 100 * cpu / (ended - began), skips, found, len(due))
     )
     return cpu / (ended - began), found, len(due)
 
 
-with Cluster(SIZE, "512m", jvm="") as cluster:
+with PaymentsCluster(SIZE, "512m", jvm="") as cluster:
     cluster.start()
     cluster.require_ready()
     cluster.apply(RULES)
-    with open(cluster.dir + "/my.rules", "w") as file:
+    with open(cluster.work / "my.rules", "w") as file:
         file.write(RULES)
     for fleet in range(1, FLEETS + 1):
         simulator = cluster.spawn(
@@ -71,9 +74,9 @@ with Cluster(SIZE, "512m", jvm="") as cluster:
                 cluster.program,
                 "sim",
                 "--cluster",
-                cluster.names(),
+                cluster.addresses(),
                 "--credentials",
-                cluster.keys + "/admin",
+                cluster.keys / "admin",
                 "--nodes",
                 "400",
                 "--rate",
@@ -81,9 +84,9 @@ with Cluster(SIZE, "512m", jvm="") as cluster:
                 "--seconds",
                 "600",
                 "--rules",
-                cluster.dir + "/my.rules",
+                cluster.work / "my.rules",
                 "--truth",
-                "%s/truth-%d" % (cluster.dir, fleet),
+                cluster.work / f"truth-{fleet}",
             ],
             "sim",
         )
@@ -97,7 +100,7 @@ with Cluster(SIZE, "512m", jvm="") as cluster:
         time.sleep(3)
         os.killpg(simulator.pid, signal.SIGKILL)
         wait_for(lambda: not nodes(cluster, "live"), 60, 2)
-        log("fleet %d was killed; %d nodes are silent" % (fleet, len(nodes(cluster, "silent"))))
+        say("fleet %d was killed; %d nodes are silent" % (fleet, len(nodes(cluster, "silent"))))
         if CONTROL:
             declare_gone(cluster)
     cluster.application("payments", 0)

@@ -6,7 +6,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, log
+from harness.script import CONTROL, say
+from harness.setups.payments import PaymentsCluster
 
 SIZE = int(os.environ.get("MONITORS", "1"))
 RATE = int(os.environ.get("RATE", "8000"))
@@ -20,7 +21,7 @@ RULES = "".join(
 
 def figures(cluster):
     """Each monitor's state, its megabytes of state, and its skips."""
-    for monitor in cluster.running:
+    for monitor in cluster.monitors:
         code, status = cluster.http(monitor, "status", timeout=3)
         if code == 200:
             return [
@@ -34,7 +35,7 @@ def figures(cluster):
     return []
 
 
-with Cluster(SIZE, os.environ.get("HEAP", "256m"), jvm="") as cluster:
+with PaymentsCluster(SIZE, os.environ.get("HEAP", "256m"), jvm="") as cluster:
     cluster.start()
     cluster.require_ready()
     cluster.apply(RULES)
@@ -45,16 +46,16 @@ with Cluster(SIZE, os.environ.get("HEAP", "256m"), jvm="") as cluster:
         paid = cluster.unpaid("payments")[-1][2]
         now = figures(cluster)
         most = max([most] + [megabytes for state, megabytes, skips in now])
-        log(paid, "payments:", now)
+        say(paid, "payments:", now)
         # As a supervisor would.
-        for monitor, process in list(cluster.running.items()):
+        for monitor, process in list(cluster.monitors.items()):
             if process.poll() is not None:
                 exits.append(paid)
-                log(
+                say(
                     "monitor %d exited with code %d: %s"
                     % (monitor, process.returncode, cluster.log_of(monitor).splitlines()[-1])
                 )
-                cluster.start(monitor)
+                cluster.start([monitor])
     print(
         "%d exits, at these numbers of payments: %s; the largest state was %d MB of the 16384 allowed"
         % (len(exits), exits, most)

@@ -7,7 +7,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, give_up, wait_for
+from harness.script import CONTROL, give_up, wait_for
+from harness.setups.payments import PaymentsCluster
 
 LIBRARY = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or give_up("it needs libfaketime")
 STEPPED = {
@@ -22,7 +23,7 @@ def reports(cluster):
     return cluster.http(4, "status")[1].get("reports", 0)
 
 
-with Cluster() as cluster:
+with PaymentsCluster() as cluster:
     cluster.start()
     cluster.require_ready()
     cluster.apply(
@@ -30,10 +31,10 @@ with Cluster() as cluster:
         " must be preceded by Payment sends Ack(shipment: s) within 2s }"
     )
     cluster.application("payments", 0)
-    wait_for(lambda: reports(cluster), 60) or give_up("no report came")
-    cluster.kill(*range(5))
-    cluster.start(0, 1, 2, environment=None if CONTROL else STEPPED)
-    cluster.start(3, 4)
+    wait_for(lambda: reports(cluster), 60, 0.5) or give_up("no report came")
+    cluster.kill_in_turn(*range(5))
+    cluster.start([0, 1, 2], environment=None if CONTROL else STEPPED)
+    cluster.start([3, 4])
     cluster.require_ready()
     time.sleep(40)
     before = reports(cluster)

@@ -9,10 +9,10 @@ import os
 import sys
 import time
 from datetime import datetime
-from pathlib import Path
 
 sys.dont_write_bytecode = True
-from cluster import CONTROL, Cluster, give_up, log, wait_for
+from harness.script import CONTROL, give_up, say, wait_for
+from harness.setups.payments import PaymentsCluster
 
 LIBRARY = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or give_up("it needs libfaketime")
 STEPPED = {
@@ -29,7 +29,7 @@ def unix(text):
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
 
 
-with Cluster() as cluster:
+with PaymentsCluster() as cluster:
     cluster.start()
     cluster.require_ready()
     cluster.apply(
@@ -37,15 +37,17 @@ with Cluster() as cluster:
         f" must be preceded by Payment sends Ack(shipment: s) within {WINDOW}s }}"
     )
     cluster.application("payments", 0)
-    wait_for(lambda: cluster.http(4, "status")[1].get("reports"), 60) or give_up("no report came")
+    wait_for(lambda: cluster.http(4, "status")[1].get("reports"), 60, 0.5) or give_up(
+        "no report came"
+    )
     time.sleep(3)
     down = time.time()
-    cluster.kill(*range(5))
+    cluster.kill_in_turn(*range(5))
     if os.environ.get("REBOOT"):
-        for note in Path(cluster.dir).glob("monitor-*/time"):
+        for note in cluster.work.glob("monitor-*/time"):
             note.write_text("an-earlier-boot " + note.read_text().split(" ", 1)[1])
-    cluster.start(0, 1, 2, environment=None if CONTROL else STEPPED)
-    cluster.start(3, 4, environment=STEPPED if os.environ.get("ALL") and not CONTROL else None)
+    cluster.start([0, 1, 2], environment=None if CONTROL else STEPPED)
+    cluster.start([3, 4], environment=STEPPED if os.environ.get("ALL") and not CONTROL else None)
     cluster.require_ready()
     up = time.time()
     time.sleep(25)
@@ -56,7 +58,7 @@ with Cluster() as cluster:
 far = 0
 for gap in gaps:
     begin, end = unix(gap["from"]), unix(gap["to"]) if gap.get("to") else float("inf")
-    log(f"gap from {begin - down:.1f} to {end - down:.1f}: {gap['reason']}")
+    say(f"gap from {begin - down:.1f} to {end - down:.1f}: {gap['reason']}")
     far += begin < down - WINDOW - SLACK or end > up + WINDOW + SLACK
 print(
     f"After an outage of {up - down:.0f} s the cluster's time has moved by {moved:.1f} s,"

@@ -7,7 +7,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, give_up, log, rules
+from harness.script import CONTROL, give_up, say
+from harness.setups.overload import LoadedCluster, rules
 
 RULE = """
 rule truck-steps {
@@ -23,7 +24,7 @@ rule truck-requested {
     "" if CONTROL else "through Dock"
 )
 
-with Cluster(3) as cluster:
+with LoadedCluster(3) as cluster:
     cluster.up()
     sim = cluster.sim(
         "--rate 60000 --ramp 10 --seconds 40 --bug-rate 0.01", rules("paid-release") + RULE
@@ -43,7 +44,7 @@ with Cluster(3) as cluster:
     cluster.reasons()
     verdict = cluster.verify()
     other = next(rule for rule in verdict["rules"] if rule["name"] == "paid-release")
-    log({word: verdict[word] for word in ("missed", "false", "late")}, other)
+    say({word: verdict[word] for word in ("missed", "false", "late")}, other)
     print(
         "Longest lag: %.1f s. Triggers of the other rule under a gap: %d of %d"
         % (max(lags), other["unchecked"], other["triggers"])

@@ -9,9 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, give_up, log
+from harness.script import CONTROL, give_up, say
+from harness.setups.overload import LoadedCluster
 
-with Cluster(2) as cluster:
+with LoadedCluster(2) as cluster:
     cluster.up()
     sim = cluster.sim(
         "--rate 10000 --ramp 10 --seconds 45 --burst 25 --burst-start 10 --burst-seconds 25 --bug-rate 0.02"
@@ -37,7 +38,7 @@ with Cluster(2) as cluster:
     cluster.achieved().get("heldRate") or give_up("the simulator did not hold its rate")
     oldest = max(now - through for seen, through, now in cluster.marks if seen > cluster.began + 10)
     verdict = cluster.verify()
-    log(
+    say(
         {word: verdict[word] for word in ("violations", "missed", "false")}, *verdict["details"][:2]
     )
     print(

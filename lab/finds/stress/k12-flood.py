@@ -7,7 +7,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, give_up, log, rules
+from harness.script import CONTROL, give_up, say
+from harness.setups.overload import LoadedCluster, rules
 
 FLOOD = """
 rule flood {
@@ -16,7 +17,7 @@ rule flood {
 }
 """
 
-with Cluster(4) as cluster:
+with LoadedCluster(4) as cluster:
     cluster.up()
     sim = cluster.sim(
         "--rate 150000 --ramp 20 --seconds 45", rules("reference") + ("" if CONTROL else FLOOD)
@@ -28,7 +29,7 @@ with Cluster(4) as cluster:
     moves = sum(
         cluster.log_of(monitor).count("no longer shares the checking") for monitor in range(5)
     )
-    log("times that the leader took a healthy monitor's share away:", moves)
+    say("times that the leader took a healthy monitor's share away:", moves)
     others = [
         gap
         for gap in list(cluster.gaps.values())

@@ -11,7 +11,8 @@ import time
 
 sys.dont_write_bytecode = True
 sys.path.append("lab/audit/audit")
-from rig import CONTROL, Cluster, give_up, log, rules, unix
+from harness.script import CONTROL, give_up, instant, say
+from harness.setups.overload import LoadedCluster, rules
 from windows import REFERENCE_WINDOWS
 
 # The reference rules whose windows are under 6 s.
@@ -21,7 +22,7 @@ SHORT = "".join(
     if REFERENCE_WINDOWS.get(rule.group(1), 80) < 6
 )
 
-with Cluster(2) as cluster:
+with LoadedCluster(2) as cluster:
     cluster.up()
     sim = cluster.sim(
         "--rate 5000 --ramp 10 --seconds 62 --burst 60 --burst-start 25 --burst-seconds 35 --bug-rate 0.02",
@@ -29,7 +30,7 @@ with Cluster(2) as cluster:
     )
     began = cluster.began
     cluster.follow(lambda: time.time() > began + 38)
-    for process in cluster.running.values():
+    for process in cluster.monitors.values():
         subprocess.run(
             ["taskset", "-acp", str(cluster.own[0]), str(process.pid)], stdout=subprocess.DEVNULL
         )
@@ -45,14 +46,14 @@ with Cluster(2) as cluster:
     )
     earliest, breaches = {}, []
     for asked, seen, gap in list(cluster.sightings):
-        start = unix(gap["from"])
+        start = instant(gap["from"])
         window = max(REFERENCE_WINDOWS.get(rule, 80) for rule in gap["rules"])
         beyond = cluster.through_at(asked - 10) - window - start
         if start < earliest.get(gap["id"], start + 1) and beyond > 0:
             breaches.append((beyond, seen - began, start - began, gap["reason"]))
         earliest[gap["id"]] = min(start, earliest.get(gap["id"], start))
     for breach in sorted(breaches)[-3:]:
-        log("%.1f s too far back: first seen at %.1f, begins at %.1f: %s" % breach)
+        say("%.1f s too far back: first seen at %.1f, begins at %.1f: %s" % breach)
     print(
         "Gaps that reach further behind checkedThrough, as it stood 10 s earlier, than their rules' windows: %d"
         % len(breaches)

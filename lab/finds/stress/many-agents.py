@@ -8,16 +8,17 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, log
+from harness.script import CONTROL, say
+from harness.setups.overload import LoadedCluster
 
 NODES = 600
 os.environ["TLS"] = "1" if CONTROL else "0"
 
-with Cluster(3) as cluster:
+with LoadedCluster(3) as cluster:
     cluster.up()
     sim = cluster.sim("--nodes %d --rate 4000 --seconds 100" % NODES, heap="5g")
     cluster.follow(lambda: cluster.connected() >= NODES or sim.poll() is not None, limit=75)
-    log(cluster.line())
+    say(cluster.line())
     print(
         "Agents connected after %d s: %d of %d"
         % (time.time() - cluster.began, min(NODES, cluster.connected()), NODES)

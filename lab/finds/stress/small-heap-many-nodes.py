@@ -8,11 +8,12 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, give_up, log, rules, unix
+from harness.script import CONTROL, give_up, instant, say
+from harness.setups.overload import LoadedCluster, rules
 
 os.environ["TLS"] = "1"  # See stress-2.
 
-with Cluster(3, size=3, heap="512m" if CONTROL else "256m") as cluster:
+with LoadedCluster(3, size=3, heap="512m" if CONTROL else "256m") as cluster:
     cluster.up()
     sim = cluster.sim(
         "--nodes 500 --rate 5000 --seconds 75 --bug-rate 0.01", rules("paid-release"), heap="4g"
@@ -24,11 +25,11 @@ with Cluster(3, size=3, heap="512m" if CONTROL else "256m") as cluster:
     calm = cluster.marks[-1][2] + 15
     cluster.follow(lambda: sim.poll() is not None)
     cluster.reasons()
-    log("logSeconds:", [monitor["figures"]["logSeconds"] for monitor in cluster.status["monitors"]])
+    say("logSeconds:", [monitor["figures"]["logSeconds"] for monitor in cluster.status["monitors"]])
     lost = [
         gap
         for gap in list(cluster.gaps.values())
-        if unix(gap["from"]) > calm and gap["reason"].startswith("records of sim-")
+        if instant(gap["from"]) > calm and gap["reason"].startswith("records of sim-")
     ]
     print(
         "Gaps for records that 'did not arrive', from 15 s after all nodes had connected: %d"

@@ -7,12 +7,13 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import Cluster, log, rules
+from harness.script import say
+from harness.setups.overload import LoadedCluster, rules
 
 RULES = rules("reference").replace("within 5 steps or 30s", "within 5 steps")
 LOAD = "--rate 4000 --ramp 8 --seconds 85 --burst 25 --burst-start 20 --burst-seconds 55 --bug-rate 0.02"
 
-with Cluster(2, heap="384m") as c:
+with LoadedCluster(2, heap="384m") as c:
     c.up()
     c.sim(LOAD, RULES)
     struck = []
@@ -23,14 +24,14 @@ with Cluster(2, heap="384m") as c:
 
     steps = [
         (38, lambda: strike(c.kill)),
-        (45, lambda: c.start(struck[-1])),
+        (45, lambda: c.start([struck[-1]])),
         (58, lambda: strike(c.pause)),
         (64, lambda: c.resume(struck[-1])),
         (72, lambda: strike(c.kill)),
-        (78, lambda: c.start(struck[-1])),
+        (78, lambda: c.start([struck[-1]])),
     ]
     c.follow(lambda: time.time() > c.began + 145, steps)
-    answers = [c.http(monitor, "status", timeout=5)[1] for monitor in c.running]
+    answers = [c.http(monitor, "status", timeout=5)[1] for monitor in c.monitors]
     behind = [it for it in answers if it.get("problem") or it.get("error")]
-    log(f"{len(behind)} monitors take no part, a minute after the load has ended")
+    say(f"{len(behind)} monitors take no part, a minute after the load has ended")
 sys.exit(1 if behind else 0)

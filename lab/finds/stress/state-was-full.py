@@ -7,7 +7,8 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, Cluster, give_up, log, rules, unix
+from harness.script import CONTROL, give_up, instant, say
+from harness.setups.overload import LoadedCluster, rules
 
 REMEMBERING = """
 rule remember-%d {
@@ -17,7 +18,7 @@ rule remember-%d {
 """
 KILL_AT, END = 75, 165
 
-with Cluster(4, heap="256m", options=["--state-size", "16m"]) as cluster:
+with LoadedCluster(4, heap="256m", options=["--state-size", "16m"]) as cluster:
     cluster.up()
     burst = "" if CONTROL else " --burst 4 --burst-start 10 --burst-seconds 30"
     sim = cluster.sim(
@@ -26,7 +27,7 @@ with Cluster(4, heap="256m", options=["--state-size", "16m"]) as cluster:
     )
     cluster.follow(lambda: time.time() > cluster.began + KILL_AT)
     if cluster.exited():
-        log(*(cluster.log_of(monitor).splitlines()[-1] for monitor in cluster.exited()))
+        say(*(cluster.log_of(monitor).splitlines()[-1] for monitor in cluster.exited()))
         print("Monitors that exited before the kill: %d" % len(cluster.exited()))
         sys.exit(1)
     if not CONTROL and not any("room" in gap["reason"] for gap in list(cluster.gaps.values())):
@@ -35,7 +36,7 @@ with Cluster(4, heap="256m", options=["--state-size", "16m"]) as cluster:
     cluster.follow(lambda: sim.poll() is not None or len(cluster.exited()) >= 2)
     cluster.reasons()
     ends = [
-        unix(gap["to"]) - cluster.began
+        instant(gap["to"]) - cluster.began
         for gap in list(cluster.gaps.values())
         if "no room" in gap["reason"]
     ]
@@ -43,7 +44,7 @@ with Cluster(4, heap="256m", options=["--state-size", "16m"]) as cluster:
     crashed = [
         monitor for monitor in cluster.exited() if "OutOfMemoryError" in cluster.log_of(monitor)
     ]
-    log(cluster.line())
+    say(cluster.line())
     print(
         "Seconds of 'no room' gaps after the kill: %.0f. Monitors that ran out of memory: %d"
         % (lasting, len(crashed))

@@ -6,7 +6,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, send_signal, under_gap
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.programs import ProgramRun, under_gap
 
 RULES = """
 rule paid-first {
@@ -20,7 +23,7 @@ rule not-paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES, "Desk.java") as run:
+with ProgramRun(RULES, "Desk.java") as run:
     desk = run.start("desk", "Desk")
     desk.wait_for("ready")
     desk.tell("pay warm-up\nship warm-up")

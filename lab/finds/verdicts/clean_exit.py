@@ -5,7 +5,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported
+from harness.reports import reported
+from harness.script import CONTROL, PORT
+from harness.setups.programs import ProgramRun
 
 RULES = """
 rule paid-first {
@@ -15,16 +17,16 @@ rule paid-first {
 """
 OPTIONS = [] if CONTROL else ["-Dpekko.jvm-shutdown-hooks=off"]
 
-with Run(RULES, "Exit.java") as run:
-    dock = run.start("dock", "Exit", "dock", run.port + 30)
+with ProgramRun(RULES, "Exit.java") as run:
+    dock = run.start("dock", "Exit", "dock", PORT + 30)
     dock.wait_for("ready")
     for number in range(3):
         till = run.start(
             f"till{number}",
             "Exit",
             f"till{number}",
-            run.port + 31 + number,
-            run.port + 30,
+            PORT + 31 + number,
+            PORT + 30,
             options=OPTIONS,
         )
         till.wait_for("ready")

@@ -9,7 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, send_signal
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.programs import ProgramRun
 
 RULES = """
 rule paid-first {
@@ -19,7 +22,7 @@ rule paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES, "Desk.java") as run:
+with ProgramRun(RULES, "Desk.java") as run:
     # The job has a spool folder of its own, as on another machine, so no other agent finds its file and ends it.
     (run.work / "elsewhere").mkdir()
     job = run.start("job", "Desk", agent_options=f",spool={run.work / 'elsewhere'}")

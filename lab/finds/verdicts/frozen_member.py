@@ -9,7 +9,10 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, give_up, reported, send_signal, under_gap
+from harness.processes import send_signal
+from harness.reports import reported
+from harness.script import CONTROL, PORT, give_up
+from harness.setups.programs import ProgramRun, under_gap
 
 RULES = """
 rule charged-first {
@@ -23,12 +26,12 @@ rule not-charged-first {
 """
 KEYS = [f"order-{number}" for number in range(30)]
 
-with Run(RULES, "Shop.java", "FileJournal.java") as run:
+with ProgramRun(RULES, "Shop.java", "FileJournal.java") as run:
     (run.work / "journal").mkdir()
     options = [f"-Djournal={run.work / 'journal'}"]
-    first = run.start("first", "Shop", run.port + 30, run.port + 30, options=options)
+    first = run.start("first", "Shop", PORT + 30, PORT + 30, options=options)
     first.wait_for("up")
-    second = run.start("second", "Shop", run.port + 31, run.port + 30, options=options)
+    second = run.start("second", "Shop", PORT + 31, PORT + 30, options=options)
     first.wait_for("up", 2)
     second.wait_for("up", 2)
     time.sleep(4)

@@ -9,7 +9,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, instant, send_signal
+from harness.processes import send_signal
+from harness.script import CONTROL, PORT, instant
+from harness.setups.programs import ProgramRun
 
 RULES = """
 rule charged-first {
@@ -18,13 +20,13 @@ rule charged-first {
 }
 """
 
-with Run(RULES, "Shop.java", "FileJournal.java") as run:
+with ProgramRun(RULES, "Shop.java", "FileJournal.java") as run:
     (run.work / "journal").mkdir()
     options = [f"-Djournal={run.work / 'journal'}"]
-    first = run.start("first", "Shop", run.port + 30, run.port + 30, options=options)
+    first = run.start("first", "Shop", PORT + 30, PORT + 30, options=options)
     first.wait_for("up")
     started = time.time()
-    second = run.start("second", "Shop", run.port + 31, run.port + 30, options=options)
+    second = run.start("second", "Shop", PORT + 31, PORT + 30, options=options)
     second.wait_for("up", 2)
     time.sleep(30)
     frozen = time.time()

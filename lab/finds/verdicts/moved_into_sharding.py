@@ -4,7 +4,9 @@
 import sys
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported
+from harness.reports import reported
+from harness.script import CONTROL, PORT
+from harness.setups.programs import ProgramRun
 
 RULES = """
 rule paid-first {
@@ -14,14 +16,14 @@ rule paid-first {
 """
 KEYS = [f"order-{number}" for number in range(20)]
 
-with Run(RULES, "Migration.java", "FileJournal.java") as run:
+with ProgramRun(RULES, "Migration.java", "FileJournal.java") as run:
     (run.work / "journal").mkdir()
     options = [f"-Djournal={run.work / 'journal'}"]
     for form, command, answer in (
         ("plain", "pay", "paid"),
         ("plain" if CONTROL else "sharded", "ship", "released"),
     ):
-        release = run.start(f"{command}-release", "Migration", run.port + 30, form, options=options)
+        release = run.start(f"{command}-release", "Migration", PORT + 30, form, options=options)
         release.wait_for("ready")
         release.tell("\n".join(f"{command} {key}" for key in KEYS))
         release.wait_for(answer, len(KEYS))

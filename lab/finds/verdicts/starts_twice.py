@@ -4,7 +4,9 @@
 import sys
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.programs import ProgramRun
 
 RULES = """
 actor Truck = name "truck-*"
@@ -16,7 +18,7 @@ rule one-writer {
 """
 TRUCKS = [f"truck-{number}" for number in range(20)]
 
-with Run(RULES, "Respawn.java", "FileJournal.java") as run:
+with ProgramRun(RULES, "Respawn.java", "FileJournal.java") as run:
     (run.work / "journal").mkdir()
     yard = run.start(
         "yard",

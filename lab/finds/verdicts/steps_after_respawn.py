@@ -5,7 +5,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, under_gap
+from harness.reports import reported
+from harness.script import CONTROL
+from harness.setups.programs import ProgramRun, under_gap
 
 RULES = """
 actor Truck = name "truck-*"
@@ -17,7 +19,7 @@ rule confirms-soon {
 """
 TRUCKS = [f"truck-{number}" for number in range(20)]
 
-with Run(RULES, "Respawn.java", "FileJournal.java") as run:
+with ProgramRun(RULES, "Respawn.java", "FileJournal.java") as run:
     (run.work / "journal").mkdir()
     yard = run.start(
         "yard",

@@ -5,7 +5,9 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CONTROL, Run, reported, under_gap
+from harness.reports import reported
+from harness.script import CONTROL, PORT
+from harness.setups.programs import ProgramRun, under_gap
 
 RULES = """
 rule one-holder {
@@ -19,8 +21,8 @@ rule never-after-another {
 """
 KEYS = [f"seat-{number}" for number in range(20)]
 
-with Run(RULES, "Seats.java") as run:
-    ports = [run.port + 30, run.port + 31]
+with ProgramRun(RULES, "Seats.java") as run:
+    ports = [PORT + 30, PORT + 31]
     if CONTROL:
         halves = [run.start(f"half{port}", "Seats", port) for port in ports]
     else:

@@ -1,0 +1,69 @@
+"""Calls a monitor's HTTP API."""
+
+import json
+import ssl
+import urllib.error
+import urllib.request
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+Answer = tuple[int, Any]  # The status, or 0 if none came, and the parsed body.
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def http(url: str, body: object = None, timeout: float = 5) -> tuple[int, str]:
+    """The status and the text at any URL. The status is 0 if nothing answered."""
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    try:
+        with OPENER.open(request, timeout=timeout) as answer:
+            return answer.status, answer.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+    except OSError as failure:
+        return 0, str(failure)
+
+
+def tls_context(role: Path) -> ssl.SSLContext:
+    """Trusts the authority in a role's folder of credentials, and shows the role's certificate."""
+    context = ssl.create_default_context(cafile=role / "ca.pem")
+    context.load_cert_chain(role / "cert.pem", role / "key.pem")
+    return context
+
+
+class Client:
+    """One connection to one monitor. After a failure, the next call connects again."""
+
+    def __init__(
+        self, monitor: int, host: str, port: int, tls: ssl.SSLContext | None, timeout: float
+    ) -> None:
+        self.monitor = monitor
+        self.link = (
+            HTTPSConnection(host, port, timeout=timeout, context=tls)
+            if tls
+            else HTTPConnection(host, port, timeout=timeout)
+        )
+
+    def set_timeout(self, timeout: float) -> None:
+        self.link.timeout = timeout
+        if self.link.sock:
+            self.link.sock.settimeout(timeout)
+
+    def call(self, path: str, body: object = None, reconnect: bool = False) -> Answer:
+        """A POST if there is a body. `reconnect` repeats it if the open connection had broken."""
+        was_open = self.link.sock is not None
+        method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
+        try:
+            self.link.request(method, "/api/v1/" + path, text, {"Content-Type": "application/json"})
+            answer = self.link.getresponse()
+            return answer.status, json.loads(answer.read() or "{}")
+        except (OSError, HTTPException, ValueError) as failure:
+            self.close()
+            if reconnect and was_open and not isinstance(failure, TimeoutError):
+                return self.call(path, body)
+            return 0, {"error": repr(failure)}
+
+    def close(self) -> None:
+        self.link.close()
