@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -86,10 +87,12 @@ final class Forks {
     return id == earlier.id;
   }
 
-  /** Clocks can tie, or fall at a hand-off, so the latest by the clock may lead to another. */
+  /** Clocks can tie, or fall at a hand-off or an early read, so the latest may lead to another. */
   private Placed latestFrom(Placed first, Predicate<Placed> isCommon) {
     Vertex record = first.record();
-    long earliest = record.clock - graph.fallSince(record.clock);
+    boolean persists = record.type.event() == EventKind.PERSIST;
+    long readEarlyBy = persists ? graph.coverage.crossings().readEarlyBy(record.clock) : 0;
+    long earliest = record.clock - graph.fallSince(record.clock) - readEarlyBy;
     List<Placed> rivals =
         latestFirst.stream()
             .takeWhile(cause -> cause.record().clock >= earliest)

@@ -32,7 +32,9 @@ public final class ReadSource {
       sources = positions.sourcesOf(read);
       if (sources.sure()) {
         long write = sources.writes().get(0).id();
-        return positions
+        // An earlier question may have brought a write that is older than this stage.
+        long written = Math.min(since, sources.writes().get(0).clock());
+        return new Positions(graph, written, record.clock)
             .confirmationsOf(read)
             .filter(it -> it.proof == read.proof)
             .flatMap(it -> Stream.ofNullable(graph.findForChain(it.record.previous, record.clock)))

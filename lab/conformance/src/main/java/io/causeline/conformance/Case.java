@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** One random rule file, run and set of faults. All of it follows from the seed. */
 record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<String> rules) {
 
+  /** Excuses no known limit, so that a find can show one. */
+  static final boolean STRICT = Boolean.getBoolean("conformance.strict");
+
   private static final Duration SHRINKING_MAX = Duration.ofSeconds(25);
   private static final Set<Twist> HASHED = Set.of(Twist.HASHED_IDS, Twist.HASHED_KEYS);
 
@@ -222,9 +225,15 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   }
 
   private boolean mayConfuseThreads(Gap gap) {
-    return twists.contains(Twist.WAITS)
+    return !STRICT
+        && twists.contains(Twist.WAITS)
         && gap.reason().equals(Doubt.CROSSING.text)
-        && rules.stream().anyMatch(rule -> rule.contains(" through "));
+        && gap.rules().stream().allMatch(this::hasThrough);
+  }
+
+  private boolean hasThrough(String name) {
+    return rules.stream()
+        .anyMatch(rule -> rule.contains("rule " + name + " ") && rule.contains(" through "));
   }
 
   /** A pattern that expects a plain id cannot tell whether an actor with a hashed one matches. */

@@ -11,7 +11,6 @@ import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.verifier.Sighting;
 import io.causeline.wire.Keys;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -77,23 +76,32 @@ final class Ledger {
   }
 
   /**
-   * Stands for the leader's gap when checking is overdue. It excuses lateness, but never a miss.
+   * Stands for the gap that the leader's {@code Watchdog} states when checking is overdue, and
+   * covers no more triggers than that does. It excuses lateness, but never a miss.
    */
-  void flagIfOverdue(Set<String> rules, long now) {
-    long dueAt = Math.max(allCheckedThrough(), Agents.JOINED_AT) + Timing.OVERDUE;
-    if (now > dueAt) {
+  void flagIfOverdue(String rule, long reachMicros, long now) {
+    long checked = Math.max(allCheckedThrough(), Agents.JOINED_AT);
+    long to = now - Timing.OVERDUE;
+    long open =
+        IntStream.range(0, Keys.PARTITIONS)
+            .filter(partition -> checkedThrough[partition] < to)
+            .mapToLong(partition -> openSince.get(rule, partition))
+            .min()
+            .orElse(0);
+    long from = Math.max(open, checked - reachMicros);
+    if (to > checked && from <= to) {
       var gap =
           new Gap(
-              "overdue",
-              List.copyOf(rules),
-              Instant.EPOCH,
-              Times.instant(now),
+              "overdue " + sightings.size(),
+              List.of(rule),
+              Times.instant(from),
+              Times.instant(to),
               "overdue",
               null,
               null,
               null,
               List.of());
-      sightings.add(Sighting.of(dueAt, gap));
+      sightings.add(Sighting.of(checked + Timing.OVERDUE, gap));
     }
   }
 

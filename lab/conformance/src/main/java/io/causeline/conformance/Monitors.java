@@ -38,6 +38,19 @@ final class Monitors {
   /** With these, waits can add up until only the leader keeps the promise of ten seconds. */
   private static final Set<Twist> MAY_RUN_LATE = Set.of(Twist.SLOW_NETWORK, Twist.LOST_MESSAGES);
 
+  /** With these a slice can be 5 s late, which adds to the wait for a slow step's outcome. */
+  private static final Set<Twist> DELAY_SLICES =
+      Set.of(
+          Twist.SILENT_NODE,
+          Twist.LONG_SILENCE,
+          Twist.FROZEN_NODES,
+          Twist.LOST_BATCHES,
+          Twist.KILLED_NODE,
+          Twist.REMOVED_NODE,
+          Twist.RUNS_ON,
+          Twist.UNRELATED_DEATH,
+          Twist.NEIGHBOUR_DEATH);
+
   final Ledger ledger = new Ledger();
 
   private final Agents agents;
@@ -230,10 +243,9 @@ final class Monitors {
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
     }
-    // A node that is awaited can add its 5 s to the time for which an outcome is.
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
-        || (twists.contains(Twist.SLOW_STEPS) && !Twist.areHarmlessButForStuckSteps(twists))) {
-      ledger.flagIfOverdue(installedAt.keySet(), now);
+        || (twists.contains(Twist.SLOW_STEPS) && !Collections.disjoint(twists, DELAY_SLICES))) {
+      rules.forEach(it -> ledger.flagIfOverdue(it.rule().name(), it.rule().reachMicros(), now));
     }
     Findings findings = engine.advance();
     if (crashes.stores(now)) {

@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
@@ -10,6 +11,7 @@ import io.causeline.truth.EventIds;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
+import io.causeline.truth.TruthLog;
 import io.causeline.verifier.Claims;
 import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verdict.Violated;
@@ -33,8 +35,10 @@ final class Owed {
 
   private final Set<Twist> harmful;
 
-  /** A lost node may have written or read any of them, so it is unrelated to none. */
-  private final boolean crossings;
+  /** The times of the events whose past has one of the lost node, and whose future has a write. */
+  private final Set<Long> afterLostNode = new HashSet<>();
+
+  private final Set<Long> beforeWrite = new HashSet<>();
 
   private final RuleSet rules;
   private final @Nullable Edits edits;
@@ -51,7 +55,6 @@ final class Owed {
     suspects = claims.gaps().stream().flatMap(gap -> gap.suspects().stream()).toList();
     harmful = EnumSet.complementOf(EnumSet.copyOf(Twist.HARMLESS));
     harmful.retainAll(twists);
-    crossings = twists.contains(Twist.CROSSINGS);
     this.rules = rules;
     edits = agents.edits;
     end = agents.end;
@@ -65,6 +68,9 @@ final class Owed {
     if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH))) {
       truth.forEachInCausalOrder(events::add);
       findTainted();
+    } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH)) && twists.contains(Twist.CROSSINGS)) {
+      truth.forEachInCausalOrder(events::add);
+      findWaysByCrossings();
     }
   }
 
@@ -96,15 +102,15 @@ final class Owed {
                   && (edits.keeps(rule.name(), broken)
                       || beginsAfter(edits.settledAt(), rule, broken, verdict));
       return owed ? "lost to a change of rules" : null;
-    } else if (verdict.node().equals(lostNode) || crossings) {
+    } else if (verdict.node().equals(lostNode)) {
       return null;
     } else if (harmful.equals(Set.of(Twist.UNRELATED_DEATH)) && lostFrom > Agents.JOINED_AT) {
       // A node that died before its first batch has not said that it is unrelated.
       // A gap names rules and not clauses, so one clause that it touches excuses it.
       boolean owed =
           broken == null
-              ? rule.clauses().stream().allMatch(Owed::ignoresUnrelatedNodes)
-              : notInTime && ignoresUnrelatedNodes(broken);
+              ? rule.clauses().stream().allMatch(clause -> ignoresUnrelatedNodes(clause, verdict))
+              : notInTime && ignoresUnrelatedNodes(broken, verdict);
       return owed ? "touched by an unrelated death" : null;
     } else if (harmful.equals(Set.of(Twist.NEIGHBOUR_DEATH)) && broken != null && unreported) {
       return whyOwedBesideLoss(rule, broken, verdict);
@@ -122,11 +128,20 @@ final class Owed {
         && verdict.micros() - back > time + BATCH_MICROS_MAX;
   }
 
-  private static boolean ignoresUnrelatedNodes(Clause clause) {
+  /** A lost node may have written or read any crossing. */
+  private boolean ignoresUnrelatedNodes(Clause clause, Verdict verdict) {
     return clause.relation() != Relation.CONCURRENT_WITH
+        && !afterLostNode.contains(verdict.micros())
+        && !(clause.relation().forward() && beforeWrite.contains(verdict.micros()))
+        && !isKnownToGiveUp(clause)
         && (clause.relation().backward()
             || clause.withinMicros() != Clause.NONE
             || clause.withinSteps() != Clause.NONE);
+  }
+
+  /** A known limit: once anything was written, no long window stays open through any loss. */
+  private boolean isKnownToGiveUp(Clause clause) {
+    return !Case.STRICT && !beforeWrite.isEmpty() && clause.reachMicros() > Timing.NODE_SILENT;
   }
 
   private @Nullable String whyOwedBesideLoss(Rule rule, Clause clause, Verdict verdict) {
@@ -185,6 +200,41 @@ final class Owed {
                     || (event.kind() == EventKind.START
                         && event.micros() >= Math.min(from, lostFrom))
                     || (event.message() != null && event.message().simpleName().equals("B")));
+  }
+
+  /** It errs towards finding a way: an actor's incarnations and strands count as one lane. */
+  private void findWaysByCrossings() {
+    Set<Object> reached = new HashSet<>();
+    for (TruthEvent event : events) {
+      if (event.node().name().equals(lostNode)
+          || reached.contains(event.cause())
+          || reached.contains(ownerOf(event))) {
+        reached.addAll(List.of(event.id(), ownerOf(event)));
+        afterLostNode.add(event.micros());
+      }
+    }
+    reached.clear();
+    for (int at = events.size() - 1; at >= 0; at--) {
+      TruthEvent event = events.get(at);
+      if ((event.kind() == EventKind.SEND
+              && event.message() != null
+              && event.message().isCrossing())
+          || reached.contains(event.id())
+          || reached.contains(ownerOf(event))) {
+        reached.addAll(List.of(event.cause(), ownerOf(event)));
+        beforeWrite.add(event.micros());
+      }
+    }
+  }
+
+  private static Object ownerOf(TruthEvent event) {
+    TruthEvent.Incarnation actor = event.actor();
+    if (actor != null) {
+      return List.of(actor.kind(), actor.id());
+    }
+    return event.lane() == TruthLog.NO_LANE
+        ? event.id()
+        : List.of(event.node().name(), event.lane());
   }
 
   /** It errs towards tainted: an event follows its lane until a step or a strand begins anew. */

@@ -291,9 +291,27 @@ final class RandomRun {
     }
   }
 
-  /** A write's position can be lost long after the write itself has reached the monitors. */
-  private MessageType linkedOrNot(List<MessageType> both) {
-    return both.get(twists.stream().anyMatch(twist -> twist.cutsChains) ? 1 : 0);
+  /** An event's position may be hashed in another way when it is read. */
+  private MessageType queriedEvent() {
+    return words.queriedEvents().get(has(Twist.EXITS, Twist.HASH_ADDED, Twist.WRONG_KEY) ? 1 : 0);
+  }
+
+  /** A record's position can be lost long after its write has reached the monitors. */
+  private MessageType kafkaRecord(TruthLog writer) {
+    boolean mayBeExit =
+        has(Twist.EXITS, Twist.LOST_RECORDS, Twist.LOST_STEPS, Twist.LOST_BATCHES)
+            || has(Twist.KILLED_NODE, Twist.SHEDDING, Twist.CRASHES)
+            || (writer.equals(logs.get(logs.size() - 1))
+                && has(
+                    Twist.UNRELATED_DEATH,
+                    Twist.NEIGHBOUR_DEATH,
+                    Twist.REMOVED_NODE,
+                    Twist.RUNS_ON));
+    return words.kafkaRecords().get(mayBeExit ? 1 : 0);
+  }
+
+  private boolean has(Twist... any) {
+    return List.of(any).stream().anyMatch(twists::contains);
   }
 
   /** A write may be read on any node, linked or not, by a thread or in a step that is under way. */
@@ -467,10 +485,7 @@ final class RandomRun {
         && isEntity
         && openKeys.contains(key)
         && dice.percent(15)) {
-      cross(
-          actor.log.send(
-              actor.lane, linkedOrNot(words.queriedEvents()), key, dice.below(3), serial++),
-          key);
+      cross(actor.log.send(actor.lane, queriedEvent(), key, dice.below(3), serial++), key);
       if (twists.contains(Twist.EARLY_READS)) {
         // The confirmation can be late only while the actor does nothing else.
         actor.busy = false;
@@ -529,9 +544,7 @@ final class RandomRun {
     }
     if (twists.contains(Twist.CROSSINGS) && dice.percent(25)) {
       boolean calls = twists.contains(Twist.EXITS) && dice.percent(50);
-      cross(
-          log.send(lane, calls ? dice.pick(words.calls()) : linkedOrNot(words.kafkaRecords())),
-          inherited);
+      cross(log.send(lane, calls ? dice.pick(words.calls()) : kafkaRecord(log)), inherited);
       if (dice.percent(60)) {
         return;
       }

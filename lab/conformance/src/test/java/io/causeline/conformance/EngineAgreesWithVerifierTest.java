@@ -150,6 +150,8 @@ class EngineAgreesWithVerifierTest {
         31000073562L,
         31000077021L,
         31000080393L,
+        100000002966L,
+        100000004981L,
         41000017705L
       })
   void onRareCrowdsThatOnceFailed(long seed) {
