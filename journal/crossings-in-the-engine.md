@@ -71,3 +71,28 @@ since such a read seldom decides a trigger. `CrossingsTest` has that case for ea
 
 Real load found one more. Each chain read 10 s of a polling thread's earlier reads, a slice a round, and 1,792 of 3,000 triggers of one rule gave way.
 A chain now stops at the latest read, and all were decided.
+
+## A change of hashing
+
+A journal's position is hashed while any id is. With a `hash` line added or removed between a write and its read, all five relations of `CrossingsTest` gave a false report.
+The first test hid three of them: its dock started after the change, which puts every hand-off in doubt. The property test did not hash positions at all, and now does.
+
+| Option | Outcome |
+|---|---|
+| Count reads among the forms of entities' ids | That is a doubt for every search in the fleet. And those forms include whether a home is named, which no thread does |
+| Hash positions always, or find them by a few bits | The key can change too, and a salt would have to be shared by all JVMs |
+| **Note when each form of position was used** | Chosen, and the only one built. Where a search spans two, a write may have more reads, and a read with no known write may have one |
+
+That showed two older holes. An open write whose reads might be missing raised no doubt, and a walk of causes stopped at a `persists` although an unfound read could be earlier.
+[Free names](free-names.md) already gave a doubt. A [call's stamp](link-hosts.md) under another key counts as none, so its read is an entrance.
+
+## The test's excuses, checked against the contract
+
+| Excuse | Without it | Outcome |
+|---|---|---|
+| A confirmation is not delayed past a send or a `Close` | 4 of 1,500 cases with early reads failed, but only one for that reason: its event came after its history's end | Kept. Of the others, one lacked its fork and one showed an event twice; both are fixed. In 100000002698 a confirmation can take longer than the window, and one trigger is unchecked |
+| A free name's bound is skewed with its end | Not run. An agent takes the bound from that end's own clock | Kept |
+| A `through` beside other threads may give a gap | 1 of 2,500 | A fault, now listed. The excuse holds only for that rule's own gap |
+| Nothing is owed beside a death | Long forward windows gave up, with no write in the trigger's future | Undone, but for those windows, which are listed. 1 of 400 cases with an unrelated death still fails, and was not traced |
+| A chain may stop at any crossing under any fault | 6 of 2,500 failed beside a death, at Kafka writes, whose positions can be lost | Narrowed to the faults that can lose or change a position. At a true exit a chain must stop, since no link is guessed |
+| The leader's gap, from the beginning of time, beside any fault | 7 of about 280 cases with stuck steps and a late node were late | With the real gap's bounds and time, all 7 pass. So the stand-in now has those, and only beside a late node |

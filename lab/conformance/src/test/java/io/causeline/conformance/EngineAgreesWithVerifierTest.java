@@ -150,9 +150,13 @@ class EngineAgreesWithVerifierTest {
         31000073562L,
         31000077021L,
         31000080393L,
+        41000017705L,
         100000002966L,
         100000004981L,
-        41000017705L
+        100005000367L,
+        130000512073L,
+        130005002216L,
+        130005006828L
       })
   void onRareCrowdsThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
