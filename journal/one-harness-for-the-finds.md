@@ -33,7 +33,7 @@ It found one: the program had dropped the `as` of an import. The package has abo
 
 | Folder | Passed | Failed, as it should |
 |---|---|---|
-| `leads` | leads-1a, order-1 | K6b, which is open |
+| `leads` | leads-1a, order-1 | K6b and K5e, which are open |
 | `verdicts` | verdicts-8 | verdicts-2 on one monitor, with a rule that cannot break and gaps sought at the wrong time |
 | `clients` | clients-4a, clients-6b, clients-11 | clients-11 without its filter |
 | `review` | review-5 | K16d, which is open |
@@ -42,7 +42,7 @@ It found one: the program had dropped the `as` of an import. The package has abo
 | `stress` | None at its own load | K11 at 300 messages a second, changed to expect no violation |
 
 Running five scripts at once on four busy cores was a mistake. In clients-2, K16d and load-4 the monitors did not become ready, and the last two were run again.
-K11's simulator did not hold its rate. K5e, which is open, passed with every trigger unchecked. `mill-faults.py` ran through its faults, but gave no verdict in time.
+K11's simulator did not hold its rate. K5e, which is open, passed with every trigger unchecked. On quiet cores it failed. `mill-faults.py` ran through its faults, but gave no verdict in time.
 
 ## What remains
 
