@@ -34,6 +34,7 @@ final class AbsenceScenes(shared: Shared) {
     play("letterToPool")(letterToRelay(RoundRobinPool(1).props(brief)))
     play("letterInBackoff")(letterToRelay(backoff))
     play("letterByHand")(letterByHand())
+    play("lettersLeftInStash")(lettersLeftInStash())
     play("saysTerminated")(saysTerminated())
     play("childrenListedElsewhere")(childrenListedElsewhere())
     play("wildcard")(wildcard())
@@ -173,6 +174,20 @@ final class AbsenceScenes(shared: Shared) {
       def receive: Receive = { case letter => system.deadLetters ! DeadLetter(letter, sink, actor) }
     })))
     Claims.notBefore(last, lose(discarder ! _)._2)
+  }
+
+  /** The actor stops at the first message that it unstashes. The letter is the next, or the one after. */
+  private def lettersLeftInStash(): Unit = for (ahead <- 1 to 2) {
+    val open = Behaviors.receiveMessage[Note] { _ => lastWords.add(mark()); Behaviors.stopped }
+    val actor = step(system.spawnAnonymous(Behaviors.withStash[Note](3) { stash =>
+      Behaviors.receiveMessage { note =>
+        if (note.is("open")) stash.unstashAll(open) else { stash.stash(note); Behaviors.same }
+      }
+    }))
+    (1 to ahead).foreach(_ => actor ! Note.root("early"))
+    val (letter, heard) = lose { it => actor ! it; actor ! Note.root("open") }
+    Claims.causes(letter, heard)
+    Claims.precedes(take(lastWords), heard)
   }
 
   private def saysTerminated(): Unit = {

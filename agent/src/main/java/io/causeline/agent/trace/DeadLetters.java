@@ -26,14 +26,11 @@ public final class DeadLetters {
       return null;
     }
     Frame sending = Frames.current().top();
-    Frame frame = notice ? noticed(lost) : Frame.sendAndRelay(lost);
+    Frame frame = notice ? noticed(message, lost) : Frame.sendAndRelay(lost);
     Object payload = frame.payload;
     Omissions.note(frame, EventKind.DEAD_LETTER, lost);
     LateWrites.arrive(lost);
-    Object recipient =
-        Framework.nameOf(message.getClass()).equals("actor.DeadLetter")
-            ? Reflect.call(message, "recipient")
-            : reference;
+    Object recipient = isDeadLetter(message) ? Reflect.call(message, "recipient") : reference;
     if (payload != null && isApplications(payload, frame)) {
       if (Stamps.hasNoPast(frame.record, frame.tick)) {
         Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
@@ -44,7 +41,7 @@ public final class DeadLetters {
           recipient == null || (notice && sending.isRecorded())
               ? null
               : Misses.of(sending, lost, recipient);
-      record(frame, payload, missed);
+      record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
     } else if (recipient != null
         && REQUESTS.contains(Framework.nameOf(Messages.unwrap(lost).getClass()))) {
       Gone gone = Misses.of(sending, lost, recipient);
@@ -83,17 +80,33 @@ public final class DeadLetters {
   /**
    * The message was sent earlier. Its stamp is known only if that is what the thread is handling.
    */
-  private static Frame noticed(Object lost) {
+  private static Frame noticed(Object notice, Object lost) {
     Frame outer = Frames.current().top();
     Activation activation = outer.activation();
     Object content = Messages.unwrap(lost);
     Frame frame = outer.stack.next();
-    if ((activation != null && activation.drop(lost)) || outer.passesOn(content)) {
+    boolean dropped = activation != null && activation.drop(lost);
+    if (dropped || outer.passesOn(content)) {
       frame.causelineCarry(
           outer.record, outer.tick, outer.payload == null ? content : outer.payload);
     } else {
       frame.causelineCarry(Stamp.NONE, 0, content);
     }
-    return frame.push(Frame.Mode.FRAMEWORK, Frame.Relays.ANY);
+    Gone owner = dropped && isLeftInStash(notice, outer) ? Gone.Stopping.in(outer.context) : null;
+    frame.push(Frame.Mode.FRAMEWORK, Frame.Relays.ANY);
+    frame.via = owner;
+    return frame;
+  }
+
+  /** A typed actor that stops while it unstashes names itself as the recipient of the rest. */
+  private static boolean isLeftInStash(Object notice, Frame actor) {
+    return actor.cell != null
+        && actor.cell.typed
+        && isDeadLetter(notice)
+        && actor.cell.equals(Deaths.cellOf(Reflect.call(notice, "recipient")));
+  }
+
+  private static boolean isDeadLetter(Object message) {
+    return Framework.nameOf(message.getClass()).equals("actor.DeadLetter");
   }
 }

@@ -26,6 +26,21 @@ sealed interface Gone {
     }
   }
 
+  /** An actor whose stop is still to come, by a send that follows its last step. */
+  record Stopping(long stamp, long tick) implements Gone {
+    /** The actor that the context has entered. */
+    static Stopping in(Context context) {
+      Node.recorder().send(context, BuiltIn.COMPLETIONS);
+      return new Stopping(context.stampId(), context.stampBits());
+    }
+
+    /** A found-gone link needs a stop. Every {@code through} passes this wait as well. */
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().waited(context, BuiltIn.COMPLETIONS, stamp, tick);
+    }
+  }
+
   /** The children whose death notices an actor has had. */
   record Children(@Nullable Completion notices) implements Gone {
     @Override
