@@ -55,11 +55,14 @@ and `..` and a gone ancestor need no code of their own. An actor's stop is recor
 | `children`, outside the actor's own turn | Only the actor may touch its list of ends | It counts as the wildcard `*` (gone-8) |
 | A look-up that fails at an ancestor | It came after that ancestor alone, which `through` does not pass | It also finds the actor gone that it sought (gone-9) |
 | A `DeadLetter` that the application makes | It was put after the end of a recipient that nobody had tried | It finds nobody gone |
-| The rest of a typed stash, when its actor stops while unstashing | The letters are made before the actor's end | Open (gone-10) |
+| The rest of a typed stash, when its actor stops while unstashing | The letters are made before the actor's end | They come after its last step (gone-10) |
+
+There is no stop yet for a `found-gone` link to start from in that last case. An unknown past would put other keys under gaps in a healthy run, and a stop recorded early would come before what `PostStop` sends.
+Neither was built. The actor sends `(completions)`, and the letter's strand waits for that: it orders, causes nothing, and passes every `through`. A chain along that path shows the built-in message.
+The find now has 0 wrong in 10 verdicts, with no gap. The scene `lettersLeftInStash` fails without the change.
 
 ## What is left
 
-- gone-10. There is no stop yet for a `found-gone` link to start from, and an unknown past would put other keys under gaps in a healthy run. Neither was built.
 - A watch of a reference read from text has an unknown past once the agent has forgotten that end, which gives a gap.
 - An ask that times out orders nothing, even if its target had stopped, as with a remote one. The application cannot tell that from a slow actor.
 - A wildcard that finds some actors says nothing of those that have ended.
