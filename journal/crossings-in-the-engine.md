@@ -96,3 +96,6 @@ That showed two older holes. An open write whose reads might be missing raised n
 | Nothing is owed beside a death | Long forward windows gave up, with no write in the trigger's future | Undone, but for those windows, which are listed. 1 of 400 cases with an unrelated death still fails, and was not traced |
 | A chain may stop at any crossing under any fault | 6 of 2,500 failed beside a death, at Kafka writes, whose positions can be lost | Narrowed to the faults that can lose or change a position. At a true exit a chain must stop, since no link is guessed |
 | The leader's gap, from the beginning of time, beside any fault | 7 of about 280 cases with stuck steps and a late node were late | With the real gap's bounds and time, all 7 pass. So the stand-in now has those, and only beside a late node |
+
+One of 1,000 later cases (seed 140005002582) named a fork from which the report had no path to the match. The fork was a true cause, but it was chosen among the match's causes as they are built alone.
+The report had left that wait out of the match's chain, and showed it only as a cause of the trigger. A fork is now chosen only among the events that the report's own links lead from to the match.

@@ -288,7 +288,7 @@ public final class Chain {
     Event shown = event(match);
     if (shown != null) {
       Forks forks = new Forks(graph, own.events.values(), own.links, events.keySet());
-      Event fork = forks.link(triggersCauses.inOrder(), links);
+      Event fork = forks.link(shown, triggersCauses.inOrder(), links);
       Event ofTrigger = event(trigger);
       if (ofTrigger != null) {
         forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);

@@ -47,12 +47,17 @@ final class Forks {
   /**
    * Returns the fork. If it is only on an actor that both chains pass through, it gets its link.
    */
-  @Nullable Event link(List<Placed> triggersCauses, Set<Link> links) {
+  @Nullable Event link(Event match, List<Placed> triggersCauses, Set<Link> links) {
     Set<String> shared = triggersCauses.stream().map(Placed::id).collect(Collectors.toSet());
     Function<Placed, Optional<Placed>> laterStep =
         cause -> triggersCauses.stream().filter(step -> precedesOnActor(cause, step)).findFirst();
+    // The report may leave out a wait that the match's causes, taken alone, would show.
+    Set<String> linked = leadingTo(match.id(), links);
+    linked.add(match.id());
     Predicate<Placed> isCommon =
-        cause -> shared.contains(cause.id()) || laterStep.apply(cause).isPresent();
+        cause ->
+            linked.contains(cause.id())
+                && (shared.contains(cause.id()) || laterStep.apply(cause).isPresent());
     Placed fork =
         latestFirst.stream()
             .filter(isCommon)
@@ -98,7 +103,7 @@ final class Forks {
             .takeWhile(cause -> cause.record().clock >= earliest)
             .filter(cause -> cause.record().id != record.id && isCommon.test(cause))
             .toList();
-    Set<String> earlier = rivals.isEmpty() ? Set.of() : leadingTo(first);
+    Set<String> earlier = rivals.isEmpty() ? Set.of() : leadingTo(first.id(), ownLinks);
     for (Placed rival : rivals) {
       if (!earlier.contains(rival.id())
           && Search.before(graph, record, rival.record().id, null).answer() == Answer.YES) {
@@ -108,10 +113,10 @@ final class Forks {
     return first;
   }
 
-  private Set<String> leadingTo(Placed effect) {
+  private static Set<String> leadingTo(String effect, Collection<Link> links) {
     return reachedFrom(
-        effect.id(),
-        ownLinks.stream()
+        effect,
+        links.stream()
             .map(link -> new Link(link.to(), link.from(), link.kind()))
             .collect(Collectors.groupingBy(Link::from)));
   }

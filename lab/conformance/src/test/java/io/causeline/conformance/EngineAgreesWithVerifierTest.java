@@ -156,7 +156,8 @@ class EngineAgreesWithVerifierTest {
         100005000367L,
         130000512073L,
         130005002216L,
-        130005006828L
+        130005006828L,
+        140005002582L
       })
   void onRareCrowdsThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
