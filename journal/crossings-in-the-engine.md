@@ -65,6 +65,7 @@ The first 1,500 cases had no false report and no miss, and that was misleading. 
 | A needless gap | A step count kept "undecided" as its final answer |
 | A needless gap | Early reads widened a window on both sides, and for concurrency too |
 | Short chains | A report was stored, or grew, before the producer knew its offset |
+| One event with two ids | A confirmation was sought over less time than its write was found in. So a chain had the bare write, and its `persists` too once the report grew |
 
 One wrong guess: that random runs would test early reads. An engine that ignores their clocks gave no wrong verdict in 600 cases that had them,
 since such a read seldom decides a trigger. `CrossingsTest` has that case for each relation.
@@ -95,7 +96,7 @@ That showed two older holes. An open write whose reads might be missing raised n
 | A `through` beside other threads may give a gap | 1 of 2,500 | A fault, now listed. The excuse holds only for that rule's own gap |
 | Nothing is owed beside a death | Long forward windows gave up, with no write in the trigger's future | Undone, but for those windows, which are listed. 1 of 400 cases with an unrelated death still fails, and was not traced |
 | A chain may stop at any crossing under any fault | 6 of 2,500 failed beside a death, at Kafka writes, whose positions can be lost | Narrowed to the faults that can lose or change a position. At a true exit a chain must stop, since no link is guessed |
-| The leader's gap, from the beginning of time, beside any fault | 7 of about 280 cases with stuck steps and a late node were late | With the real gap's bounds and time, all 7 pass. So the stand-in now has those, and only beside a late node |
+| The leader's gap, from the beginning of time, beside any fault | 8 of 400 cases with stuck steps and a late node were late | With the real gap's bounds and time, all 8 pass. So the stand-in now has those, and only beside a late node |
 
 One of 1,000 later cases (seed 140005002582) named a fork from which the report had no path to the match. The fork was a true cause, but it was chosen among the match's causes as they are built alone.
 The report had left that wait out of the match's chain, and showed it only as a cause of the trigger. A fork is now chosen only among the events that the report's own links lead from to the match.
