@@ -2,7 +2,7 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import java.util.Arrays;
@@ -31,21 +31,21 @@ class JournalIT {
   @ParameterizedTest
   @ValueSource(strings = {"classic", "events", "state"})
   void aRecoveryNamesTheLastWriteAndItsWriter(String style) {
-    var written = marks(style + "-writer", JournalMark.WRITING);
+    var written = marks(style + "-writer", Mark.WRITING);
 
     assertThat(written).hasSize(2).doesNotHaveDuplicates();
     assertThat(written.get(1).get(1)).isNotEqualTo(0L);
-    assertThat(marks(style + "-writer", JournalMark.RECOVERED)).isEmpty();
-    assertThat(marks(style + "-writer", JournalMark.LEAVING)).containsExactly(written.get(1));
-    assertThat(marks(style + "-reader", JournalMark.RECOVERED)).last().isEqualTo(written.get(1));
-    assertThat(marks(style + "-reader", JournalMark.WRITING)).isEmpty();
-    assertThat(marks(style + "-reader", JournalMark.LEAVING)).containsExactly(written.get(1));
+    assertThat(marks(style + "-writer", Mark.RECOVERED)).isEmpty();
+    assertThat(marks(style + "-writer", Mark.LEAVING)).containsExactly(written.get(1));
+    assertThat(marks(style + "-reader", Mark.RECOVERED)).last().isEqualTo(written.get(1));
+    assertThat(marks(style + "-reader", Mark.WRITING)).isEmpty();
+    assertThat(marks(style + "-reader", Mark.LEAVING)).containsExactly(written.get(1));
   }
 
   @Test
   void eventsAndDurableStateShareNoStateThoughTheyShareAnId() {
-    assertThat(marks("state-writer", JournalMark.WRITING).get(0).get(0))
-        .isNotEqualTo(marks("events-writer", JournalMark.WRITING).get(0).get(0));
+    assertThat(marks("state-writer", Mark.WRITING).get(0).get(0))
+        .isNotEqualTo(marks("events-writer", Mark.WRITING).get(0).get(0));
   }
 
   @Test
@@ -56,20 +56,20 @@ class JournalIT {
   @ParameterizedTest
   @ValueSource(strings = {"snapshot", "retained"})
   void aRecoveryNamesTheSaveOfTheSnapshotThatItRead(String style) {
-    var written = marks(style + "-writer", JournalMark.WRITING);
+    var written = marks(style + "-writer", Mark.WRITING);
     var saved = written.get(written.size() - 1);
 
     assertThat(written).hasSize(style.equals("snapshot") ? 2 : 4).doesNotHaveDuplicates();
     assertThat(saved.get(1)).isNotEqualTo(0L);
-    assertThat(marks(style + "-writer", JournalMark.LEAVING)).contains(saved);
-    assertThat(marks(style + "-reader", JournalMark.RECOVERED)).containsExactly(saved);
-    assertThat(marks(style + "-reader", JournalMark.LEAVING)).containsExactly(saved);
+    assertThat(marks(style + "-writer", Mark.LEAVING)).contains(saved);
+    assertThat(marks(style + "-reader", Mark.RECOVERED)).containsExactly(saved);
+    assertThat(marks(style + "-reader", Mark.LEAVING)).containsExactly(saved);
   }
 
   @Test
   void whatIsSentWhileRecoveringFollowsWhatHasBeenRead() {
-    assertThat(marks("classic-reader", JournalMark.RECOVERED))
-        .startsWith(marks("classic-writer", JournalMark.WRITING).get(0));
+    assertThat(marks("classic-reader", Mark.RECOVERED))
+        .startsWith(marks("classic-writer", Mark.WRITING).get(0));
   }
 
   @Test
@@ -80,10 +80,10 @@ class JournalIT {
         .matches(start -> start.role().outlivesIncarnations() && start.role().home() != 0);
   }
 
-  private static List<List<@Nullable Object>> marks(String actor, JournalMark mark) {
+  private static List<List<@Nullable Object>> marks(String actor, Mark mark) {
     return records.all().stream()
         .filter(entry -> entry.actorId().equals(actor))
-        .filter(entry -> JournalMark.of(entry.kind(), entry.shape()) == mark)
+        .filter(entry -> Positions.markOf(entry) == mark)
         .map(entry -> Arrays.asList(entry.fields().get("state"), entry.fields().get("writer")))
         .toList();
   }

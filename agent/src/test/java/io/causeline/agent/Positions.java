@@ -1,7 +1,6 @@
 package io.causeline.agent;
 
 import io.causeline.recorder.Transcript.Entry;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import java.util.ArrayDeque;
@@ -25,8 +24,7 @@ final class Positions {
       byId.put(entry.id(), entry);
       if (markOf(entry) == Mark.PLACED) {
         writes.put(values(entry, "position", "proof"), entry.cause());
-      } else if (markOf(entry) == Mark.AWAITED_WRITING
-          || JournalMark.of(entry.kind(), entry.shape()) == JournalMark.WRITING) {
+      } else if (markOf(entry).writesJournal()) {
         writes.put(values(entry, "state", "writer"), entry.id());
       }
     }

@@ -29,8 +29,8 @@ import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.FinishedBatch;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import java.time.Duration;
@@ -547,7 +547,7 @@ final class Scene {
 
     void writes(long state, long writer) {
       now++;
-      recorder.journal(own, JournalMark.WRITING, new JournalState(state, writer));
+      recorder.journal(own, Mark.WRITING, new JournalState(state, writer));
     }
 
     /** Begins the next step of a stream's interpreter. */
@@ -657,26 +657,24 @@ final class Scene {
 
     /** Like those after it, this goes on with what the entity has just begun. */
     Entity writes(long state, long writer) {
-      return marks(JournalMark.WRITING, state, writer);
+      return marks(Mark.WRITING, state, writer);
     }
 
     Entity recovers(long state, long writer) {
-      return marks(JournalMark.RECOVERED, state, writer);
+      return marks(Mark.RECOVERED, state, writer);
     }
 
     Entity recoversEventOfAge(long state, Duration age) {
       now++;
-      agent
-          .recorder()
-          .journal(context, JournalMark.RECOVERED, new JournalState(state, 0, age.toMillis()));
+      agent.recorder().journal(context, Mark.RECOVERED, new JournalState(state, 0, age.toMillis()));
       return this;
     }
 
     Entity leaves(long state, long writer) {
-      return marks(JournalMark.LEAVING, state, writer);
+      return marks(Mark.LEAVING, state, writer);
     }
 
-    private Entity marks(JournalMark mark, long state, long writer) {
+    private Entity marks(Mark mark, long state, long writer) {
       now++;
       agent.recorder().journal(context, mark, new JournalState(state, writer));
       return this;

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Mark;
 import io.causeline.wire.Shape;
 import java.util.Locale;
 
@@ -20,6 +21,10 @@ public enum BuiltIn {
   DEATH_NOTICE;
 
   Shape newShape() {
-    return Shape.builtIn(name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    return switch (this) {
+      case COMPLETIONS -> Mark.COMPLETIONS.newShape();
+      case PERSISTED -> Mark.PERSISTED.newShape();
+      default -> Shape.builtIn(name().toLowerCase(Locale.ROOT).replace('_', ' '));
+    };
   }
 }

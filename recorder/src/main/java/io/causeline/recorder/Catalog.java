@@ -4,7 +4,6 @@ import io.causeline.recorder.Namesakes.Fit;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -239,27 +238,20 @@ final class Catalog {
     return Objects.requireNonNull(builtIns.get(builtIn));
   }
 
-  /** Anyone could try out likely ids against a state's code, so it is keyed while any id is. */
-  Reading reading(RoleReader role, JournalMark mark) {
-    return new Reading(
-        role,
-        false,
-        mark.newShape(),
-        new FieldPath[0],
-        new boolean[] {idScheme != 0, false, false});
-  }
-
-  /** A query cannot tell what kind of actor wrote an event, so that holds for its id too. */
-  Reading reading(RoleReader role, Marked message) {
-    Shape shape = message.mark.newShape();
+  /**
+   * Anyone could try out likely ids against a code that is made from one, so it is keyed while any
+   * id is. A query cannot tell what kind of actor wrote an event.
+   */
+  Reading reading(RoleReader role, Mark mark, boolean fromIds) {
+    Shape shape = mark.newShape();
     boolean[] hashed = new boolean[shape.fields().size()];
     for (int i = 0; i < hashed.length; i++) {
       boolean fromId =
           List.of("state", "position", "place", "path", "parent", "name")
               .contains(shape.fields().get(i));
-      hashed[i] = message.fromIds && fromId && idScheme != 0;
+      hashed[i] = fromIds && fromId && idScheme != 0;
     }
-    return new Reading(role, message.mark == Mark.WRITE, shape, new FieldPath[0], hashed);
+    return new Reading(role, mark == Mark.WRITE, shape, new FieldPath[0], hashed);
   }
 
   Shape nameOnly(Class<?> type) {

@@ -1,7 +1,7 @@
 package io.causeline.recorder;
 
 /**
- * The fields of a {@link io.causeline.wire.JournalMark}.
+ * The fields of a mark that {@link io.causeline.wire.Mark#hasJournalState}.
  *
  * @param state a code of a persistence id and a sequence number
  * @param writer a code of who wrote the event with that number, or 0 if that is unknown

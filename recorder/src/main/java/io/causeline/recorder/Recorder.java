@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
@@ -206,8 +206,10 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  /** Records where the running actor is in its journal. */
-  public void journal(Context context, JournalMark mark, JournalState state) {
+  /**
+   * Records where the running actor is in its journal, by a mark that {@link Mark#hasJournalState}.
+   */
+  public void journal(Context context, Mark mark, JournalState state) {
     scribe.ties.hostEntity();
     scribe.mark(context, entered(context), mark, state);
   }

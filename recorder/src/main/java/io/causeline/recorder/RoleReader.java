@@ -3,7 +3,6 @@ package io.causeline.recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
@@ -36,7 +35,6 @@ final class RoleReader {
   private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
-  private final @Nullable Reading[] marks = new Reading[JournalMark.values().length];
   private final @Nullable Reading[] marked = new Reading[2 * Mark.values().length];
   private final Reading spawned;
   private final Reading started;
@@ -85,21 +83,12 @@ final class RoleReader {
   }
 
   /** Threads that race here may each make one. */
-  Reading mark(JournalMark mark) {
-    Reading known = marks[mark.ordinal()];
-    if (known == null) {
-      known = catalog.reading(this, mark);
-      marks[mark.ordinal()] = known;
-    }
-    return known;
-  }
-
   @DontInline
-  Reading mark(Marked message) {
-    int at = 2 * message.mark.ordinal() + (message.fromIds ? 1 : 0);
+  Reading mark(Mark mark, boolean fromIds) {
+    int at = 2 * mark.ordinal() + (fromIds ? 1 : 0);
     Reading known = marked[at];
     if (known == null) {
-      known = catalog.reading(this, message);
+      known = catalog.reading(this, mark, fromIds);
       marked[at] = known;
     }
     return known;
@@ -127,7 +116,7 @@ final class RoleReader {
   /** An aside is no event of a rule's, whatever its message. */
   Reading aside(@Nullable Object message) {
     if (message instanceof Marked withFields) {
-      return mark(withFields);
+      return mark(withFields.mark, withFields.fromIds);
     }
     return message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : bare;
   }
@@ -141,7 +130,7 @@ final class RoleReader {
       return known;
     }
     return message instanceof Marked withFields
-        ? mark(withFields)
+        ? mark(withFields.mark, withFields.fromIds)
         : learn(table, event, message.getClass());
   }
 

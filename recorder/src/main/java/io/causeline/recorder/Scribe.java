@@ -2,7 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
@@ -245,11 +245,11 @@ final class Scribe {
   }
 
   /** Records a journal's mark. With no rules, nobody has said whether its code may leave. */
-  void mark(Context context, Activity activity, JournalMark mark, JournalState state) {
+  void mark(Context context, Activity activity, Mark mark, JournalState state) {
     Recording current = recordingOrMiss();
     if (current != null && !current.catalog().noRules) {
       Reading reading =
-          current.catalog().readerOf(Objects.requireNonNull(activity.actor)).mark(mark);
+          current.catalog().readerOf(Objects.requireNonNull(activity.actor)).mark(mark, true);
       writeWithin(current, context, activity, RecordKind.ASIDE, reading, state);
     }
   }
@@ -259,7 +259,8 @@ final class Scribe {
     Recording current = recordingOrMiss();
     if (current != null && !current.catalog().noRules) {
       RoleReader role = current.catalog().readerOf(Objects.requireNonNull(activity.actor));
-      writeWithin(current, context, activity, RecordKind.ASIDE, role.mark(message), message);
+      Reading reading = role.mark(message.mark, message.fromIds);
+      writeWithin(current, context, activity, RecordKind.ASIDE, reading, message);
     }
   }
 

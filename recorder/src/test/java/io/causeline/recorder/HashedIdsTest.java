@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Transport;
@@ -88,7 +88,7 @@ class HashedIdsTest {
     Context context = new Context();
     JournalState event = new JournalState(71, 5);
     node.recorder().step(context, customer, "tick", 0, 0);
-    node.recorder().journal(context, JournalMark.WRITING, event);
+    node.recorder().journal(context, Mark.WRITING, event);
     node.recorder().crossings().awaitedWriting(context, event);
     node.recorder().crossings().confirmed(context, event, WriteOutcome.ONCE, 1);
     Object position = query().fields().get("position");

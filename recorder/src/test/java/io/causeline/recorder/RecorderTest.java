@@ -22,8 +22,8 @@ import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.CapturePlan.Kind;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.LossCause;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -298,12 +298,12 @@ class RecorderTest {
     ActorState cart = new ActorState("Cart", "7", null, () -> "");
     Context own = new Context();
     recorder.start(own, cart, 0, 0);
-    recorder.journal(own, JournalMark.WRITING, new JournalState(71, 5));
+    recorder.journal(own, Mark.WRITING, new JournalState(71, 5));
     tickAndFlush();
     node.use(
         new CapturePlan(2, List.of(), List.of(), List.of("Dock"), List.of(), List.of(RELEASES)),
         false);
-    recorder.journal(own, JournalMark.WRITING, new JournalState(71, 5));
+    recorder.journal(own, Mark.WRITING, new JournalState(71, 5));
     tickAndFlush();
 
     assertThat(transcript.entries())

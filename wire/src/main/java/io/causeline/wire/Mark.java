@@ -21,7 +21,7 @@ public enum Mark {
    */
   PLACED("placed", "position", "proof", "outcome", "writeClock"),
 
-  /** A {@link JournalMark#WRITING} that will get a {@link #CONFIRMED}. */
+  /** A {@link #WRITING} that will get a {@link #CONFIRMED}. */
   AWAITED_WRITING("writing", "state", "writer", "age"),
 
   /**
@@ -81,7 +81,26 @@ public enum Mark {
   /**
    * Says that a request's response has begun. It is a strand, whose cause is the {@link #WRITE}.
    */
-  ANSWERED("answered");
+  ANSWERED("answered"),
+
+  /** One of many completions that a strand gathers into one send. */
+  COMPLETIONS("completions"),
+
+  /** A journal's answer. As a start, it says that a running actor is persistent from here on. */
+  PERSISTED("persisted"),
+
+  /**
+   * An aside: the actor is about to hand the journal this event. The state is a code of the
+   * persistence id and the sequence number, the writer is a code too, and the age is a {@link
+   * JournalAge}. A snapshot is a state of its own, whose codes include its timestamp.
+   */
+  WRITING("writing", "state", "writer", "age"),
+
+  /** The actor is about to stop with this state. It may have both an event and a snapshot. */
+  LEAVING("leaving", "state", "writer", "age"),
+
+  /** The actor has read the journal up to this event. */
+  RECOVERED("recovered", "state", "writer", "age");
 
   private final String shapeName;
 
@@ -91,6 +110,15 @@ public enum Mark {
   Mark(String name, String... fields) {
     shapeName = "(" + name + ")";
     this.fields = List.of(fields);
+  }
+
+  public boolean writesJournal() {
+    return this == WRITING || this == AWAITED_WRITING;
+  }
+
+  /** Whether it ties an actor to a state of a journal. */
+  public boolean hasJournalState() {
+    return writesJournal() || this == LEAVING || this == RECOVERED;
   }
 
   public Shape newShape() {

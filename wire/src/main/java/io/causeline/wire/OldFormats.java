@@ -1,11 +1,38 @@
 package io.causeline.wire;
 
+import java.util.List;
+import java.util.Map;
+
 /**
  * Gives types to what batches of formats 2 and 3 say only in words. Those words are fixed for ever,
  * so they are spelled out here, whatever today's agents say.
  */
 final class OldFormats {
+  private static final List<String> OF_JOURNAL = List.of("state", "writer", "age");
+  private static final Map<Shape, Mark> MARKS =
+      Map.of(
+          builtIn("(completions)", List.of()),
+          Mark.COMPLETIONS,
+          builtIn("(persisted)", List.of()),
+          Mark.PERSISTED,
+          builtIn("(writing)", OF_JOURNAL),
+          Mark.WRITING,
+          builtIn("(leaving)", OF_JOURNAL),
+          Mark.LEAVING,
+          builtIn("(recovered)", OF_JOURNAL),
+          Mark.RECOVERED);
+
   private OldFormats() {}
+
+  /** Archived slices have such shapes too. */
+  static Shape marked(Shape plain) {
+    Mark mark = MARKS.get(plain);
+    return mark == null ? plain : mark.newShape();
+  }
+
+  private static Shape builtIn(String name, List<String> fields) {
+    return new Shape(name, List.of(), fields, 0);
+  }
 
   static Notice.Loss readLoss(ByteReader in) {
     long from = in.varint();

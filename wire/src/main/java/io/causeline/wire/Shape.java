@@ -77,7 +77,7 @@ public record Shape(
   public static Shape read(ByteReader in) {
     Shape shape = new Shape(in.text(), in.texts(), in.texts(), in.count());
     if (in.remaining() == 0) {
-      return shape;
+      return OldFormats.marked(shape);
     }
     EventKind event = in.oneOf(EventKind.values());
     return new Shape(

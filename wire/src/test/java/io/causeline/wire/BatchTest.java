@@ -82,6 +82,22 @@ class BatchTest {
   }
 
   @Test
+  void aBuiltInShapeOfAnOldFormatGetsItsMark() {
+    String[] state = {"state", "writer", "age"};
+    assertThat(markOfOld("(completions)")).isEqualTo(Mark.COMPLETIONS);
+    assertThat(markOfOld("(persisted)")).isEqualTo(Mark.PERSISTED);
+    assertThat(markOfOld("(writing)", state)).isEqualTo(Mark.WRITING);
+    assertThat(markOfOld("(leaving)", state)).isEqualTo(Mark.LEAVING);
+    assertThat(markOfOld("(recovered)", state)).isEqualTo(Mark.RECOVERED);
+    assertThat(markOfOld("(completion)")).isEqualTo(Mark.NONE);
+  }
+
+  private static Mark markOfOld(String name, String... fields) {
+    ByteWriter out = new ByteWriter().text(name).texts(List.of()).texts(List.of(fields)).varint(0);
+    return Shape.read(new ByteReader(out.toArray())).mark();
+  }
+
+  @Test
   void anArchivedBatchThatNamesShardsIsStillRead() {
     ByteWriter shards =
         new ByteWriter().int8(3).text("Dock").varint(10).varint(1).varint(3).varint(5);

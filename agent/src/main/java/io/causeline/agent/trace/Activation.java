@@ -7,7 +7,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import java.util.Queue;
@@ -195,7 +195,7 @@ public final class Activation {
   }
 
   /** Records where the actor is in its journal, if it has one. */
-  void markJournal(JournalMark mark) {
+  void markJournal(Mark mark) {
     JournalPlace journal = cell().journal;
     if (journal != null) {
       open();
@@ -259,7 +259,7 @@ public final class Activation {
       open();
       leaveWrite();
       cell().stopped = true;
-      markJournal(JournalMark.LEAVING);
+      markJournal(Mark.LEAVING);
       Node.recorder().stop(frame.context, cell());
       Journals.end(cell());
     }
@@ -293,7 +293,7 @@ public final class Activation {
       start();
     } else if (owed == Owed.RECOVERY) {
       owed = Owed.NOTHING;
-      markJournal(JournalMark.RECOVERED);
+      markJournal(Mark.RECOVERED);
     } else if (owed == Owed.STEP && awaitsHandler && stashed == null) {
       // Persistence has discarded the command, which causes its reply or failure.
       enterForMessage();

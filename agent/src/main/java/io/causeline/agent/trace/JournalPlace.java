@@ -1,8 +1,8 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.JournalState;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.WriteOutcome;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +130,7 @@ final class JournalPlace {
       awaited = new AwaitedWrites();
     }
     if (awaited == null) {
-      frame.activation.markJournal(JournalMark.WRITING);
+      frame.activation.markJournal(Mark.WRITING);
     } else {
       awaited.add(frame, number, state());
     }
@@ -179,12 +179,12 @@ final class JournalPlace {
   }
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
-  void mark(Frame frame, JournalMark mark) {
-    if (mark == JournalMark.LEAVING) {
+  void mark(Frame frame, Mark mark) {
+    if (mark == Mark.LEAVING) {
       leaveWrites(frame);
     }
     Snapshot last = snapshot;
-    if (last != null && (mark == JournalMark.LEAVING ? last.number == number : isAtSnapshot)) {
+    if (last != null && (mark == Mark.LEAVING ? last.number == number : isAtSnapshot)) {
       mark(frame, mark, last.state, last.savedAt);
     }
     if (number > 0 && !isAtSnapshot) {
@@ -192,8 +192,8 @@ final class JournalPlace {
     }
   }
 
-  private static void mark(Frame frame, JournalMark mark, JournalState at, long writtenAt) {
-    long age = mark == JournalMark.RECOVERED ? Element.ageOf(writtenAt) : 0;
+  private static void mark(Frame frame, Mark mark, JournalState at, long writtenAt) {
+    long age = mark == Mark.RECOVERED ? Element.ageOf(writtenAt) : 0;
     Node.recorder().journal(frame.context, mark, new JournalState(at.state(), at.writer(), age));
   }
 

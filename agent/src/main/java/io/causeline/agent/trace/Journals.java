@@ -3,8 +3,8 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WriteOutcome;
 import java.util.Locale;
@@ -90,7 +90,7 @@ public final class Journals {
       Context context = new Context();
       Recorder recorder = Node.recorder();
       recorder.strand(context, save.cell, BuiltIn.CALLBACK, save.asked.record, save.asked.tick);
-      recorder.journal(context, JournalMark.WRITING, save.place.save(metadata));
+      recorder.journal(context, Mark.WRITING, save.place.save(metadata));
     }
   }
 
@@ -99,7 +99,7 @@ public final class Journals {
     Frame frame = Frames.current().top();
     JournalPlace place = placeOf(frame);
     if (place != null && place.moveTo(revision, 0)) {
-      frame.activation.markJournal(JournalMark.RECOVERED);
+      frame.activation.markJournal(Mark.RECOVERED);
     }
   }
 
@@ -108,7 +108,7 @@ public final class Journals {
     Frame frame = Frames.current().top();
     JournalPlace place = placeOf(frame);
     if (place != null && place.reviseTo(revision)) {
-      frame.activation.markJournal(JournalMark.WRITING);
+      frame.activation.markJournal(Mark.WRITING);
     }
   }
 

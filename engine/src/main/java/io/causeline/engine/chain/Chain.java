@@ -419,7 +419,7 @@ public final class Chain {
 
   /** A write to a journal is shown as its {@code persists}, if it has one. */
   private long shownFor(long write, Vertex read) {
-    boolean toJournal = Objects.requireNonNull(find(write)).type.mark != null;
+    boolean toJournal = Objects.requireNonNull(find(write)).type.mark().hasJournalState();
     long source = toJournal ? ReadSource.of(graph, read) : write;
     return Stamp.isRecord(source) ? source : write;
   }

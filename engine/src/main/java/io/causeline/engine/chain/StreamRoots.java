@@ -65,7 +65,7 @@ final class StreamRoots {
     if (at == null) {
       latest = Math.max(latest, graph.isLost(place.record, since) ? place.until : since);
       return;
-    } else if (CrossingRecord.markOf(at.type) == Mark.OUTSIDE) {
+    } else if (at.type.mark() == Mark.OUTSIDE) {
       latest = place.until;
       return;
     }

@@ -6,7 +6,7 @@ import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Span;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.JournalAge;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -183,7 +183,7 @@ public final class RecentStates {
         forgotten.add(recovery);
         // Only a fault leaves slices unseen, so wrong wall clocks give a healthy run no gap.
         if (droppedThrough < recovery.writtenSince()
-            && unseenThrough < JournalMark.likelyWrittenSince(recovery.writtenSince())) {
+            && unseenThrough < JournalAge.likelyWrittenSince(recovery.writtenSince())) {
           likelyUntil = Math.max(likelyUntil, recovery.writtenBy());
         }
       }

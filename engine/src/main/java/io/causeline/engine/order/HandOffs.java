@@ -6,8 +6,8 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Homes;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ public final class HandOffs {
   }
 
   private static long keyOf(Vertex edge) {
-    return edge.type.mark != null ? edge.state() : Identities.livesKey(edge.actor);
+    return edge.type.mark().hasJournalState() ? edge.state() : Identities.livesKey(edge.actor);
   }
 
   /**
@@ -70,7 +70,9 @@ public final class HandOffs {
     if (edge.type.isOfName()) {
       return names.across(edge, from, to);
     }
-    return edge.type.mark != null ? acrossJournal(edge, from, to) : acrossLives(edge, from, to);
+    return edge.type.mark().hasJournalState()
+        ? acrossJournal(edge, from, to)
+        : acrossLives(edge, from, to);
   }
 
   /**
@@ -161,7 +163,7 @@ public final class HandOffs {
     long skew = graph.skewSince(from);
     return lives.stream()
         .filter(record -> isAtOrAfter(record, start) && record.id != start.id)
-        .takeWhile(record -> record.type.mark == JournalMark.RECOVERED)
+        .takeWhile(record -> record.type.mark() == Mark.RECOVERED)
         .anyMatch(
             recovery ->
                 left.stream()
@@ -173,7 +175,7 @@ public final class HandOffs {
     return lives.stream()
         .filter(other -> isAtOrAfter(stop, other) && other.id != stop.id)
         .sorted(Vertex.BY_CLOCK.reversed())
-        .takeWhile(other -> other.type.mark == JournalMark.LEAVING)
+        .takeWhile(other -> other.type.mark() == Mark.LEAVING)
         .toList();
   }
 

@@ -27,8 +27,6 @@ public final class LostNodes {
         from - skew,
         to + skew,
         record ->
-            journals
-                ? CrossingRecord.isWrite(record.type)
-                : CrossingRecord.markOf(record.type) == Mark.WRITE);
+            journals ? CrossingRecord.isWrite(record.type) : record.type.mark() == Mark.WRITE);
   }
 }

@@ -10,7 +10,6 @@ import io.causeline.engine.protocol.OpenWrite;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +94,7 @@ public record Persisted(
     List<CrossingRecord> writes = new ArrayList<>();
     Vertex at = graph.find(event.id, Walk.OWN, from);
     for (int left = RECORDS_BETWEEN_MAX; at != null && left > 0; left--) {
-      if (at.type.mark == JournalMark.WRITING) {
+      if (at.type.mark().writesJournal()) {
         CrossingRecord write = new CrossingRecord(at);
         writes.add(write);
         if (confirmation == null || write.position == confirmation.position) {

@@ -4,7 +4,6 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -152,9 +151,9 @@ final class Positions {
   }
 
   private static @Nullable Write writeOf(Vertex record) {
-    if (record.type.mark == JournalMark.WRITING) {
+    if (record.type.mark().writesJournal()) {
       return new Write(record.id, record.clock, new CrossingRecord(record).proof);
-    } else if (CrossingRecord.markOf(record.type) != Mark.PLACED) {
+    } else if (record.type.mark() != Mark.PLACED) {
       return null;
     }
     CrossingRecord placing = new CrossingRecord(record);

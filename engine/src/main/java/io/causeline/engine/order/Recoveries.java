@@ -3,8 +3,9 @@ package io.causeline.engine.order;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.Relation;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.JournalAge;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import java.util.List;
 
 /** Says whether a recovery read what another actor wrote, whatever the two are called. */
@@ -29,7 +30,9 @@ public final class Recoveries {
     boolean named = hasWriter(source) && hasWriter(recovery);
     List<Vertex> rivals =
         marks.stream()
-            .filter(mark -> mark.type.mark != null && mark.type.handsOver() && hasWriter(mark))
+            .filter(
+                mark ->
+                    mark.type.mark().hasJournalState() && mark.type.handsOver() && hasWriter(mark))
             .filter(mark -> fits(mark, recovery, skew) != Answer.NO)
             .toList();
     boolean sure =
@@ -73,7 +76,7 @@ public final class Recoveries {
   }
 
   static boolean isWrite(Vertex record) {
-    return record.type.mark == JournalMark.WRITING;
+    return record.type.mark().writesJournal();
   }
 
   /**
@@ -81,14 +84,13 @@ public final class Recoveries {
    * from..to}.
    */
   static boolean isUnexplained(Graph graph, Vertex record, long writtenSince, long from, long to) {
-    return record.type.mark == JournalMark.RECOVERED
+    return record.type.mark() == Mark.RECOVERED
         && writtenBy(record) >= writtenSince
         && graph.handOffs.across(record, from, to).others().isEmpty();
   }
 
   private static long writtenBy(Vertex recovery) {
-    return JournalMark.writtenBy(
-        recovery.clock, recovery.values()[3] instanceof Long age ? age : 0);
+    return JournalAge.writtenBy(recovery.clock, recovery.values()[3] instanceof Long age ? age : 0);
   }
 
   private static Answer fits(Vertex source, Vertex recovery, long skew) {
@@ -101,7 +103,7 @@ public final class Recoveries {
       return Answer.NO;
     }
     boolean earlier = source.node() == recovery.node() || source.clock < recovery.clock - skew;
-    boolean sure = earlier || (named && source.type.mark == JournalMark.WRITING);
+    boolean sure = earlier || (named && source.type.mark().writesJournal());
     return sure && source.state() != Keys.UNREADABLE ? Answer.YES : Answer.UNKNOWN;
   }
 

@@ -6,8 +6,8 @@ import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
@@ -172,8 +172,7 @@ public final class Steps {
         } else if (graph.handOffs.mayMissPredecessor(List.of(at), from, until)) {
           doubt = Doubt.HAND_OFF;
         }
-      } else if (at.type.mark == JournalMark.RECOVERED
-          && goesOnUnderOtherName(graph, at, from, until)) {
+      } else if (at.type.mark() == Mark.RECOVERED && goesOnUnderOtherName(graph, at, from, until)) {
         doubt = Doubt.HAND_OFF;
       }
     }

@@ -137,7 +137,7 @@ final class JournalWriters {
   private long unwrittenUntil(List<Recovered> asked, Reply reply, long lastSlice) {
     LongSet written = new LongOpenHashSet();
     reply.records.stream()
-        .filter(mark -> mark.type.mark != null && mark.type.handsOver())
+        .filter(mark -> mark.type.mark().hasJournalState() && mark.type.handsOver())
         .forEach(mark -> written.add(mark.state()));
     return asked.stream()
         .filter(state -> !reply.partial && !written.contains(state.state()))

@@ -2,7 +2,6 @@ package io.causeline.engine.plan;
 
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -23,8 +22,7 @@ public final class RecordType {
 
   public final RecordKind kind;
 
-  /** Null unless the records are a journal's marks. */
-  public final @Nullable JournalMark mark;
+  private final Mark mark;
 
   final byte[] definition;
 
@@ -36,13 +34,23 @@ public final class RecordType {
     this.role = role;
     this.shape = shape;
     this.kind = kind;
-    mark = JournalMark.of(kind, shape);
+    mark = shape == null || isMalformed(kind, shape) ? Mark.NONE : shape.mark();
     ByteWriter out = new ByteWriter().int8(kind.ordinal());
     role.write(out);
     if (shape != null) {
       shape.write(out);
     }
     definition = out.toArray();
+  }
+
+  /** A journal's state is read by the places of its fields. */
+  private static boolean isMalformed(RecordKind kind, Shape shape) {
+    return shape.mark().hasJournalState()
+        && !(kind == RecordKind.ASIDE && shape.fields().equals(shape.mark().newShape().fields()));
+  }
+
+  public Mark mark() {
+    return mark;
   }
 
   public ByteWriter write(ByteWriter out) {
@@ -94,12 +102,12 @@ public final class RecordType {
 
   /** Whether this only says that an actor which has started is persistent from here on. */
   public boolean repeatsStart() {
-    return kind == RecordKind.START && shape != null && shape.name().equals("(persisted)");
+    return kind == RecordKind.START && is(Mark.PERSISTED);
   }
 
   /** Whether this only gathers many completions into one send, and so is nobody's doing. */
   public boolean gathersCompletions() {
-    return shape != null && shape.name().equals("(completions)");
+    return is(Mark.COMPLETIONS);
   }
 
   /** Whether this is no actor's and no thread's doing, so that every {@code through} passes it. */
@@ -130,25 +138,25 @@ public final class RecordType {
   }
 
   private boolean is(Mark builtIn) {
-    return shape != null && shape.mark() == builtIn;
+    return mark == builtIn;
   }
 
   /** Whether this shows where an incarnation begins or ends, or with what state. */
   public boolean describesLife() {
     return boundsIncarnation()
-        || (mark != null && mark != JournalMark.WRITING && role.outlivesIncarnations());
+        || ((is(Mark.LEAVING) || is(Mark.RECOVERED)) && role.outlivesIncarnations());
   }
 
   /** Whether an order may go on from this to another incarnation or actor, with no message. */
   public boolean handsOver() {
-    return mark != null
-        ? mark != JournalMark.RECOVERED
+    return mark.hasJournalState()
+        ? mark != Mark.RECOVERED
         : (kind == RecordKind.STOP && boundsIncarnation()) || freesName();
   }
 
   /** Whether an order may come to this from another incarnation or actor, with no message. */
   public boolean takesOver() {
-    return mark == JournalMark.RECOVERED
+    return mark == Mark.RECOVERED
         || (kind == RecordKind.START && boundsIncarnation())
         || findsNameFree();
   }

@@ -2,7 +2,7 @@ package io.causeline.engine.protocol;
 
 import io.causeline.engine.plan.RecordType;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.JournalAge;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
@@ -30,8 +30,8 @@ public final class CrossingRecord {
   public CrossingRecord(Vertex record) {
     this.record = record;
     values = record.values();
-    mark = markOf(record.type);
-    boolean toJournal = record.type.mark == JournalMark.WRITING;
+    mark = record.type.mark();
+    boolean toJournal = record.type.mark().writesJournal();
     transport =
         mark == Mark.PLACED
             ? Transport.KAFKA
@@ -40,20 +40,16 @@ public final class CrossingRecord {
     proof = code(toJournal ? "writer" : "proof");
   }
 
-  public static Mark markOf(RecordType type) {
-    return type.shape == null ? Mark.NONE : type.shape.mark();
-  }
-
   public static boolean isWrite(RecordType type) {
-    return markOf(type) == Mark.WRITE || type.mark == JournalMark.WRITING;
+    return type.mark() == Mark.WRITE || type.mark().writesJournal();
   }
 
   public static boolean isRead(RecordType type) {
-    return markOf(type) == Mark.READ || markOf(type) == Mark.READ_UNTRACED;
+    return type.mark() == Mark.READ || type.mark() == Mark.READ_UNTRACED;
   }
 
   public static boolean isUntracedRead(RecordType type) {
-    return markOf(type) == Mark.READ_UNTRACED;
+    return type.mark() == Mark.READ_UNTRACED;
   }
 
   /** A read that came with a stamp names its write, as any receive does. */
@@ -76,7 +72,7 @@ public final class CrossingRecord {
 
   /** Whether a slice must index such records, or remark on them. */
   public static boolean isIndexed(RecordType type) {
-    return switch (markOf(type)) {
+    return switch (type.mark()) {
       case WRITE, PLACED, ANSWERED, AWAITED_WRITING, CONFIRMED, READ, READ_UNTRACED -> true;
       default -> false;
     };
@@ -110,7 +106,7 @@ public final class CrossingRecord {
 
   /** Of a read: whether its age shows that it was written before a time. */
   public boolean wasWrittenBefore(long time) {
-    long writtenBy = JournalMark.writtenBy(record.clock, number("age"));
+    long writtenBy = JournalAge.writtenBy(record.clock, number("age"));
     return writtenBy < record.clock && writtenBy < time;
   }
 

@@ -93,7 +93,7 @@ public final class Vertex {
     if (type.role.outlivesIncarnations() && !onStrand) {
       keys.add(Identities.activityKey(actor));
     }
-    if (type.mark != null) {
+    if (type.mark().hasJournalState()) {
       keys.add(state());
     }
     if (CrossingRecord.isIndexed(type)) {

@@ -2,7 +2,7 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
-import io.causeline.wire.JournalMark;
+import io.causeline.wire.JournalAge;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +43,8 @@ final class JournalRemarks {
 
   void recovered(long state, long clock, long ageMillis) {
     if (recovered.add(clock, RECOVERED_MAX)) {
-      long by = JournalMark.writtenBy(clock, ageMillis);
-      long since = JournalMark.writtenSince(clock, ageMillis);
+      long by = JournalAge.writtenBy(clock, ageMillis);
+      long since = JournalAge.writtenSince(clock, ageMillis);
       new Recovered(state, since, by).addTo(recovered.values);
     }
   }

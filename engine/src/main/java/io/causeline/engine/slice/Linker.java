@@ -18,7 +18,6 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Keys;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Role;
@@ -236,7 +235,7 @@ final class Linker {
         handling.noteClock(records.clock(position));
         indexFar(Identities.livesKey(records.actor(position)), position);
         cells.addIncarnationEdge(records, position);
-      } else if (handling.type.mark != null) {
+      } else if (handling.type.mark().hasJournalState()) {
         indexMark(records, position, handling);
       } else if (handling.isOfName) {
         indexName(records, position, handling.type);
@@ -406,12 +405,12 @@ final class Linker {
       for (String kind : handling.steppedKinds) {
         remarks.widen(Remark.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
       }
-      if (handling.type.mark == JournalMark.WRITING) {
+      if (handling.type.mark().writesJournal()) {
         remarks.crossings.notePosition(role, clock);
       }
       if (handling.boundsIncarnation && hidesIdentity(role)) {
         remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
-      } else if (handling.boundsIncarnation || handling.type.mark != null) {
+      } else if (handling.boundsIncarnation || handling.type.mark().hasJournalState()) {
         // An agent that names no home gives the same entity another identity.
         long scheme = role.idScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
         remarks.widen(Remark.Kind.ID_SCHEME, "", "", scheme, clock);

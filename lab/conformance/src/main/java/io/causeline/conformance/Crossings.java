@@ -3,7 +3,6 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.conformance.Recording.Who;
 import io.causeline.wire.Actor;
-import io.causeline.wire.JournalMark;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -34,7 +33,7 @@ final class Crossings {
   private final Dice dice;
   private final long longestConfirmation;
   private final Map<Mark, Shape> shapes = new EnumMap<>(Mark.class);
-  private final Shape writing = JournalMark.WRITING.newShape();
+  private final Shape writing = Mark.WRITING.newShape();
   private final List<List<Entry>> inOrder;
   private final List<Who> producers;
   private long positions;
@@ -64,8 +63,7 @@ final class Crossings {
   }
 
   static boolean isMarked(Entry entry) {
-    return entry.shape != null
-        && (entry.shape.mark() != Mark.NONE || JournalMark.of(entry.kind, entry.shape) != null);
+    return entry.shape != null && entry.shape.mark() != Mark.NONE;
   }
 
   /** Whether a marked record's first value is a position in a journal. Only those are negative. */
