@@ -20,7 +20,6 @@ import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +55,10 @@ public final class Coverage {
     long from = remark.from();
     long to = remark.to();
     switch (remark.kind()) {
-      case MISSING_PIECES, LOST_EVENTS -> addLoss(known.lostEvents, remark.node(), from, to);
-      case UNMONITORED_PEER -> addLoss(known.lostEvents, Loss.PEER, from, to);
-      case LOST_STEPS -> addLoss(known.lostSteps, remark.node(), from, to);
+      case MISSING_PIECES, LOST_EVENTS ->
+          addLoss(Loss.ofNode(Hidden.EVENTS, remark.node(), from, to));
+      case UNMONITORED_PEER -> addLoss(Loss.ofNode(Hidden.EVENTS, Loss.PEER, from, to));
+      case LOST_STEPS -> addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
       case CLUSTER -> {
@@ -72,11 +72,10 @@ public final class Coverage {
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED, POSITION_SCHEME ->
           known.crossings.add(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
-      case UNKNOWN_CAUSE -> widen(known.unknownCauses, from, to);
+      case UNKNOWN_CAUSE -> addLoss(Loss.of(Hidden.CAUSES, from, to));
       case HIDDEN_HAND_OFF ->
-          widen(remark.node() == 0 ? known.entitiesWithoutId : known.abandonedEntities, from, to);
-      case STEPS_WITHOUT_ID ->
-          addLoss(KnownLosses.of(known.stepsWithoutIdByKind, remark.subject()), from, to);
+          addLoss(Loss.of(remark.node() == 0 ? Hidden.ENTITY_IDS : Hidden.STOPS, from, to));
+      case STEPS_WITHOUT_ID -> addLoss(Loss.ofSubject(Hidden.STEP_IDS, remark.subject(), from, to));
       case ID_SCHEME -> {
         long[] span =
             known.idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
@@ -119,8 +118,8 @@ public final class Coverage {
   /** A crossing joins nodes that are not tied, so this takes no view. */
   public boolean anyNodeLacksRecords(long from, long to) {
     return anyNodeLostEvents(from, to, false)
-        || known.lostSteps.overlaps(from, to)
-        || known.skipped.overlaps(from, to);
+        || known.losses.hide(Hidden.STEPS, from, to)
+        || known.losses.hide(Hidden.SLICES, from, to);
   }
 
   /** Whether a write of this time may not be found by its position. */
@@ -130,8 +129,9 @@ public final class Coverage {
 
   /** Whether any node may have lost an event; or, of {@code journals}, any that could query one. */
   public boolean anyNodeLostEvents(long from, long to, boolean journals) {
-    if (known.lostEvents.overlaps(from, to)
-        && (!journals || known.lostEvents.overlaps(from, to, known.ableToPersist::contains))) {
+    if (known.losses.hide(Hidden.EVENTS, from, to)
+        && (!journals
+            || known.losses.hide(Hidden.EVENTS, from, to, known.ableToPersist::contains))) {
       return true;
     }
     // A JVM may have run and ended unheard in an outage.
@@ -225,7 +225,7 @@ public final class Coverage {
 
   /** Whether a view can differ from the whole. */
   public boolean hasLossOfNode() {
-    return !known.lostEvents.isEmpty() || !known.lostSteps.isEmpty();
+    return known.losses.anyIsOfNode();
   }
 
   public boolean isSameViewAs(Coverage other) {
@@ -252,7 +252,8 @@ public final class Coverage {
     return !known.ties.areApart(seer, node)
         || mayBeJoinedByJournal(seer, node, from)
         || lacksState(since, Long.MAX_VALUE)
-        || known.lostEvents.overlaps(
+        || known.losses.hide(
+            Hidden.EVENTS,
             since,
             Long.MAX_VALUE,
             other ->
@@ -309,40 +310,45 @@ public final class Coverage {
     IntPredicate cutOff = node -> wasCutOffBefore(node, from) && known.ableToPersist.contains(node);
     return (hasUnmonitoredWriteSince(from)
             || (known.journals.wasUsedSince(usedSince)
-                && known.lostEvents.overlaps(from, Long.MAX_VALUE, cutOff)))
+                && known.losses.hide(Hidden.EVENTS, from, Long.MAX_VALUE, cutOff)))
         && !(known.ties.hasSpoken(seer) && !areTied(seer, Groups.HOSTS));
   }
 
-  private boolean touches(NodeLosses losses, int seer, long from, long to) {
-    return losses.overlaps(from, to)
-        && (seer == EVERYWHERE || losses.overlaps(from, to, node -> counts(seer, node, from)));
+  private boolean touches(Hidden hidden, int seer, long from, long to) {
+    return known.losses.hide(hidden, from, to)
+        && (seer == EVERYWHERE
+            || known.losses.hide(hidden, from, to, node -> counts(seer, node, from)));
   }
 
   /** Whether one node may have lost a record of any kind. */
   public boolean hasLost(int node, long from, long to) {
     IntPredicate own = other -> other == node || other == NodeLosses.ANY;
-    return known.lostEvents.overlaps(from, to, own) || known.lostSteps.overlaps(from, to, own);
+    return known.losses.hide(Hidden.EVENTS, from, to, own)
+        || known.losses.hide(Hidden.STEPS, from, to, own);
   }
 
   /** The last loss of events that reaches into a time and counts for a node, or null. */
   public @Nullable Loss latestLoss(int seer, long from, long to) {
-    return known.lostEvents.latest(
-        from, to, (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start));
+    return known.losses.latest(
+        Hidden.EVENTS,
+        from,
+        to,
+        (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start));
   }
 
   public void skip(long from, long to) {
     // A node may have begun to host entities meanwhile. One that was silent could not have said so.
     known.ties.doubt(node -> !known.lacking.contains(node));
     known.removals.skip();
-    addLoss(known.skipped, from, to);
+    addLoss(Loss.of(Hidden.SLICES, from, to));
   }
 
   public void forget(long from, long to) {
-    addLoss(known.forgotten, from, to);
+    addLoss(Loss.of(Hidden.STATE, from, to));
   }
 
   public void forget(String slot, long from, long to) {
-    addLoss(known.forgottenOf(slot), from, to);
+    addLoss(Loss.ofSubject(Hidden.STATE_OF_SLOT, slot, from, to));
   }
 
   /** Why an event of a slot could lie in this time unseen, for a trigger on a node, or null. */
@@ -356,7 +362,7 @@ public final class Coverage {
     // A key whose history began unseen looks back to before its rule, but the loss is to blame.
     long since = Math.max(from, blindThrough(check.installed.since()) + 1);
     Doubt doubt =
-        touches(known.lostEvents, viewerFor(check, node), since, to)
+        touches(Hidden.EVENTS, viewerFor(check, node), since, to)
                 || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);
@@ -407,9 +413,9 @@ public final class Coverage {
       return wentUnrecorded(slot, from, to) ? Doubt.UNRECORDED : Doubt.UNREADABLE;
     }
     boolean dropped =
-        known.skipped.overlaps(from, to)
-            || known.forgotten.overlaps(from, to)
-            || overlaps(known.forgottenBySlot, slot.name, from, to);
+        known.losses.hide(Hidden.SLICES, from, to)
+            || known.losses.hide(Hidden.STATE, from, to)
+            || known.losses.hide(Hidden.STATE_OF_SLOT, slot.name, from, to);
     return dropped ? Doubt.FORGOTTEN : null;
   }
 
@@ -422,25 +428,25 @@ public final class Coverage {
   }
 
   public boolean wasSkipped(long from, long to) {
-    return known.skipped.overlaps(from, to);
+    return known.losses.hide(Hidden.SLICES, from, to);
   }
 
   /** Whether the partition never took some of this time, or has forgotten it. */
   public boolean lacksState(long from, long to) {
-    return known.skipped.overlaps(from, to) || known.forgotten.overlaps(from, to);
+    return known.losses.hide(Hidden.SLICES, from, to) || known.losses.hide(Hidden.STATE, from, to);
   }
 
   /** Whether a record of any kind may be missing. */
   public boolean lacksRecords(long from, long to) {
-    return touches(known.lostEvents, viewer, from, to)
-        || touches(known.lostSteps, viewer, from, to)
-        || known.skipped.overlaps(from, to);
+    return touches(Hidden.EVENTS, viewer, from, to)
+        || touches(Hidden.STEPS, viewer, from, to)
+        || known.losses.hide(Hidden.SLICES, from, to);
   }
 
   /** Whether a record may be missing of any node but these. */
   public boolean lacksRecordsOfOthers(IntPredicate nodes, long from, long to) {
-    return known.lostEvents.overlaps(from, to, nodes.negate())
-        || known.lostSteps.overlaps(from, to, nodes.negate());
+    return known.losses.hide(Hidden.EVENTS, from, to, nodes.negate())
+        || known.losses.hide(Hidden.STEPS, from, to, nodes.negate());
   }
 
   /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */
@@ -453,20 +459,20 @@ public final class Coverage {
 
   /** Whether a record in this time may be missing, or not name its cause. */
   public boolean lacksCauses(long from, long to) {
-    return lacksRecords(from, to) || known.unknownCauses.overlaps(from, to);
+    return lacksRecords(from, to) || known.losses.hide(Hidden.CAUSES, from, to);
   }
 
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
     return lacksCauses(from, to)
-        || known.abandonedEntities.overlaps(from, to - 1)
+        || known.losses.hide(Hidden.STOPS, from, to - 1)
         || idsHideHandOff(from, to);
   }
 
   /** Whether an entity may have moved in this time with no id, or under another form of it. */
   public boolean idsHideHandOff(long from, long to) {
     long skew = clocks.skewSince(Math.min(from, to));
-    return known.entitiesWithoutId.overlaps(from - skew, to + skew)
+    return known.losses.hide(Hidden.ENTITY_IDS, from - skew, to + skew)
         || (known.idSchemes.size() > 1
             && known.idSchemes.values().stream()
                     .filter(span -> span[0] <= to + skew && span[1] >= from - skew)
@@ -485,7 +491,7 @@ public final class Coverage {
 
   /** Whether an actor of a kind took a step in this time that no window can tell for its own. */
   public boolean lacksStepIds(String kind, long from, long to) {
-    return overlaps(known.stepsWithoutIdByKind, kind, from, to);
+    return known.losses.hide(Hidden.STEP_IDS, kind, from, to);
   }
 
   /**
@@ -502,32 +508,16 @@ public final class Coverage {
     return known.latestLossStart;
   }
 
-  private void addLoss(Intervals losses, long from, long to) {
-    if (widen(losses, from, to)) {
-      noteNewLoss(from);
+  private void addLoss(Loss loss) {
+    if (known.losses.add(loss.widenedBy(clocks.skewSince(loss.from())))
+        && loss.hides().touchesOpenMatches()) {
+      noteNewLoss(loss.from());
     }
-  }
-
-  private void addLoss(NodeLosses losses, int node, long from, long to) {
-    long skew = clocks.skewSince(from);
-    if (losses.add(node, Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew)) {
-      noteNewLoss(from);
-    }
-  }
-
-  private boolean widen(Intervals losses, long from, long to) {
-    long skew = clocks.skewSince(from);
-    return losses.add(Math.max(0, from - skew), Math.min(to, Long.MAX_VALUE - skew) + skew);
   }
 
   private void noteNewLoss(long from) {
     known.earliestNewLoss = Math.min(known.earliestNewLoss, from);
     known.latestLossStart = Math.max(known.latestLossStart, from);
-  }
-
-  private static boolean overlaps(Map<String, Intervals> losses, String name, long from, long to) {
-    Intervals own = losses.isEmpty() ? null : losses.get(name);
-    return own != null && own.overlaps(from, to);
   }
 
   public void write(ByteWriter out) {

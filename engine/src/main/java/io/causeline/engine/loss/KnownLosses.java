@@ -12,6 +12,7 @@ import java.util.TreeMap;
 
 /** What all views of one {@link Coverage} share, and a checkpoint keeps. */
 final class KnownLosses {
+  final LossStore losses = new LossStore();
   final ClockErrors clocks = new ClockErrors();
   final Ties ties = new Ties();
   final Removals removals = new Removals(ties);
@@ -26,29 +27,12 @@ final class KnownLosses {
   /** The nodes that may run an incarnation whose start was not recorded under its identity. */
   final IntSet withUnseenStarts = new IntOpenHashSet(0);
 
-  /** Where an event that a rule names may be missing. */
-  final NodeLosses lostEvents = new NodeLosses();
-
-  final NodeLosses lostSteps = new NodeLosses();
-
   /** The nodes of which the last slice lacked a piece. */
   final IntSet lacking = new IntOpenHashSet(0);
 
   /** The ledger has these, so no checkpoint does. */
   List<Outage> outages = List.of();
 
-  final Intervals unknownCauses = new Intervals();
-  final Intervals abandonedEntities = new Intervals();
-  final Intervals entitiesWithoutId = new Intervals();
-
-  /** The slices that this partition did not take, and of which it knows nothing at all. */
-  final Intervals skipped = new Intervals();
-
-  /** Events that this partition had, and dropped for lack of room. */
-  final Intervals forgotten = new Intervals();
-
-  final Map<String, Intervals> forgottenBySlot = new TreeMap<>();
-  final Map<String, Intervals> stepsWithoutIdByKind = new TreeMap<>();
   final Map<String, UnreadableKeys> unreadableBySlot = new TreeMap<>();
 
   /** The first and last time at which entities started or stopped, by the form of their ids. */
@@ -60,23 +44,9 @@ final class KnownLosses {
   long earliestNewLoss = Long.MAX_VALUE;
   long latestLossStart;
 
-  /** Each event that finds no room adds a span to its slot, just when memory is short. */
-  Intervals forgottenOf(String slot) {
-    return forgottenBySlot.computeIfAbsent(slot, unused -> new Intervals(8));
-  }
-
-  static Intervals of(Map<String, Intervals> losses, String name) {
-    return losses.computeIfAbsent(name, unused -> new Intervals());
-  }
-
-  private List<Intervals> fleetWide() {
-    return List.of(unknownCauses, abandonedEntities, entitiesWithoutId, skipped, forgotten);
-  }
-
   void write(ByteWriter out) {
     clocks.write(out.varint(latestLossStart));
-    lostEvents.write(out);
-    lostSteps.write(out);
+    losses.write(out);
     ties.write(out);
     removals.write(out);
     clusters.write(out);
@@ -86,11 +56,6 @@ final class KnownLosses {
     for (IntSet nodes : List.of(lacking, withUnseenStarts, ableToPersist)) {
       out.varint(nodes.size());
       nodes.forEach((int node) -> out.varint(node));
-    }
-    fleetWide().forEach(losses -> losses.write(out));
-    for (Map<String, Intervals> named : List.of(forgottenBySlot, stepsWithoutIdByKind)) {
-      out.varint(named.size());
-      named.forEach((name, losses) -> losses.write(out.text(name)));
     }
     out.varint(unreadableBySlot.size());
     unreadableBySlot.forEach((slot, keys) -> keys.write(out.text(slot)));
@@ -103,8 +68,7 @@ final class KnownLosses {
   void read(ByteReader in) {
     latestLossStart = in.varint();
     clocks.read(in);
-    lostEvents.read(in);
-    lostSteps.read(in);
+    losses.read(in);
     ties.read(in);
     removals.read(in);
     clusters.read(in);
@@ -115,13 +79,6 @@ final class KnownLosses {
       for (int left = in.count(); left > 0; left--) {
         nodes.add(in.count());
       }
-    }
-    fleetWide().forEach(losses -> losses.read(in));
-    for (int left = in.count(); left > 0; left--) {
-      forgottenOf(in.text()).read(in);
-    }
-    for (int left = in.count(); left > 0; left--) {
-      of(stepsWithoutIdByKind, in.text()).read(in);
     }
     for (int left = in.count(); left > 0; left--) {
       unreadableBySlot.computeIfAbsent(in.text(), unused -> new UnreadableKeys()).read(in);

@@ -26,10 +26,15 @@ final class NodeLosses {
 
   private record OfNode(int node, Intervals times) {}
 
+  private final Hidden hides;
   private final Intervals ofAll = new Intervals();
   private final Int2ObjectMap<OfNode> byNode = new Int2ObjectOpenHashMap<>(0);
   private final List<OfNode> all = new ArrayList<>();
   private boolean sorted = true;
+
+  NodeLosses(Hidden hides) {
+    this.hides = hides;
+  }
 
   /** Returns false if the span only continues a loss of the same node. */
   boolean add(int node, long from, long to) {
@@ -101,7 +106,7 @@ final class NodeLosses {
       }
       Map.Entry<Long, Long> span = own.times.lastBy(to);
       if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
-        latest = new Loss(own.node, span.getKey(), span.getValue());
+        latest = Loss.ofNode(hides, own.node, span.getKey(), span.getValue());
         after = span.getValue() + 1;
       }
     }

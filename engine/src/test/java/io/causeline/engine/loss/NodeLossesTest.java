@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class NodeLossesTest {
   private static final int NODES = 1_200;
 
-  private final NodeLosses losses = new NodeLosses();
+  private final NodeLosses losses = new NodeLosses(Hidden.EVENTS);
 
   /** A new loss makes every partition go through all its open matches. */
   @Test

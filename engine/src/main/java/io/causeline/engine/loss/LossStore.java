@@ -1,0 +1,104 @@
+package io.causeline.engine.loss;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The times of one partition's losses, by what they can hide. */
+final class LossStore {
+  /** Each event that finds no room adds a span to its slot, just when memory is short. */
+  private static final int SPANS_OF_SLOT_MAX = 8;
+
+  // Each Hidden is in exactly one of these.
+  private final Map<Hidden, NodeLosses> byNode = new EnumMap<>(Hidden.class);
+  private final Map<Hidden, Map<String, Intervals>> bySubject = new EnumMap<>(Hidden.class);
+  private final Map<Hidden, Intervals> fleetWide = new EnumMap<>(Hidden.class);
+
+  LossStore() {
+    for (Hidden hidden : Hidden.values()) {
+      switch (hidden) {
+        case EVENTS, STEPS -> byNode.put(hidden, new NodeLosses(hidden));
+        case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
+        default -> fleetWide.put(hidden, new Intervals());
+      }
+    }
+  }
+
+  /** Returns false if it only continues a loss of the same thing, node and subject. */
+  boolean add(Loss loss) {
+    Hidden hidden = loss.hides();
+    if (byNode.containsKey(hidden)) {
+      return ofNodes(hidden).add(loss.node(), loss.from(), loss.to());
+    }
+    Intervals times = fleetWide.get(hidden);
+    return (times != null ? times : ofSubject(hidden, loss.subject())).add(loss.from(), loss.to());
+  }
+
+  /** For what has no subject. */
+  boolean hide(Hidden hidden, long from, long to) {
+    Intervals times = fleetWide.get(hidden);
+    return times != null ? times.overlaps(from, to) : ofNodes(hidden).overlaps(from, to);
+  }
+
+  /** For events and steps, which are kept by node. */
+  boolean hide(Hidden hidden, long from, long to, IntPredicate nodes) {
+    return ofNodes(hidden).overlaps(from, to, nodes);
+  }
+
+  boolean hide(Hidden hidden, String subject, long from, long to) {
+    Intervals times = subjects(hidden).get(subject);
+    return times != null && times.overlaps(from, to);
+  }
+
+  boolean anyIsOfNode() {
+    return !ofNodes(Hidden.EVENTS).isEmpty() || !ofNodes(Hidden.STEPS).isEmpty();
+  }
+
+  @Nullable Loss latest(
+      Hidden hidden, long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
+    return ofNodes(hidden).latest(from, to, nodeAndStart);
+  }
+
+  private NodeLosses ofNodes(Hidden hidden) {
+    return Objects.requireNonNull(byNode.get(hidden));
+  }
+
+  private Map<String, Intervals> subjects(Hidden hidden) {
+    return Objects.requireNonNull(bySubject.get(hidden));
+  }
+
+  private Intervals ofSubject(Hidden hidden, String subject) {
+    return subjects(hidden)
+        .computeIfAbsent(
+            subject,
+            unused ->
+                hidden == Hidden.STATE_OF_SLOT
+                    ? new Intervals(SPANS_OF_SLOT_MAX)
+                    : new Intervals());
+  }
+
+  void write(ByteWriter out) {
+    byNode.values().forEach(losses -> losses.write(out));
+    fleetWide.values().forEach(times -> times.write(out));
+    for (Map<String, Intervals> subjects : bySubject.values()) {
+      out.varint(subjects.size());
+      subjects.forEach((subject, times) -> times.write(out.text(subject)));
+    }
+  }
+
+  void read(ByteReader in) {
+    byNode.values().forEach(losses -> losses.read(in));
+    fleetWide.values().forEach(times -> times.read(in));
+    for (Hidden hidden : bySubject.keySet()) {
+      for (int left = in.count(); left > 0; left--) {
+        ofSubject(hidden, in.text()).read(in);
+      }
+    }
+  }
+}
