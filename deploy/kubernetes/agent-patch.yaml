@@ -7,7 +7,7 @@ spec:
     spec:
       initContainers:
         - name: causeline-agent
-          image: causeline:0.5.0
+          image: causeline:0.6.0
           command: [cp, /opt/causeline/causeline-agent.jar, /causeline/]
           # Without equal requests and limits here, a Guaranteed pod would become Burstable, and be killed sooner.
           resources:

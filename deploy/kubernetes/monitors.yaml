@@ -64,7 +64,7 @@ spec:
             matchLabels: {app: causeline}
       containers:
         - name: monitor
-          image: causeline:0.5.0
+          image: causeline:0.6.0
           args: [monitor, --dir=/var/lib/causeline, "--address=$(POD).causeline:7400", --bind=0.0.0.0, --credentials=/credentials]
           securityContext:
             runAsNonRoot: true
