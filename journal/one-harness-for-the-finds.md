@@ -23,7 +23,7 @@ so the order of `sys.path` chose between them.
 
 ## What changed
 
-Every run now stops its processes at SIGTERM, and `KEEP=1` keeps its folder. `PORT` defaults to 14000. `OLD` became `OLD_010` and `OLD_020`.
+A run stops its processes at SIGTERM, though one signal, which probably came during the clean-up, left three monitors running. `KEEP=1` keeps its folder. `PORT` defaults to 14000. `OLD` became `OLD_010` and `OLD_020`.
 A failed `javac` or `ip` exits 2 with its output, where it raised an exception. The monitors of `history` get their cluster from `--cluster`, as the others do.
 
 ## How it was checked
@@ -41,8 +41,8 @@ It found one: the program had dropped the `as` of an import. The package has abo
 | `history`, `load` | history-1a, load-4 | A short script that expects no violation from the simulator |
 | `stress` | None at its own load | K11 at 300 messages a second, changed to expect no violation |
 
-Running five scripts at once on four busy cores was a mistake. In clients-2, K16d and load-4 the monitors did not become ready, and the last two were run again.
-K11's simulator did not hold its rate. K5e, which is open, passed with every trigger unchecked. On quiet cores it failed. `mill-faults.py` ran through its faults, but gave no verdict in time.
+Running five scripts at once on four busy cores was a mistake. In clients-2, K16d and load-4 the monitors did not become ready, and the last two were run again. K16d's ports were also held by those three monitors.
+K11's simulator did not hold its rate. K5e, which is open, passed with every trigger unchecked. On quiet cores it failed. `mill-faults.py` with seed 1 exited 1 on overloaded cores: it had late answers, and two gaps of a removed rule lay 8.6 and 16.5 s behind `checkedThrough` (P35). That was seen on 0.5.0 too, and is not traced.
 
 ## What remains
 
