@@ -96,7 +96,7 @@ final class Forks {
   private Placed latestFrom(Placed first, Predicate<Placed> isCommon) {
     Vertex record = first.record();
     boolean persists = record.type.event() == EventKind.PERSIST;
-    long readEarlyBy = persists ? graph.coverage.crossings().readEarlyBy(record.clock) : 0;
+    long readEarlyBy = persists ? graph.readEarlyBy(record.clock) : 0;
     long earliest = record.clock - graph.fallSince(record.clock) - readEarlyBy;
     List<Placed> rivals =
         latestFirst.stream()

@@ -481,4 +481,9 @@ public final class Graph {
     return new Directory.Cover(
         cover.slices(), unknown, cover.whole() && !skipped && unknown.isEmpty());
   }
+
+  /** See {@link io.causeline.engine.loss.CrossingUse#readEarlyBy}. */
+  public long readEarlyBy(long time) {
+    return coverage.crossings().readEarlyBy(time);
+  }
 }
