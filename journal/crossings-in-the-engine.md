@@ -100,3 +100,17 @@ That showed two older holes. An open write whose reads might be missing raised n
 
 One of 1,000 later cases (seed 140005002582) named a fork from which the report had no path to the match. The fork was a true cause, but it was chosen among the match's causes as they are built alone.
 The report had left that wait out of the match's chain, and showed it only as a cause of the trigger. A fork is now chosen only among the events that the report's own links lead from to the match.
+
+## The last sweep
+
+At 857d50db, 8,000 seeds from 130,009,000,000 gave 23 failures, and 8,000 from 40,009,000,000, which draw no crossings, gave none.
+
+| Cases | Fault | Find |
+|---|---|---|
+| 1 | A false report of `must be followed by dead letter`. Shrunk, it keeps `CROSSINGS`, `EARLY_READS`, `UNRELATED_DEATH` and `PERIODIC_TASKS`. It is not traced, and may be the engine's or the generator's | crossing-false |
+| 1 | "The order of two events could not be found", with `OLD_EVENTS` | crossing-old-order |
+| 21 | An unrelated node's death leaves a trigger unchecked | unrelated-causes, probably |
+
+`services-1b` reported 26 of its 40 races in one run, where it demands 30. Earlier runs of it and of `services-1e` gave 34 to 38.
+In two of those, the ground truth showed that the stream and a shared dock truly ordered the rest. The run with 26 was not checked that way.
+Both are listed as open with their limit unchanged. A sound test would demand exactly the races that the ground truth leaves unordered.
