@@ -107,7 +107,7 @@ At 857d50db, 8,000 seeds from 130,009,000,000 gave 23 failures, and 8,000 from 4
 
 | Cases | Fault | Find |
 |---|---|---|
-| 1 | A false report of `must be followed by dead letter`. Shrunk, it keeps `CROSSINGS`, `EARLY_READS`, `UNRELATED_DEATH` and `PERIODIC_TASKS`. It is not traced, and may be the engine's or the generator's | crossing-false |
+| 1 | A false report of `must be followed by dead letter`. Shrunk, it keeps `CROSSINGS`, `EARLY_READS`, `UNRELATED_DEATH` and `PERIODIC_TASKS`. The trigger (n1.178) leads to a journal write (n1.190), which the lost node n2 reads before its match (n2.78). That loss should count, and does not. The faulty code is not yet found | crossing-false |
 | 1 | "The order of two events could not be found", with `OLD_EVENTS` | crossing-old-order |
 | 21 | An unrelated node's death leaves a trigger unchecked | unrelated-causes, probably |
 
