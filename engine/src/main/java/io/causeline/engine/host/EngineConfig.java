@@ -48,6 +48,9 @@ public final class EngineConfig {
   /** Microseconds, by which it tells whose work makes it late. It may stand still. */
   public LongSupplier stopwatch = () -> 0;
 
+  /** The processor time that the threads which judge keys have taken so far. */
+  public LongSupplier judgingMicros = () -> 0;
+
   /** Whether a slice may have been linked by another monitor than its present owner. */
   public boolean slicesMove;
 

@@ -55,6 +55,7 @@ final class Effort {
   private static final long SUSPECTED_MICROS = 3 * Timing.PROMISE;
 
   private final LongSupplier stopwatch;
+  private final SearchCosts costs;
   private long work;
   private long micros;
   private long earned;
@@ -75,7 +76,8 @@ final class Effort {
   private long suspectedUntil;
   private boolean isShortOfTime;
 
-  Effort(LongSupplier stopwatch) {
+  Effort(LongSupplier stopwatch, SearchCosts costs) {
+    this.costs = costs;
     this.stopwatch = stopwatch;
   }
 
@@ -87,7 +89,9 @@ final class Effort {
   void spend(long amount, long begunAt, boolean hasWaited) {
     work += amount;
     if (hasWaited || amount > WORK_PER_TRIGGER) {
-      micros += Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
+      long taken = Math.min(CALL_MICROS_MAX, stopwatch.getAsLong() - begunAt);
+      micros += taken;
+      costs.addMicros(taken);
     }
   }
 

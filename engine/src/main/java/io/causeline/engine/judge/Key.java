@@ -162,6 +162,11 @@ final class Key {
     return work + (graph == null ? 0 : graph.work());
   }
 
+  /** How many questions the key waits for. */
+  int questions() {
+    return graph == null ? 0 : graph.open().size();
+  }
+
   /** Whether the slices alone show that a record, and all before it on its node, are earlier. */
   boolean allUpToAreBefore(long record, long clock) {
     return graphs.directory().latestUpTo(record) < clock;

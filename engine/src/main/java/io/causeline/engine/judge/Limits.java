@@ -62,7 +62,8 @@ public final class Limits {
       Budget alikeKeys,
       Budget absences,
       Effort effort,
-      Effort lateEffort) {
+      Effort lateEffort,
+      SearchCosts costs) {
 
     /** A late pass fills all spare time, which must not count against the present. */
     Effort effortIn(Scope scope) {
@@ -172,16 +173,23 @@ public final class Limits {
     return !hasTimeToSpare() && !scope.isLate && of(check).reports.assured.isSpent(now);
   }
 
+  public SearchCosts searchCosts(Check check) {
+    return of(check).costs;
+  }
+
   OfClause of(Check check) {
-    return byCheck.computeIfAbsent(
-        check.index,
-        unused ->
-            new OfClause(
-                new Chains(true),
-                new Chains(false),
-                new Budget(25, 4),
-                new Budget(500, 10),
-                new Effort(stopwatch),
-                new Effort(() -> 0)));
+    return byCheck.computeIfAbsent(check.index, unused -> ofNewClause());
+  }
+
+  private OfClause ofNewClause() {
+    var costs = new SearchCosts();
+    return new OfClause(
+        new Chains(true),
+        new Chains(false),
+        new Budget(25, 4),
+        new Budget(500, 10),
+        new Effort(stopwatch, costs),
+        new Effort(() -> 0, costs),
+        costs);
   }
 }

@@ -92,6 +92,7 @@ final class TriggerLifecycle {
     boolean floods =
         limits.mustGiveWay(check, key.scope, frontier) && !key.hasWaited && !state.isReported();
     long workBefore = work();
+    int askedBefore = key.questions();
     long begunAt = effort.begin();
     try {
       long due = judgeTrials(check, use, woken);
@@ -103,6 +104,7 @@ final class TriggerLifecycle {
       } else if (mayGiveWay && (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier)))) {
         return giveWay(check, use, Doubt.COSTLY);
       }
+      limits.searchCosts(check).addQuestions(key.questions() - askedBefore);
       throw question;
     } finally {
       effort.spend(work() - workBefore, begunAt, key.hasWaited);

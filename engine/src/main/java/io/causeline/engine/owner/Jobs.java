@@ -26,6 +26,10 @@ final class Jobs {
     Arrays.setAll(workers, unused -> new Worker(visits.get()));
   }
 
+  List<SlotShares> eventSamples() {
+    return Arrays.stream(workers).map(worker -> worker.events).toList();
+  }
+
   void run(List<Job> jobs) {
     Team.Task task =
         (thread, item) -> {

@@ -9,7 +9,12 @@ import java.util.Arrays;
 
 /** One thread's tools for a partition's turn. */
 final class Worker {
+  private static final int KEYS_SAMPLED = 4;
+
   final Visit visit;
+
+  /** An estimate of the events that it has taken, for {@link CostMeter}. */
+  final SlotShares events = new SlotShares();
 
   /** A slice's cells for one partition, each after its key. */
   long[] words = new long[1024];
@@ -68,6 +73,18 @@ final class Worker {
       }
       nexts[cell] = firsts[table[slot] - 1];
       firsts[table[slot] - 1] = cell;
+    }
+    sampleEvents();
+  }
+
+  private void sampleEvents() {
+    int stride = 1 + keyCount / KEYS_SAMPLED;
+    // Keys are hashes, so the last one is as good as a random number.
+    int first = keyCount == 0 ? 0 : Math.floorMod(keys[keyCount - 1] >> 20, stride);
+    for (int key = first; key < keyCount; key += stride) {
+      for (int cell = firsts[key]; cell != 0; cell = nexts[cell]) {
+        events.add(words, cell, (double) stride * Cell.uses(words[cell]));
+      }
     }
   }
 }

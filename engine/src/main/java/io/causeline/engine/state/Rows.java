@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,30 @@ public final class Rows {
       }
     }
     warmth += sum;
+  }
+
+  /**
+   * Loads about so many rows, each the more likely the longer it is. The visitor is told how many
+   * words of all rows each stands for.
+   */
+  public void sample(int count, ObjLongConsumer<Row> visitor) {
+    if (blocks.isEmpty()) {
+      return;
+    }
+    long[] keys = keys();
+    int[] lengths = blocks.values().toIntArray();
+    Arrays.setAll(lengths, at -> length(arena.get(lengths[at])));
+    long stride = keys.length <= count ? 1 : IntStream.of(lengths).asLongStream().sum() / count;
+    Row row = new Row();
+    long words = stride / 2;
+    for (int at = 0; at < keys.length; at++) {
+      words += lengths[at];
+      if (words >= stride) {
+        load(keys[at], row);
+        visitor.accept(row, words - words % stride);
+        words %= stride;
+      }
+    }
   }
 
   /** Completes the cell of a send, if it is still here. A checkpoint can do without this. */
