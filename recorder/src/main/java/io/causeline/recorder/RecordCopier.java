@@ -11,6 +11,7 @@ import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,10 @@ final class RecordCopier {
   private final ClusterClock clock;
   private final @Nullable Readings[] readings = new Readings[ASSIGNMENTS_KEPT];
   private final @Nullable KnownActor[] actors;
+
+  /** By first seq, the withdrawn steps of actors that have lost their place in the cache. */
+  private final Map<Long, Long> withdrawnSteps = new LinkedHashMap<>();
+
   private long seq;
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads that make it.
@@ -235,8 +240,8 @@ final class RecordCopier {
         || actor.role != reading.roleNumber
         || actor.idForm != reading.idForm
         || actor.assignment != known.number) {
+      swapWithdrawnStep(actor, first);
       actor.first = first;
-      actor.withdrawnStep = -1;
       actor.role = reading.roleNumber;
       actor.idForm = reading.idForm;
       actor.assignment = known.number;
@@ -249,6 +254,18 @@ final class RecordCopier {
       actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
     }
     return actor;
+  }
+
+  /** Call it before the place of one actor goes to the one with this first seq. */
+  private void swapWithdrawnStep(KnownActor place, long first) {
+    if (place.withdrawnStep >= 0) {
+      if (withdrawnSteps.size() == ACTORS_MAX) {
+        withdrawnSteps.remove(withdrawnSteps.keySet().iterator().next());
+      }
+      withdrawnSteps.put(place.first, place.withdrawnStep);
+    }
+    Long step = withdrawnSteps.isEmpty() ? null : withdrawnSteps.remove(first);
+    place.withdrawnStep = step == null ? -1 : step;
   }
 
   private Object id(KnownActor actor) {

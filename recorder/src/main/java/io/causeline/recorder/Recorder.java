@@ -122,17 +122,17 @@ public final class Recorder implements AutoCloseable {
   /** Records that the actor handles a message, and enters that step. */
   public void step(Context context, ActorState actor, Object message, long id, long bits) {
     Activity activity = enter(context, actor);
-    actor.step++;
     scribe.record(context, activity, RecordKind.STEP, message, received(id), bits);
+    actor.step++;
   }
 
   /** The same for a message that may yet be stashed. It is tentative until {@link #settleStep}. */
   public void holdStep(
       Context context, ActorState actor, Object message, long id, long bits, Hold hold) {
     Activity activity = enter(context, actor);
-    actor.step++;
     hold.clear();
     scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold);
+    actor.step++;
   }
 
   /** Says whether that was a step. Call it before the actor sends or records anything else. */

@@ -147,6 +147,7 @@ final class Ring {
       SharedClock clock) {
     boolean defines = payload.defines;
     int overflow = Math.max(0, payload.at - INLINE_WORDS);
+    long stepsBefore = actor.step;
     long position = claim(overflow, reading == null || reading.watched() ? 4 : 3);
     if (position == FULL) {
       activity.clock = Math.max(activity.clock, clock.now());
@@ -161,7 +162,10 @@ final class Ring {
       previous = Stamp.isRecord(previous) ? Stamp.seq(previous) + 2 : previous + 1;
       long[] words = payload.words;
       memory.set(at + CAUSE, cause);
-      memory.set(at + STEP, actor.step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
+      // A step is counted after its record, and taken back before its outcome. So a continuation
+      // that sees it on both sides of its claim lies between the two, where the sender knows of it.
+      long step = Math.min(stepsBefore, actor.step) + (kind == RecordKind.STEP ? 1 : 0);
+      memory.set(at + STEP, step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
       memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
       if (payload.holding != 0) {
         words[0] = lapOf(count(position), capacity) | payload.holding;

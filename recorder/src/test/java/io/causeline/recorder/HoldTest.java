@@ -68,6 +68,24 @@ class HoldTest {
   }
 
   @Test
+  void thatHoldsThoughManyOtherActorsRecordInBetween() {
+    var large = new MemoryNode(1, plan(1), 1 << 10, () -> micros.get() * 1000, transcript::add);
+    large.recorder().holdStep(context, actor, "message", Stamp.NONE, 0, hold);
+    for (int other = 0; other < 700; other++) {
+      large
+          .recorder()
+          .start(new Context(), new ActorState(null, "other", Yard.class, () -> ""), 0, 0);
+    }
+    large.recorder().strand(new Context(), actor, BuiltIn.TIMER, Stamp.NONE, 0);
+    large.recorder().settleStep(context, actor, hold, false);
+    large.flush();
+    assertThat(transcript.entries())
+        .last()
+        .extracting(Entry::kind, Entry::step)
+        .containsExactly(STRAND, 0L);
+  }
+
+  @Test
   void slowHandlersAreShippedAsTentativeAndHoldNothingBack() {
     for (int step = 0; step < 20; step++) {
       recorder.holdStep(new Context(), actor, "message", Stamp.NONE, 0, new Hold());

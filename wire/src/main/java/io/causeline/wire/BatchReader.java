@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * record, and the caller remembers who each record's actor is, and at which step it was.
  */
 public final class BatchReader {
+  private static final long IMPLIED = Long.MIN_VALUE;
+
   private final ByteReader in = new ByteReader(new byte[0]);
   private final Definitions<Role> roles = new Definitions<>(Role::read);
   private final Definitions<Shape> shapes = new Definitions<>(Shape::read);
@@ -57,7 +59,7 @@ public final class BatchReader {
     flags = in.int8();
     clock += in.signed();
     readActor();
-    step = (flags & RecordLayout.STEP_FOLLOWS) != 0 ? in.varint() : -1;
+    step = (flags & RecordLayout.STEP_FOLLOWS) != 0 ? in.varint() : IMPLIED;
     previous =
         switch (flags & RecordLayout.PREVIOUS_MASK) {
           case RecordLayout.PREVIOUS_IS_ACTORS_LAST -> sameActorAs;
@@ -205,9 +207,12 @@ public final class BatchReader {
     return identity;
   }
 
-  /** The actor's step, given the step of {@link #sameActorAs}. */
+  /**
+   * The actor's step, given the step of {@link #sameActorAs}. {@link TentativeSteps} explains a
+   * negative one.
+   */
   public long step(long stepOfActorsLast) {
-    return step >= 0 ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);
+    return step != IMPLIED ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);
   }
 
   public long previous() {

@@ -22,6 +22,7 @@ public final class BatchWriter {
   private final List<Role> rolesInOrder = new ArrayList<>();
   private final IdentityHashMap<Object, byte[]> definitions = new IdentityHashMap<>();
   private final List<Notice> notices = new ArrayList<>();
+  private final TentativeSteps tentative = new TentativeSteps();
   private long number;
   private long nextSeq;
   private long batchFirstSeq;
@@ -45,7 +46,7 @@ public final class BatchWriter {
    * Begins a record and returns its id.
    *
    * @param id the entity id, else the actor's or thread's name; it is normalized here
-   * @param step the step that the actor has reached, this record included
+   * @param begun how many steps the actor has begun, a tentative one and this record included
    * @param onStrand true if the record is not in the actor's own order: a continuation's, a root or
    *     a dead letter
    * @param previous the record before this one in the actor's or the strand's order, or {@link
@@ -58,10 +59,11 @@ public final class BatchWriter {
       Actor actor,
       Role role,
       Object id,
-      long step,
+      long begun,
       boolean onStrand,
       long previous) {
     long seq = nextSeq++;
+    long step = onStrand ? tentative.stepOnStrand(actor, seq, begun) : begun;
     boolean known = actor.lastSeq >= batchFirstSeq && rolesInOrder.get(actor.lastRole) == role;
     boolean stepFollows = !known || step != actor.lastStep + (kind == RecordKind.STEP ? 1 : 0);
     int previousMode = previousMode(previous, known ? actor.lastSeq : -1);
@@ -90,6 +92,9 @@ public final class BatchWriter {
     }
     actor.lastSeq = seq;
     actor.lastStep = step;
+    if (kind == RecordKind.TENTATIVE) {
+      tentative.add(actor, seq, step);
+    }
     return Stamp.record(node, seq);
   }
 
@@ -101,7 +106,8 @@ public final class BatchWriter {
    */
   public void outcome(
       RecordKind kind, long clock, Actor actor, Role role, Object id, long earlier) {
-    begin(kind, clock, actor, role, id, actor.lastStep, true, Stamp.NONE);
+    long reached = tentative.settle(actor, Stamp.seq(earlier), kind);
+    begin(kind, clock, actor, role, id, reached, true, Stamp.NONE);
     cause(earlier, Stamp.OWN).message(null);
   }
 

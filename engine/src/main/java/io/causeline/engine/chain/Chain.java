@@ -5,6 +5,7 @@ import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.order.ReadSource;
+import io.causeline.engine.order.StepNumber;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
@@ -511,7 +512,7 @@ public final class Chain {
                     + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
             thread ? null : role.className(),
             thread ? String.valueOf(record.actorId()) : null,
-            thread ? null : record.step,
+            thread ? null : StepNumber.of(graph, record),
             record.onStrand
                 && record.kind() != RecordKind.ROOT
                 && record.kind() != RecordKind.DEAD_LETTER,

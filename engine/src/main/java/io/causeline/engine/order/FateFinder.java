@@ -62,20 +62,28 @@ final class FateFinder {
 
   private boolean find(Sought undecided) {
     Vertex record = undecided.record;
-    long until = Math.min(graph.moment.frontier(), graph.roster.endedAt(record.node()));
-    Cone search =
-        searches.computeIfAbsent(
-            record.id, id -> new Cone(graph, record, Walk.OUTCOME, until, 8, any -> true));
+    Vertex outcome;
     try {
-      search.growUntil(() -> search.reached.size() > 1);
+      outcome = outcomeIn(searches.computeIfAbsent(record.id, id -> search(graph, record)));
     } catch (NotYet question) {
       return false;
     }
-    if (search.reached.size() > 1) {
-      Vertex outcome = search.reached.inOrder.get(1).record;
+    if (outcome != null) {
       settle(undecided, outcome.kind() == RecordKind.CONFIRMED ? outcome.type.role : null);
     }
     return true;
+  }
+
+  /** Begins a search for a record's outcome. */
+  static Cone search(Graph graph, Vertex record) {
+    long until = Math.min(graph.moment.frontier(), graph.roster.endedAt(record.node()));
+    return new Cone(graph, record, Walk.OUTCOME, until, 8, any -> true);
+  }
+
+  /** Null if there is none so far. It throws while it waits. */
+  static @Nullable Vertex outcomeIn(Cone search) {
+    search.growUntil(() -> search.reached.size() > 1);
+    return search.reached.size() > 1 ? search.reached.inOrder.get(1).record : null;
   }
 
   private static void settle(Sought undecided, @Nullable Role confirmed) {

@@ -39,6 +39,7 @@ public final class Use {
   private static final long SLOT_MASK = (1L << Slot.BITS) - 1;
   private static final int STATE_MASK = 7;
   private static final int RECORDS_SHIFT = 27;
+  private static final long NO_STEP = -1L >>> RECORDS_SHIFT;
   private static final long RECORDS_MAX = (1 << 13) - 1;
   private static final int MICROS_SHIFT = 40;
   private static final long MICROS_MAX = (1 << 24) - 1;
@@ -77,12 +78,13 @@ public final class Use {
     return use >>> MICROS_SHIFT;
   }
 
-  /** A step that is too high is left out. */
+  /** A step that is undecided or too high becomes unknown. */
   public static long withStep(long use, long step) {
-    return step >>> Long.SIZE - RECORDS_SHIFT == 0 ? use | step << RECORDS_SHIFT : use;
+    return use | (step < 0 ? NO_STEP : Math.min(step, NO_STEP)) << RECORDS_SHIFT;
   }
 
   public static long step(long use) {
-    return use >>> RECORDS_SHIFT;
+    long step = use >>> RECORDS_SHIFT;
+    return step == NO_STEP ? Vertex.UNKNOWN_STEP : step;
   }
 }

@@ -21,6 +21,8 @@ public final class Vertex {
               ? Long.compare(one.clock, other.clock)
               : Long.compare(one.id, other.id);
 
+  public static final long UNKNOWN_STEP = Long.MIN_VALUE;
+
   private static final byte[] NO_VALUES = new byte[0];
 
   public final long id;
@@ -34,7 +36,12 @@ public final class Vertex {
   /** Equal for all records of one actor and its continuations. {@link Identities} has more. */
   public final long actor;
 
+  /**
+   * The step that the actor had reached. It is negative for a continuation that ran during a
+   * tentative step: the distance back to that step's record, whose outcome has the number.
+   */
   public long step;
+
   public long cause = Stamp.UNKNOWN;
   public int causeIndex;
   public long previous = Stamp.UNKNOWN;

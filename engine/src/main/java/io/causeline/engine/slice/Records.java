@@ -190,7 +190,7 @@ final class Records {
   }
 
   long step(int position) {
-    return stepsAndOffsets[position - first] >>> OFFSET_BITS;
+    return stepsAndOffsets[position - first] >> OFFSET_BITS;
   }
 
   int piece(int position) {

@@ -40,7 +40,7 @@ final class SmallRing {
   /** Writes a record whose every part follows from its mark, with an id that overflows its slot. */
   long write(int mark) {
     ActorState actor = actor(idOf(mark));
-    actor.step = mark;
+    actor.step = mark - 1;
     return write(actor, mark);
   }
 
