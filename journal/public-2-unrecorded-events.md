@@ -27,11 +27,18 @@ A class's own name counts there, and its supertypes in the same group, but not `
 - `caused by` is decided by the trigger's causes when all are known, whatever is unreadable. But such an event is among nobody's causes: 10 false reports and 10 silent misses in 20. The monitors now keep its times apart, which also gives the gap a reason of its own.
 - `StatusReply.Success` and `Topic.Publish` are not the names of the classes that are sent. `ErrorMessage`, `RouterEnvelope`, log lines and `UnhandledMessage` were never shown to the recorder. `lab/finds/run public-2b` has the chief ones.
 
-A simple name with a field that the framework's class lacks is still taken for another service's class, and judged.
+**The second fix left one more.** A simple name with a field that the framework's class lacks, such as `Kill(shipment: s)`, was taken for another service's class, and judged even if no service had one.
+No single node can tell, so the agent now owns up to the event with a condition, and `OwnNames` decides for each monitor.
+
+| Option | Why not, or why |
+|---|---|
+| Always a gap | A sound rule on one service's `Kill` would be a gap whenever another service used Pekko's |
+| Judge only once such a message has been recorded | `never ... Kill(shipment: s)` would be a gap for as long as it holds. It is kept for a library's classes, which no node counts as its own |
+| **Each node says, with its ties, which of the rules' names are its own classes** | Chosen. Ties are repeated every 5 s, so a monitor that has just started can give a needless gap for that long |
 
 **Found on the way.** The list says that `PoisonPill` and `Kill` have sends, but a thread that had sent nothing before left none. It does now.
 The check refused `receives DeadLetter`, which a listener does record.
 
 **Cost.** One more look-up by class for each wrapper that is sent and each of the framework's messages that is received. It was not timed.
 
-**Tests.** `OmissionsIT`, `RouteTest`, `ScalaApplicationTest`, and `lab/finds/run public-2`, which demands the refusal and then runs the rules all the same.
+**Tests.** `OmissionsIT`, `UnrecordedTest`, `RouteTest`, `ScalaApplicationTest`, and `lab/finds/run public-2`, which demands the refusal and then runs the rules all the same.

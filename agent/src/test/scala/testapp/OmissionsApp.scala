@@ -14,6 +14,8 @@ import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior
 
 /** Has each sort of event that is never recorded. */
 object OmissionsApp {
+  final case class Broadcast(shipment: Long)
+
   val done = new Semaphore(0)
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Shape;
 import java.util.List;
@@ -49,20 +51,30 @@ class OmissionsIT {
           "RECEIVE Serializable",
           "DEAD_LETTER Object");
 
+  /** The application has a class of its own for the second alone. */
+  private static final List<String> WITH_ABSENT_FIELD =
+      List.of("SEND Publish shipment", "SEND Broadcast shipment");
+
   private static Records records;
+  private static List<Notice> notices;
 
   @BeforeAll
   static void play() throws Exception {
     List<CapturePlan.Capture> captures =
-        Stream.concat(OMITTED.stream(), RECORDED.stream())
+        Stream.of(OMITTED, RECORDED, WITH_ABSENT_FIELD)
+            .flatMap(List::stream)
             .map(pattern -> pattern.split(" "))
-            .map(it -> new CapturePlan.Capture(EventKind.valueOf(it[0]), null, it[1], List.of()))
+            .map(
+                it ->
+                    new CapturePlan.Capture(
+                        EventKind.valueOf(it[0]), null, it[1], List.of(it).subList(2, it.length)))
             .toList();
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
       App.Result result = App.run(List.of(App.agent(monitor, "omissions")), "OmissionsApp");
-      assertThat(result.errors()).doesNotContain("causeline");
+      assertThat(result.errors()).containsOnlyOnce("causeline").contains("'Broadcast' means");
       records = monitor.records();
+      notices = monitor.transcript("omissions").notices();
     }
     assertThat(records.losses()).as("what would touch other rules").isEmpty();
   }
@@ -70,7 +82,16 @@ class OmissionsIT {
   @Test
   void exactlyTheOmittedEventsAreOwnedUpTo() {
     assertThat(records.all().stream().flatMap(OmissionsIT::ownedUpTo).distinct())
-        .containsExactlyInAnyOrderElementsOf(OMITTED.stream().map(Shape::unrecorded).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(
+                    OMITTED.stream().map(Shape::unrecorded),
+                    Stream.of(Shape.unrecordedUnlessOwn("SEND Publish", "shipment")))
+                .toList());
+  }
+
+  @Test
+  void theNodeSaysWhichNamesAreItsOwn() {
+    assertThat(notices).contains(new Notice.OwnNames(List.of(Keys.code("Broadcast"))));
   }
 
   @Test
@@ -88,6 +109,6 @@ class OmissionsIT {
                 shape.types().stream()
                     .map(
                         type -> requireNonNullElse(shape.standsFor(), EventKind.SEND) + " " + type))
-        .filter(pattern -> pattern.endsWith(Shape.unrecorded("")));
+        .filter(pattern -> pattern.contains(Shape.unrecorded("")));
   }
 }

@@ -34,6 +34,7 @@ final class Records {
                   !(it instanceof Notice.Ties
                       || it instanceof Notice.Parted
                       || it instanceof Notice.CanPersist
+                      || it instanceof Notice.OwnNames
                       || it instanceof Notice.Cluster))
           .forEach(notices::add);
     }

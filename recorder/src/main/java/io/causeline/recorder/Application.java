@@ -49,6 +49,7 @@ final class Application implements Assignment.Follower {
       scribe.ties.part(latest.id(), 0, false);
     }
     latest = node;
+    namesakes.ownNamesIn(assignment.plan()).forEach(scribe.ties::ownName);
     scribe.register(registration);
     boolean off = assignment.off() || recordsNothing;
     scribe.use(

@@ -38,6 +38,17 @@ final class Namesakes {
     }
   }
 
+  /** The simple names that the plan reads fields of, and that the application has a class for. */
+  List<String> ownNamesIn(CapturePlan plan) {
+    return own.stream()
+        .map(TypeNames::simpleName)
+        .filter(
+            name ->
+                plan.captures().stream()
+                    .anyMatch(it -> name.equals(it.type()) && !it.fields().isEmpty()))
+        .toList();
+  }
+
   /** For a name that fits this ancestor of a message's class. */
   Fit fit(String written, String ancestor, Class<?> type, CapturePlan plan) {
     if (TypeNames.matches(written, ancestor, own)) {

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Keys;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Ties {
   private static final int PEERS_EVER = Segment.TIES + 2;
   private static final int PARTINGS_EVER = Segment.TIES + 3;
   private static final int CAN_PERSIST = Segment.TIES + 4;
+  private static final int NAMES_EVER = Segment.TIES + 7;
   private static final int PEERS = Segment.TIES + 8;
 
   /** For each peer 0 while it is in touch, or else a time and these flags. */
@@ -26,7 +28,12 @@ final class Ties {
   private static final int PARTED = 1;
   private static final int REMOVED = 2;
   private static final int FLAG_BITS = 2;
-  static final int WORDS = PARTINGS + PEERS_MAX - Segment.TIES;
+
+  /** The codes of {@link Notice.OwnNames}. Past the most, the oldest are no longer repeated. */
+  private static final int NAMES = PARTINGS + PEERS_MAX;
+
+  private static final int NAMES_MAX = 512;
+  static final int WORDS = NAMES + NAMES_MAX - Segment.TIES;
 
   private volatile Memory memory;
   private volatile ClusterMembers members;
@@ -61,6 +68,21 @@ final class Ties {
 
   synchronized void canPersist() {
     memory.setVolatile(CAN_PERSIST, 1);
+  }
+
+  synchronized void ownName(String name) {
+    long code = Keys.code(name);
+    long count = memory.getVolatile(NAMES_EVER);
+    if (!names(count).contains(code)) {
+      memory.setVolatile(NAMES + (int) (count % NAMES_MAX), code);
+      memory.setVolatile(NAMES_EVER, count + 1);
+    }
+  }
+
+  private List<Long> names(long count) {
+    return IntStream.range(0, (int) Math.min(count, NAMES_MAX))
+        .mapToObj(at -> memory.getVolatile(NAMES + at))
+        .toList();
   }
 
   boolean hasPersistence() {
@@ -118,8 +140,9 @@ final class Ties {
     long count = memory.getVolatile(PEERS_EVER);
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
     long canPersist = memory.getVolatile(CAN_PERSIST);
+    long names = memory.getVolatile(NAMES_EVER);
     long changes =
-        count + hosts + memory.getVolatile(PARTINGS_EVER) + canPersist + members.changes();
+        count + hosts + names + memory.getVolatile(PARTINGS_EVER) + canPersist + members.changes();
     long period = watermark / Notice.Ties.REPEAT_MICROS;
     if (memory.getVolatile(WATCHED) == 0
         || (changes == changesSaid && period == periodSaid && !last)) {
@@ -142,6 +165,9 @@ final class Ties {
     }
     if (canPersist != 0) {
       notices.add(new Notice.CanPersist());
+    }
+    if (names != 0) {
+      notices.add(new Notice.OwnNames(names(names)));
     }
     return notices;
   }

@@ -47,13 +47,23 @@ final class UnrecordedEvents {
     List<String> types =
         role.captures(event, null, role.kindOpen).stream()
             .filter(capture -> names(capture, type, names))
-            .map(capture -> Shape.unrecorded(String.valueOf(capture.type())))
+            .map(capture -> spelling(capture, type))
             .distinct()
             .toList();
     Shape shape = new Shape(why.cause, types, List.of(), role.catalog.plan.version());
     return types.isEmpty()
         ? role.bare
         : Reading.withoutFields(role.catalog.readerOf(standIn), true, shape.standingFor(event));
+  }
+
+  /** A simple name with other fields may mean another service's class. The monitors can tell. */
+  private static String spelling(CapturePlan.Capture capture, Class<?> type) {
+    String written = String.valueOf(capture.type());
+    return capture.fields().stream()
+        .filter(path -> !written.contains(".") && new FieldPath(type, path).isAbsent())
+        .map(path -> Shape.unrecordedUnlessOwn(written, path))
+        .findFirst()
+        .orElse(Shape.unrecorded(written));
   }
 
   /** A wide name such as {@code Object} means only what is recorded. */
@@ -63,9 +73,6 @@ final class UnrecordedEvents {
     return written != null
         && !written.equals("Terminated")
         && names.stream().anyMatch(name -> TypeNames.matches(written, name))
-        // A simple name with other fields means another service's class.
-        && (written.contains(".")
-            || capture.fields().stream().noneMatch(path -> new FieldPath(type, path).isAbsent()))
         && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
   }
 }

@@ -82,6 +82,12 @@ public sealed interface Notice {
   /** The node could use a journal, even if it has not yet. It is said with its {@link Ties}. */
   record CanPersist() implements Notice {}
 
+  /**
+   * The {@link Keys#code} of each simple name that a rule writes with fields, and that one of the
+   * application's own classes has on this node. It is said with its {@link Ties}.
+   */
+  record OwnNames(List<Long> codes) implements Notice {}
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -107,6 +113,9 @@ public sealed interface Notice {
       cluster.members().forEach(out::varint);
     } else if (notice instanceof CanPersist) {
       out.int8(6);
+    } else if (notice instanceof OwnNames names) {
+      out.int8(16).varint(names.codes().size());
+      names.codes().forEach(out::int64);
     }
   }
 
@@ -120,6 +129,7 @@ public sealed interface Notice {
       case 5 -> new Parted(in.count(), in.varint(), in.int8() != 0);
       case 6 -> new CanPersist();
       case 7 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), LossCause.read(in));
+      case 16 -> new OwnNames(in.list(ByteReader::int64));
       default -> throw new WireException("unknown notice");
     };
   }

@@ -57,6 +57,21 @@ public record Shape(
     return type + "!";
   }
 
+  /** The same, where the name may mean the application's class, as rules read this other field. */
+  public static String unrecordedUnlessOwn(String type, String absentField) {
+    return unrecorded(inDoubt(type)) + absentField;
+  }
+
+  /** The field that {@link #unrecordedUnlessOwn} was given for this name; null if it was not. */
+  public @Nullable String absentFieldOf(String type) {
+    String start = unrecordedUnlessOwn(type, "");
+    return types.stream()
+        .filter(it -> it.startsWith(start))
+        .map(it -> it.substring(start.length()))
+        .findFirst()
+        .orElse(null);
+  }
+
   public static Shape builtIn(String name) {
     return new Shape("(" + name + ")", List.of(), List.of(), 0);
   }

@@ -93,7 +93,7 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED, PARTED -> {}
+      case UNREADABLE_VALUE, MATCHED, PARTED, UNRECORDED_UNLESS_OWN, OWN_NAME -> {}
     }
   }
 

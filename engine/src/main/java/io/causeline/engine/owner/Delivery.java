@@ -48,11 +48,11 @@ final class Delivery {
   /** Whether its outline has gone to the gaps and the counts. */
   boolean noted;
 
-  Delivery(String from, ByteReader in) {
+  Delivery(String from, ByteReader in, OwnNames names) {
     this.from = from;
     message = in.bytes();
     purpose = in.oneOf(Request.Purpose.values());
-    outline = Outline.read(in);
+    outline = names.resolve(Outline.read(in));
     legendBytes = in.blob();
     noFallWithin = in.signed();
     partitions = in.int64();

@@ -50,6 +50,7 @@ public final class KeyOwner {
   private final Post post;
   private final Plan plan = new Plan();
   private final RecordTypes types = new RecordTypes();
+  private final OwnNames ownNames = new OwnNames(types);
   private final Definitions<RecordType> typeReader = types.newReader();
   private final Roster roster = new Roster();
   private final Directory directory = new Directory();
@@ -293,7 +294,7 @@ public final class KeyOwner {
     while (in.remaining() > 0) {
       switch (Messages.next(in)) {
         case CELLS -> {
-          Delivery delivery = new Delivery(letter.from, in);
+          Delivery delivery = new Delivery(letter.from, in, ownNames);
           (delivery.purpose == Request.Purpose.CHECKING ? supply : lateSupply).add(delivery);
         }
         case EXTENT -> directory.add(Extent.read(in), letter.from);

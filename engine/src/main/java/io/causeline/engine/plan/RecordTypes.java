@@ -8,6 +8,7 @@ import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the types of record that one half of an engine has met. Any thread may use it. */
@@ -36,6 +37,10 @@ public final class RecordTypes {
       byParts.put(parts, type);
     }
     return type;
+  }
+
+  public synchronized boolean anyShape(Predicate<Shape> wanted) {
+    return byParts.keySet().stream().anyMatch(it -> it.shape != null && wanted.test(it.shape));
   }
 
   public RecordType get(int number) {

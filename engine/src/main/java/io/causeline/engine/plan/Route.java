@@ -129,7 +129,20 @@ public final class Route {
   private static boolean isUnrecorded(Pattern pattern, @Nullable Shape shape) {
     return pattern.type() != null
         && shape != null
-        && shape.types().contains(Shape.unrecorded(pattern.type()));
+        && (shape.types().contains(Shape.unrecorded(pattern.type()))
+            || shape.absentFieldOf(pattern.type()) != null);
+  }
+
+  /** If the application's own class would make it recorded: its name and a field. Else empty. */
+  public List<@Nullable Object> ownClassMeant() {
+    if (!unrecorded) {
+      return List.of();
+    }
+    String name = Objects.requireNonNull(pattern.type());
+    Shape shape = Objects.requireNonNull(type.shape);
+    return shape.types().contains(Shape.unrecorded(name))
+        ? List.of()
+        : Arrays.asList(name, shape.absentFieldOf(name));
   }
 
   private static boolean isInDoubt(Pattern pattern, @Nullable Shape shape) {

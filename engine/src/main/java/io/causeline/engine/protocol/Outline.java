@@ -28,6 +28,10 @@ public record Outline(
     return (int) address;
   }
 
+  public Outline withRemarks(List<Remark> others) {
+    return new Outline(extent, rulesVersion, clockError, retentionMicros, others, stepped, fates);
+  }
+
   public void write(ByteWriter out) {
     extent.write(out);
     out.varint(rulesVersion).varint(clockError).varint(retentionMicros).varint(remarks.size());

@@ -91,6 +91,13 @@ public record Remark(
     WRITES_SETTLED,
     /** The subject's slot names events that are never recorded, and some happened. */
     UNRECORDED,
+    /**
+     * The same, for so many events, unless the application has a class like the pattern's. The key
+     * has its name and a field. No partition sees this kind, or the next.
+     */
+    UNRECORDED_UNLESS_OWN,
+    /** The application has a class of its own whose simple name has the number as its code. */
+    OWN_NAME,
     /** Positions in journals were recorded in the form that the number stands for. */
     POSITION_SCHEME
   }

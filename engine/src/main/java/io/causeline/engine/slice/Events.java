@@ -76,7 +76,10 @@ final class Events {
       } else if (answer == Answer.UNKNOWN) {
         // A history's events are used by their time alone, so one in doubt is of no use.
         String problem = route.problem(values);
-        if (route.hasKey(bindings) && route.slot.needsOrder()) {
+        List<@Nullable Object> meant = route.ownClassMeant();
+        if (!meant.isEmpty()) {
+          remarks.unrecordedUnlessOwn(route.slot.name, problem, meant, records.clock(position));
+        } else if (route.hasKey(bindings) && route.slot.needsOrder()) {
           remarks.widen(
               Remark.Kind.UNREADABLE_VALUE, route.slot.name, problem, 0, records.clock(position));
           note(route.keyHash(bindings), route.slot.id | Use.UNSURE);

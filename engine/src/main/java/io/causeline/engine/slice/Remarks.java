@@ -73,6 +73,10 @@ final class Remarks {
         counts ? 1 : 0;
   }
 
+  void unrecordedUnlessOwn(String slot, String reason, List<@Nullable Object> meant, long clock) {
+    widen(new Subject(Remark.Kind.UNRECORDED_UNLESS_OWN, 0, slot, reason, 0, meant), clock).count++;
+  }
+
   private Span widen(Subject subject, long clock) {
     Span span = spans.computeIfAbsent(subject, unused -> new Span());
     span.from = Math.min(span.from, clock);
@@ -117,6 +121,8 @@ final class Remarks {
         }
       } else if (notice instanceof Notice.CanPersist) {
         add(Remark.of(Remark.Kind.CAN_PERSIST, node, 0, 0));
+      } else if (notice instanceof Notice.OwnNames names) {
+        names.codes().forEach(code -> widen(Remark.Kind.OWN_NAME, "", "", code, 0));
       } else if (notice instanceof Notice.Cluster cluster) {
         List<@Nullable Object> members = new ArrayList<>(cluster.members());
         add(new Remark(Remark.Kind.CLUSTER, node, 0, 0, "", "", cluster.home(), members));
@@ -159,7 +165,9 @@ final class Remarks {
     spans.forEach(
         (of, span) -> {
           boolean counted =
-              of.kind == Remark.Kind.UNREADABLE_KEY || of.kind == Remark.Kind.UNREADABLE_VALUE;
+              of.kind == Remark.Kind.UNREADABLE_KEY
+                  || of.kind == Remark.Kind.UNREADABLE_VALUE
+                  || of.kind == Remark.Kind.UNRECORDED_UNLESS_OWN;
           long number = counted ? span.count : of.number;
           all.add(
               new Remark(

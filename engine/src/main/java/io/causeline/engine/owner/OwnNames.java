@@ -1,0 +1,59 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Remark;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a pattern such as {@code Kill(shipment: s)} means, where the framework's {@code
+ * Kill} is never recorded and has no such field. No single node can: the application's own class
+ * may be in another service.
+ */
+final class OwnNames {
+  private final RecordTypes types;
+  private final LongSet said = new LongOpenHashSet();
+
+  OwnNames(RecordTypes types) {
+    this.types = types;
+  }
+
+  /** The outline, in which such an event is unrecorded unless the application has the name. */
+  Outline resolve(Outline outline) {
+    for (Remark remark : outline.remarks()) {
+      if (remark.kind() == Remark.Kind.OWN_NAME) {
+        said.add(remark.number());
+      }
+    }
+    List<Remark> resolved = new ArrayList<>(outline.remarks().size());
+    for (Remark remark : outline.remarks()) {
+      switch (remark.kind()) {
+        case OWN_NAME -> {}
+        case UNRECORDED_UNLESS_OWN -> {
+          if (!isOwn(remark.key().get(0), remark.key().get(1))) {
+            resolved.add(as(Remark.Kind.UNREADABLE_KEY, remark));
+            resolved.add(as(Remark.Kind.UNRECORDED, remark));
+          }
+        }
+        default -> resolved.add(remark);
+      }
+    }
+    return outline.withRemarks(resolved);
+  }
+
+  /** A library's class is among no node's own, so it is known only by its records. */
+  private boolean isOwn(@Nullable Object name, @Nullable Object field) {
+    return said.contains(Keys.code(name))
+        || types.anyShape(it -> it.types().contains(name) && it.fields().contains(field));
+  }
+
+  private static Remark as(Remark.Kind kind, Remark it) {
+    return new Remark(
+        kind, 0, it.from(), it.to(), it.subject(), it.reason(), it.number(), List.of());
+  }
+}
