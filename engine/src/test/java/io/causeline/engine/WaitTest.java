@@ -16,13 +16,14 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What threads, waits and long tasks order, and what they cause. */
 class WaitTest {
   record Book(long shipment) {}
 
-  private final Scene scene =
+  private Scene scene =
       new Scene(
           """
       show shipment
@@ -149,9 +150,59 @@ class WaitTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aChainKeepsAnOldWaitOfItsOwnFlowOnABusyThread() {
     assertOldWaitIsShownAfter(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 200})
+  void aChainKeepsAnOldWaitOfAThreadThatWasBusyEverSince(int seconds) {
+    Strand main = scene.east.thread("main").joins(scene.fromOutside(new Book(7)));
+    keepBusy(main, seconds).sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Book");
+  }
+
+  @Test
+  void aChainKeepsAnArchivedWaitOfAQuietThread() {
+    Strand main = scene.east.thread("main").joins(scene.fromOutside(new Book(7)));
+    scene.pass(ofMinutes(10));
+    main.joins(scene.fromOutside(new Book(8))).sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown("Book");
+  }
+
+  @Test
+  void aChainShowsNoWaitOfAnEarlierStrandOfItsThread() {
+    scene.east.thread("pool").joins(scene.fromOutside(new Book(7)));
+    keepBusy(scene.east.thread("pool"), 30).sends(new Release(7));
+
+    assertVerdicts("violated", "violated", "violated");
+    assertWaitsShown();
+  }
+
+  /** A rule with so short a window has no archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChainIsIncompleteOnlyIfItsOwnStrandsWaitsAreNoLongerKept(boolean sameStrand)
+      throws RuleException {
+    scene = new Scene("rule none { never any sends Release(shipment: s) }\nshow shipment");
+    Strand main = scene.east.thread("main").joins(scene.fromOutside(new Book(7)));
+    scene.pass(ofMinutes(5));
+    keepBusy(sameStrand ? main : scene.east.thread("main"), 20).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).map(Report::complete).containsExactly(!sameStrand);
+  }
+
+  private Strand keepBusy(Strand thread, int seconds) {
+    for (int other = 0; other < 5 * seconds; other++) {
+      thread.joins(scene.fromOutside(new Book(100 + other)));
+      scene.pass(ofMillis(200));
+    }
+    return thread;
   }
 
   private void assertOldWaitIsShownAfter(int otherWaits) {

@@ -25,7 +25,7 @@ public final class Flow {
     THIS
   }
 
-  private final Set<Object> values = new HashSet<>();
+  final Set<Object> values = new HashSet<>();
 
   /** The fields in which the rule expects those values. */
   private final Set<String> fields = new HashSet<>();

@@ -2,10 +2,13 @@ package io.causeline.engine.chain;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.OldWaits;
 import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +19,13 @@ import org.jspecify.annotations.Nullable;
  * but a thread does one piece of work after another. See journal/waits-in-chains.md.
  */
 final class Waits {
-  /** A thread's records are read only so far back, and only for {@link Timing#PROMISE}. */
+  /**
+   * A thread's records are read only so far back, and only for {@link Timing#PROMISE}. Its older
+   * waits are looked up by the report's values.
+   */
   private static final int RECORDS_MAX = 2 * Chain.EVENTS_MAX;
 
-  /** The latest few are read while the slices have them. Each may cost a round of questions. */
+  /** So many are read while the slices have them, and no more slices: each costs a round. */
   private static final int READ_THOUGH_OLD = 16;
 
   /** An answer often lacks its request's values, so the latest few are told by their causes too. */
@@ -55,6 +61,7 @@ final class Waits {
   private final long clock;
   private final Flow flow;
   private final List<Vertex> all = new ArrayList<>();
+  private List<Vertex> older = List.of();
 
   /** {@code clock} is that of the event which the chain is for. */
   Waits(Graph graph, long clock, Flow flow) {
@@ -83,16 +90,17 @@ final class Waits {
         leftOutAt = Math.max(leftOutAt, wait.clock);
       }
     }
+    older.stream().filter(wait -> flow.ownerOf(wait) == Flow.Owner.THIS).forEach(kept::add);
   }
 
   /** Returns the strand's first record, if it gets there. */
   private @Nullable Vertex gather(Vertex latest, boolean ofThread) {
     long recent = Math.min(clock, latest.clock) - Timing.PROMISE;
     Vertex at = latest;
+    int slices = 0;
     for (int left = RECORDS_MAX; at != null; left--) {
       if (!all.isEmpty() && arePolled(at, all.get(all.size() - 1))) {
-        leftOutAt = at.clock;
-        before = Stamp.NONE;
+        stopAt(at, at.previous);
         return null;
       } else if (at.kind() == RecordKind.JOIN) {
         all.add(at);
@@ -111,9 +119,9 @@ final class Waits {
           next != null
               ? next.clock < from
               : Stamp.isRecord(before) && !graph.isLost(before, recent);
-      if (left == 0 || (mayStop && isOld)) {
-        leftOutAt = at.clock;
-        before = mayStop ? Stamp.NONE : Stamp.UNKNOWN;
+      slices += next != null && Slices.of(next.clock) != Slices.of(at.clock) ? 1 : 0;
+      if (left == 0 || (mayStop && (isOld || slices > READ_THOUGH_OLD))) {
+        stopAt(at, before);
         return null;
       }
       at = next;
@@ -121,9 +129,22 @@ final class Waits {
     return null;
   }
 
+  /** Reads no further than {@code last}, of which {@code unread} is the latest cause. */
+  private void stopAt(Vertex last, long unread) {
+    leftOutAt = last.clock;
+    before = Stamp.UNKNOWN;
+    if (ThreadKeys.isOfThread(last.type)) {
+      OldWaits old = OldWaits.upTo(graph, last, unread, flow.values);
+      older = old.found;
+      before = old.whole ? Stamp.NONE : Stamp.UNKNOWN;
+    }
+  }
+
   /** A polling loop's earlier reads have no values to be kept for, and each slice costs a round. */
   private static boolean arePolled(Vertex earlier, Vertex later) {
-    return CrossingRecord.isUntracedRead(earlier.type) && CrossingRecord.isUntracedRead(later.type);
+    return ThreadKeys.isOfThread(earlier.type)
+        && CrossingRecord.isUntracedRead(earlier.type)
+        && CrossingRecord.isUntracedRead(later.type);
   }
 
   /**

@@ -11,6 +11,8 @@ import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -73,6 +75,7 @@ public final class Graph {
 
   private final Directory directory;
   private final Long2ObjectMap<Vertex> known = new Long2ObjectOpenHashMap<>();
+  private final Long2LongMap firstInSlice = new Long2LongOpenHashMap(0);
   private final LongSet lost = new LongOpenHashSet(0);
   private final LongSet asked = new LongOpenHashSet();
   private Map<Object, Object> underWay = new HashMap<>();
@@ -154,8 +157,9 @@ public final class Graph {
     Question question = lookup.question;
     Reply reply = lookup.reply;
     reply.records.forEach(record -> known.putIfAbsent(record.id, record));
+    firstInSlice.putAll(reply.firstInSlice);
     if (question != null && lookup.ofArchives) {
-      boolean whole = archivesGaveAll(question, reply);
+      boolean whole = archivesGaveAll(question, reply, lookup.nodes);
       if (!whole && !lookup.ofSpares && !unanswered) {
         lookup.ofSpares = true;
         return false;
@@ -184,10 +188,10 @@ public final class Graph {
             .reply
             .lacking
             .intStream()
-            .anyMatch(node -> coverage.counts(node, question.from()));
+            .anyMatch(node -> lookup.nodes.test(node) && coverage.counts(node, question.from()));
   }
 
-  private boolean archivesGaveAll(Question question, Reply reply) {
+  private boolean archivesGaveAll(Question question, Reply reply, IntPredicate nodes) {
     if (question.kind() == Question.Kind.PAST) {
       return LongStream.of(question.subjects()).allMatch(known::containsKey);
     }
@@ -195,7 +199,9 @@ public final class Graph {
     // While the roster has the very first node, it shows when time began.
     first = roster.get(1) == null ? first : Math.max(first, firstSlice());
     return reply.holdings.cover(
-        first, question.slices()[1], node -> coverage.counts(node, question.from()));
+        first,
+        question.slices()[1],
+        node -> nodes.test(node) && coverage.counts(node, question.from()));
   }
 
   /** Call it before the replies are used. If it returns false, it has further questions. */
@@ -262,6 +268,11 @@ public final class Graph {
 
   @Nullable Vertex peek(long id) {
     return known.get(id);
+  }
+
+  /** What {@link Walk#TO_FIRST_IN_SLICE} gave for a record, or {@link Stamp#NONE}. */
+  long firstInSliceOf(long id) {
+    return firstInSlice.getOrDefault(id, Stamp.NONE);
   }
 
   /** A record that must be from the given time or later. Null if it is lost or earlier. */
@@ -407,10 +418,25 @@ public final class Graph {
 
   /** Asks the slices in {@code first..last} that hold records of the question's time. */
   Lookup ask(Question question, long first, long last) {
-    if (isOld(question.from())) {
-      return ask(question.about(new long[] {first, Math.min(last, moment.lastSlice())}), true);
-    }
-    Directory.Cover cover = cover(first, Math.min(last, moment.lastSlice()), question.from());
+    return ask(question, first, last, any -> true);
+  }
+
+  /** The same, where only some nodes' records can answer it. */
+  Lookup ask(Question question, long first, long last, IntPredicate nodes) {
+    long taken = Math.min(last, moment.lastSlice());
+    Lookup lookup =
+        isOld(question.from())
+            ? ask(question.about(new long[] {first, taken}), true)
+            : askRecent(question, first, taken, nodes);
+    lookup.nodes = nodes;
+    return lookup;
+  }
+
+  private Lookup askRecent(Question question, long first, long last, IntPredicate nodes) {
+    long from = Slices.firstMicro(Math.max(first, firstSlice()));
+    Directory.Cover cover =
+        cover(
+            first, last, question.from(), node -> nodes.test(node) && coverage.counts(node, from));
     // Asking about what was put aside would make an overloaded cluster link it after all.
     boolean skipped = cover.slices().removeIf((long slice) -> wasSkipped(slice));
     Lookup lookup = ask(question.about(cover.slices().toLongArray()));
@@ -438,7 +464,7 @@ public final class Graph {
   long firstReaching(long clock) {
     long slice = firstKnownToReach(clock);
     if (hidesEarlier(slice)) {
-      cover(slice, slice, Long.MAX_VALUE);
+      cover(slice, slice, Long.MAX_VALUE, any -> true);
     }
     return slice;
   }
@@ -460,11 +486,6 @@ public final class Graph {
   private boolean wasSkipped(long slice) {
     long middle = Slices.firstMicro(slice) + Slices.MICROS / 2;
     return coverage.wasSkipped(middle, middle);
-  }
-
-  private Directory.Cover cover(long first, long last, long clock) {
-    long from = Slices.firstMicro(Math.max(first, firstSlice()));
-    return cover(first, last, clock, node -> coverage.counts(node, from));
   }
 
   private Directory.Cover cover(long first, long last, long clock, IntPredicate counts) {

@@ -3,6 +3,7 @@ package io.causeline.engine.order;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One question, which may go to several monitors, and what they have answered. */
@@ -25,6 +26,9 @@ public final class Lookup {
 
   /** It decides whose missing pieces matter. */
   final Coverage askedFrom;
+
+  /** The nodes whose records it asks for. */
+  IntPredicate nodes = any -> true;
 
   boolean done;
 

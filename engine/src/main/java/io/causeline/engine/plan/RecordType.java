@@ -179,6 +179,10 @@ public final class RecordType {
     return kind == RecordKind.JOIN || kind == RecordKind.WAIT;
   }
 
+  public boolean beginsStrand() {
+    return kind == RecordKind.STRAND || kind == RecordKind.OVERRUN;
+  }
+
   /** False for a record that later sends name only because it was the latest. */
   public boolean causesWhatFollows() {
     return kind != RecordKind.SEND && kind != RecordKind.ROOT && kind != RecordKind.WAIT;

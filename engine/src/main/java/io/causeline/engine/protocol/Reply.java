@@ -4,6 +4,8 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,8 +28,13 @@ public final class Reply {
   /** An archive knows that no slice before this one has a record of the question's time. */
   public long reachedFrom;
 
+  /** What {@link Walk#TO_FIRST_IN_SLICE} led to, by where it began. */
+  public final Long2LongMap firstInSlice = new Long2LongOpenHashMap(0);
+
   public void write(ByteWriter out, VertexWriter vertices) {
     Messages.writeNodes(out, lacking);
+    out.varint(firstInSlice.size());
+    firstInSlice.forEach((record, first) -> out.int64(record).varint(record - first));
     holdings.write(out.varint(reachedFrom));
     out.int8(partial ? 1 : 0).varint(cutAt == Long.MAX_VALUE ? 0 : cutAt).varint(records.size());
     records.forEach(record -> vertices.write(out, record));
@@ -36,6 +43,10 @@ public final class Reply {
   /** Adds one owner's part. */
   public void read(ByteReader in, VertexReader vertices) {
     lacking.addAll(Messages.nodes(in));
+    for (int left = in.count(); left > 0; left--) {
+      long record = in.int64();
+      firstInSlice.put(record, record - in.varint());
+    }
     reachedFrom = Math.max(reachedFrom, in.varint());
     holdings.read(in);
     partial |= in.int8() != 0;

@@ -14,7 +14,9 @@ public enum Walk {
   /** The same, where the records only illustrate a report. */
   OWN_FOR_SHOW,
   /** From an undecided record to its outcome, which no other walk reaches. */
-  OUTCOME;
+  OUTCOME,
+  /** From a strand's record straight to that strand's first record in the same slice. */
+  TO_FIRST_IN_SLICE;
 
   /** Whether the link from a record's cause is followed. */
   public boolean followsCause(int causeIndex) {

@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.ByteReader;
@@ -13,6 +14,7 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
@@ -76,6 +78,10 @@ final class Answerer {
     void past() {
       LongStream.of(question.subjects()).forEach(this::offerId);
       Walk walk = question.walk();
+      if (walk == Walk.TO_FIRST_IN_SLICE) {
+        List.copyOf(open).forEach(this::offerFirstOfStrand);
+        return;
+      }
       while (!open.isEmpty()
           && seen.size() < question.limit()
           && open.element().clock >= question.from()) {
@@ -86,6 +92,21 @@ final class Answerer {
         if (walk.followsPrevious(record.causeIndex, record.onStrand, record.type)) {
           offerId(record.previous);
         }
+      }
+    }
+
+    private void offerFirstOfStrand(Vertex record) {
+      int position = slice.table.position(record.id);
+      for (Records records = at(position); records != null; records = at(position)) {
+        long previous = records.previous(position);
+        boolean goesOn = Stamp.isRecord(previous) && !records.type(position).beginsStrand();
+        int earlier = goesOn ? slice.table.position(previous) : PieceTable.ELSEWHERE;
+        if (earlier == PieceTable.ELSEWHERE) {
+          offer(records, position);
+          reply.firstInSlice.put(record.id, records.id(position));
+          return;
+        }
+        position = earlier;
       }
     }
 
@@ -145,11 +166,15 @@ final class Answerer {
         for (int at = 0; at < found.size(); at++) {
           int position = found.getInt(at);
           Records records = at(position);
-          if (records != null && records.vertex(position, in, values).keys().contains(key)) {
+          if (records != null && hasKey(records.vertex(position, in, values), key)) {
             offer(records, position);
           }
         }
       }
+    }
+
+    private static boolean hasKey(Vertex record, long key) {
+      return record.keys().contains(key) || ThreadKeys.has(record, key);
     }
 
     void steps(RecordFinder index) {

@@ -4,6 +4,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import java.util.stream.Stream;
@@ -24,6 +25,8 @@ final class Handling {
   final boolean isOfName;
   final boolean outlivesIncarnations;
   final boolean isOfCrossing;
+  final boolean isOfThread;
+  final boolean isWaitWithValues;
 
   /** Whether these are the starts of actors that later records may show to be entities. */
   final boolean hidesStart;
@@ -48,6 +51,8 @@ final class Handling {
     boundsIncarnation = type.boundsIncarnation();
     outlivesIncarnations = type.role.outlivesIncarnations();
     isOfCrossing = CrossingRecord.isIndexed(type);
+    isOfThread = ThreadKeys.isOfThread(type);
+    isWaitWithValues = ThreadKeys.isWaitWithValues(type);
     hidesStart =
         type.kind == RecordKind.START
             && type.role.home() != 0

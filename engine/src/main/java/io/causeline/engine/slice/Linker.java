@@ -14,6 +14,7 @@ import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.NameRecord;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -210,6 +211,12 @@ final class Linker {
       if (Stamp.isRecord(previous) && previous < firstId) {
         index(previous, position);
         farKeys.add(previous);
+        if (handling.isOfThread) {
+          indexFar(ThreadKeys.ofThread(records.vertex(position, in, values)), position);
+        }
+      }
+      if (handling.isWaitWithValues) {
+        indexWait(records, position);
       }
       // An unknown previous record lies in a declared loss, which may be hours earlier.
       if (cause == Stamp.UNKNOWN) {
@@ -338,6 +345,11 @@ final class Linker {
     for (int at = first; at < farKeys.size(); at++) {
       index(farKeys.getLong(at), position);
     }
+  }
+
+  private void indexWait(Records records, int position) {
+    ThreadKeys.ofValues(records.vertex(position, in, values))
+        .forEach((long key) -> indexFar(key, position));
   }
 
   private void indexName(Records records, int position, RecordType type) {
