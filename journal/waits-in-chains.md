@@ -23,21 +23,34 @@ Causes are unchanged, so no verdict is. Of the waits before one event, `Waits` k
 
 The event gets `waitsLeftOut`, and the chain stays complete. The field is left out when false, so stored reports read as before, and the ledger's format is unchanged.
 
+## Old waits (old-wait-busy)
+
+At first a thread's records were read for 10 s and no further, so an older wait of the report's own flow was left out of a chain that said it was complete.
+
+| Option | Finding |
+|---|---|
+| Read on | Each slice costs a round of questions: 1,200 for 2 minutes. Not built |
+| Call every such chain incomplete | The truth is there to be had. Not built |
+| List waits by node, thread's name and value | One round, and most often no record. But a pool's thread begins afresh at each task, and no record names its strand, so this alone would guess a link |
+| **That, and follow the strand back only if it finds a wait, or cannot tell** | Slices also list where a thread goes on from an earlier piece. One round finds those places for 50 s, and a second asks all their slices for the strand's first record. `OldWaits` joins the answers |
+
 ## Wrong guesses
 
 - Keeping "the latest wait" of each event keeps all 600. The request of ask 600 has answer 599 as its latest wait, and so on. So a thread's latest wait has no place of its own behind another wait of that thread.
 - The first plan trimmed only threads' own strands. But a thread that the application starts is a task for its first second, which is time enough for 600 asks. So every strand is trimmed, and a callback's results are told by their clocks: they were there when it began.
+- With the lists in place, a thread that was busy for 30 s still gave an incomplete chain. Reading its last 10 s had used up the chain's 48 rounds. Now 16 slices are read at most.
 - A report that grew chose its waits by its new matches alone. The trigger then lost a wait that an earlier match had earned, and 1 random case lacked a fork.
 
 ## Limits
 
-- A thread's records are read for 10 s before its latest wait, and 2,000 at most. The latest 16 are read for as long as the slices are kept, which serves a thread that waits long for one answer (old-wait-quiet).
-  A wait of this flow from before that is left out, under the mark, though the contract keeps it (old-wait-busy). Each slice on the way costs a round of questions, so a full cure needs an index of waits by value. No bound but 16 was tried.
+- A chain is incomplete if its thread's strand has waits that are lost or no longer kept, since any of them may carry its values. With no rule that needs the archive, that is after 2 minutes.
+- A strand is followed for 12 stretches, which is 10 minutes of a thread that is busy in every slice. If a wait with the report's value lies further back, the chain is incomplete.
+- Slices that 0.5.0 archived list no waits by value, so a wait from before the upgrade is not found there.
 - A latest wait that has expired still makes the chain incomplete, since nothing tells whose it was.
 - Waits within one step of an actor are all kept.
 - The time that a chain takes was not measured. The waits are still fetched, though their causes mostly are not.
 
 ## Tests
 
-`lab/finds/run K24`, and four cases of `WaitTest`. The verifier's `OwedCauses` excuses a wait only before a marked event, or in what a report gained later.
+`lab/finds/run K24`, and the cases of `WaitTest` that begin with `aChain`. The verifier's `OwedCauses` excuses a wait only before a marked event, or in what a report gained later.
 It demands the latest wait, a callback's results, and a recent wait that has the report's value in a field that is shown.
