@@ -6,7 +6,6 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.rules.Clause;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
@@ -38,7 +37,6 @@ final class CellWriter {
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
-  private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
@@ -110,7 +108,7 @@ final class CellWriter {
     }
     values.clear();
     if ((needs & NEEDS_VALUES) != 0) {
-      records.copyValues(position, in, values);
+      records.copyValues(position, values);
     }
     int valueWords = Cell.wordsFor(values.size());
     long flags =

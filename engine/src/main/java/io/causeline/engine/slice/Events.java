@@ -6,9 +6,7 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
-import io.causeline.wire.Values;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +18,6 @@ final class Events {
   private static final int MARK_MASK = (1 << 11) - 1;
 
   private final CellWriter cells;
-  private final ByteReader in = new ByteReader(new byte[0]);
   private final long[] codes = new long[Long.SIZE];
 
   /** For each route that the record has matched. */
@@ -105,28 +102,19 @@ final class Events {
   /** Returns false if one of the values at these places is unreadable. */
   private boolean readCodes(Records records, int position, long places) {
     boolean readable = true;
-    if ((places & 1) != 0) {
-      codes[0] = Values.readCode(records.seekActorId(position, in));
-      readable = codes[0] != Keys.UNREADABLE;
-    }
-    records.seekFields(position, in);
-    for (int place = 1; place < Long.SIZE && places >>> place != 0; place++) {
-      if ((places >>> place & 1) == 0) {
-        Values.skip(in);
-      } else {
-        codes[place] = Values.readCode(in);
-        readable &= codes[place] != Keys.UNREADABLE;
-      }
+    for (long left = places; left != 0; left &= left - 1) {
+      int place = Long.numberOfTrailingZeros(left);
+      codes[place] = place == 0 ? records.idCode(position) : records.fieldCode(position, place - 1);
+      readable &= codes[place] != Keys.UNREADABLE;
     }
     return readable;
   }
 
   private @Nullable Object[] readValues(Records records, int position, RecordType type) {
     @Nullable Object[] values = new Object[1 + type.fields().size()];
-    values[0] = Values.read(records.seekActorId(position, in));
-    records.seekFields(position, in);
+    values[0] = records.actorId(position);
     for (int field = 1; field < values.length; field++) {
-      values[field] = Values.read(in);
+      values[field] = records.field(position, field - 1);
     }
     return values;
   }

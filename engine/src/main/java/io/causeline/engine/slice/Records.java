@@ -42,6 +42,7 @@ final class Records {
   /** By piece; null for those that are not decoded here. */
   byte[] @Nullable [] bytes = new byte[0][];
 
+  private final ByteReader in = new ByteReader(new byte[0]);
   private int first;
   private long[] words = new long[0];
 
@@ -201,6 +202,31 @@ final class Records {
     return table.id(piece(position), position);
   }
 
+  /** The {@link io.causeline.wire.Keys#code} of the actor's id. */
+  long idCode(int position) {
+    return Values.readCode(seekActorId(position, in));
+  }
+
+  long fieldCode(int position, int field) {
+    return Values.readCode(seekField(position, field));
+  }
+
+  @Nullable Object actorId(int position) {
+    return Values.read(seekActorId(position, in));
+  }
+
+  @Nullable Object field(int position, int field) {
+    return Values.read(seekField(position, field));
+  }
+
+  private ByteReader seekField(int position, int field) {
+    seekFields(position, in);
+    for (int left = field; left > 0; left--) {
+      Values.skip(in);
+    }
+    return in;
+  }
+
   ByteReader seekActorId(int position, ByteReader in) {
     return in.reset(bytesOf(position), (int) actors[2 * actorNumber(position) + 1] & OFFSET_MASK);
   }
@@ -219,13 +245,13 @@ final class Records {
     record.causeIndex = causeIndex(position);
     record.previous = previous(position);
     values.clear();
-    copyValues(position, in, values);
+    copyValues(position, values);
     record.setValues(values.toArray());
     return record;
   }
 
   /** Appends the actor's id and the fields. */
-  void copyValues(int position, ByteReader in, ByteWriter out) {
+  void copyValues(int position, ByteWriter out) {
     copy(seekActorId(position, in), 1, out);
     copy(seekFields(position, in), type(position).fields().size(), out);
   }
