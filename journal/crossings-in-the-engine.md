@@ -107,10 +107,24 @@ At 857d50db, 8,000 seeds from 130,009,000,000 gave 23 failures, and 8,000 from 4
 
 | Cases | Fault | Find |
 |---|---|---|
-| 1 | A false report of `must be followed by dead letter`. Shrunk, it keeps `CROSSINGS`, `EARLY_READS`, `UNRELATED_DEATH` and `PERIODIC_TASKS`. The trigger (n1.178) leads to a journal write (n1.190), which the lost node n2 reads before its match (n2.78). That loss should count, and does not. The faulty code is not yet found | crossing-false |
+| 1 | A false report of `must be followed by dead letter`. Shrunk, it keeps `CROSSINGS`, `EARLY_READS`, `UNRELATED_DEATH` and `PERIODIC_TASKS`. The trigger (n1.178) leads to a journal write (n1.190), which the lost node n2 reads before its match (n2.78). That loss did not count: see [below](#a-lost-reader-of-a-journal) | crossing-false |
 | 1 | "The order of two events could not be found", with `OLD_EVENTS` | crossing-old-order |
 | 21 | An unrelated node's death leaves a trigger unchecked | unrelated-causes, probably |
 
 `services-1b` reported 26 of its 40 races in one run, where it demands 30. Earlier runs of it and of `services-1e` gave 34 to 38.
 In two of those, the ground truth showed that the stream and a shared dock truly ordered the rest. The run with 26 was not checked that way.
 Both are listed as open with their limit unchanged. A sound test would demand exactly the races that the ground truth leaves unordered.
+
+## A lost reader of a journal
+
+The false report came from a narrowing that was meant: a lost node was taken to query no journal unless it had said that it has the persistence library.
+The property test's nodes never say so, and a real JVM says it only as it makes an actor system, which it may do while it is lost.
+
+| Option | Outcome |
+|---|---|
+| Let the test's nodes say it | Not built. It hides the real case |
+| Trust the node's word until any query is seen | Not built. The lost node may be the only reader |
+| **Any lost node may read any write, as the contract says** | Chosen. `IncarnationsTest` had a case that demanded a report there, and its write now lies outside the trigger's future |
+
+Going through every verdict by absence showed two more, and `CrossingsTest` failed for each before its fix. An open `must not` window ignored journals, so its gap came only when it closed.
+And `unless` ignored a lost node that a call reaches and returns from, which gave a false report.

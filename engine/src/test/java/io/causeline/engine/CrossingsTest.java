@@ -323,6 +323,79 @@ class CrossingsTest {
     assertThat(verdicts()).isEqualTo(verdicts);
   }
 
+  /** The lost node has not said that it can persist. */
+  @ParameterizedTest
+  @CsvSource({"journal, VV??V", "topic, VV??V", "call, VV??V", "nothing, VVVVV"})
+  void aLostNodeMayHaveReadAWriteOfAnyKind(String written, String verdicts) throws RuleException {
+    begin("sends");
+    Entity dock = scene.west.start("Dock", 1);
+    loseAnUnrelatedNode();
+    acks(
+        switch (written) {
+          case "journal" -> stores(2);
+          case "topic" -> publishes("paid");
+          case "call" -> leaves(HTTP_REQUEST, 0);
+          default -> reads(record("booked", 3, PROOF));
+        });
+    scene.east.thread("other flow").writes(5, PROOF);
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(20));
+    assertThat(verdicts()).isEqualTo(verdicts);
+  }
+
+  @Test
+  void aForbiddenEventMayBeOnALostNodeThatReadAJournal() throws RuleException {
+    scene =
+        new Scene(
+            """
+            rule once {
+              when Payment(s) sends Ack(shipment: s)
+              must not cause Dock sends Release(shipment: s) within 1h
+            }""");
+    loseAnUnrelatedNode();
+    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    scene.pass(ofSeconds(10));
+    assertThat(scene.gaps()).allMatch(gap -> List.of("job").equals(gap.nodes()));
+
+    scene.east.thread("store").takes(ack).writes(2, PROOF);
+    scene.pass(ofSeconds(10));
+    assertThat(scene.gaps()).anyMatch(gap -> !List.of("job").equals(gap.nodes()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, 0", "true, false, 1", "false, true, 1"})
+  void anInterruptionMayBeOnALostNodeBetweenAWriteAndARead(
+      boolean writes, boolean reads, int reports) throws RuleException {
+    scene =
+        new Scene(
+            """
+            rule once {
+              when any sends Release(shipment: s)
+              must not be preceded by any sends Release(shipment: s)
+                unless any sends Ack(shipment: s) between within 5s
+            }""");
+    loseAnUnrelatedNode();
+    Strand clerk = scene.west.thread("clerk");
+    clerk.sends(new Release(7));
+    if (writes) {
+      clerk.records(leaves(HTTP_REQUEST, 0));
+    }
+    if (reads) {
+      clerk.records(enters(HTTP_RESPONSE, 0));
+    }
+    clerk.sends(new Release(7));
+    scene.pass(ofSeconds(15));
+    assertThat(scene.reports()).hasSize(reports);
+    assertThat(scene.counts("once").unchecked()).isGreaterThanOrEqualTo(1 - reports);
+  }
+
+  private void loseAnUnrelatedNode() {
+    var job = scene.join("job");
+    scene.pass(ofSeconds(6));
+    job.fallsSilent();
+    scene.pass(ofSeconds(6));
+  }
+
   /** Installs one rule for each of the {@link #RELATIONS}. */
   private void begin(String verb) throws RuleException {
     String ack = "Payment(s) " + verb + " Ack(shipment: s)";

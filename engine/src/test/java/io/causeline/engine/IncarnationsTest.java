@@ -275,7 +275,8 @@ class IncarnationsTest {
     Entity order = scene.east.start("Order", 7, SHOP).wakes();
     order.sends(new Release(7));
     if (journalIsUsed) {
-      order.writes(71, 5);
+      // A write in the trigger's own future would be a crossing, which any lost node may read.
+      scene.east.start("Order", 8, SHOP).wakes().writes(71, 5);
     }
 
     assertThat(verdict()).isEqualTo(expected);

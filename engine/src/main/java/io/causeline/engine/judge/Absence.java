@@ -2,7 +2,6 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
@@ -16,6 +15,7 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -89,7 +89,7 @@ final class Absence {
     boolean mayBeRead =
         check.relation.forward()
             && closesAt - clock > Timing.NODE_SILENT
-            && key.coverage.anyNodeLostEvents(from, key.moment.frontier(), false)
+            && key.coverage.anyNodeLostEvents(from, key.moment.frontier())
             && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
     return mayBeRead ? Doubt.LOSS : null;
   }
@@ -100,7 +100,7 @@ final class Absence {
    */
   @Nullable Doubt beyondCrossing(Trial trial, long from, long to) {
     Check check = trial.check;
-    if (key.coverage.anyNodeLostEvents(from, to, false) && mayReachLostNode(trial, from, to)) {
+    if (key.coverage.anyNodeLostEvents(from, to) && mayReachLostNode(trial, from, to)) {
       return Doubt.LOSS;
     } else if (check.relation.backward()) {
       return key.unconfirmed(check, check.target, from, trial.cell);
@@ -111,28 +111,49 @@ final class Absence {
 
   private boolean mayReachLostNode(Trial trial, long from, long to) {
     Relation relation = trial.check.relation;
-    CrossingUse use = key.coverage.crossings();
-    if (relation.backward()) {
-      return use.wasAnyRead(from, to + trial.skew)
-          && !shown(
-              trial,
-              Trial.NoteKind.NO_WAY_TO_LOST_NODE,
-              () -> LostNodes.wroteNothingBefore(key.graph(), trial.record, relation, from, to));
+    long subject = trial.valuesCode();
+    return relation.backward()
+        ? mayFollowLostNode(trial, subject, trial.cell, relation, from, to)
+        : mayLeadToLostNode(trial, subject, trial.cell, relation, from, to);
+  }
+
+  /** Why an event of a lost node may lie between two of the key's, by crossings; or null. */
+  @Nullable Doubt betweenCrossings(Trial trial, int earlier, int later, long from, long to) {
+    if (!key.coverage.anyNodeLostEvents(from, to)) {
+      return null;
     }
-    boolean journals = key.coverage.anyNodeLostEvents(from, to, true);
-    return (journals && key.type(trial.cell).event() == EventKind.PERSIST)
-        || ((journals || use.wasAnyWritten(from - trial.skew, to))
+    long pair = Keys.combine(Keys.code(row.id(earlier)), row.id(later));
+    return mayFollowLostNode(trial, pair, later, Relation.PRECEDED_BY, from, to)
+            && mayLeadToLostNode(trial, pair + 1, earlier, Relation.FOLLOWED_BY, from, to)
+        ? Doubt.LOSS
+        : null;
+  }
+
+  private boolean mayFollowLostNode(
+      Trial trial, long subject, int cell, Relation relation, long from, long to) {
+    return key.coverage.crossings().wasAnyRead(from, to + trial.skew)
+        && !shown(
+            trial,
+            trial.code(Trial.NoteKind.NO_WAY_TO_LOST_NODE, subject),
+            () -> LostNodes.wroteNothingBefore(key.graph(), row.id(cell), relation, from, to));
+  }
+
+  private boolean mayLeadToLostNode(
+      Trial trial, long subject, int cell, Relation relation, long from, long to) {
+    return key.type(cell).event() == EventKind.PERSIST
+        || (key.coverage.crossings().wasAnyWritten(from - trial.skew, to + trial.skew)
             && !shown(
                 trial,
-                Trial.NoteKind.NO_WAY_TO_LOST_NODE,
-                () ->
-                    LostNodes.readNothingAfter(
-                        key.graph(), trial.record, relation, from, to, journals)));
+                trial.code(Trial.NoteKind.NO_WAY_TO_LOST_NODE, subject),
+                () -> LostNodes.readNothingAfter(key.graph(), row.id(cell), relation, from, to)));
+  }
+
+  private boolean shown(Trial trial, Trial.NoteKind kind, BooleanSupplier proof) {
+    return shown(trial, trial.code(kind, trial.valuesCode()), proof);
   }
 
   /** Each proof takes questions, so they are rationed, and none is tried in overload. */
-  private boolean shown(Trial trial, Trial.NoteKind kind, BooleanSupplier proof) {
-    long code = trial.code(kind, trial.valuesCode());
+  private boolean shown(Trial trial, long code, BooleanSupplier proof) {
     return orders.noted(
             trial,
             code,

@@ -26,6 +26,7 @@ final class RelationCounter {
   private final StepWindow stepWindow;
   private final Trials trials;
   private final OutcomeWait outcomes;
+  private final Absence absence;
   private final IntArrayList candidates = new IntArrayList();
   private final Set<@Nullable Object> sureValues = new HashSet<>();
   private final Set<@Nullable Object> possibleValues = new HashSet<>();
@@ -46,7 +47,13 @@ final class RelationCounter {
   long work;
 
   RelationCounter(
-      Key key, Orders orders, StepWindow stepWindow, Trials trials, OutcomeWait outcomes) {
+      Key key,
+      Orders orders,
+      StepWindow stepWindow,
+      Trials trials,
+      OutcomeWait outcomes,
+      Absence absence) {
+    this.absence = absence;
     this.outcomes = outcomes;
     this.trials = trials;
     this.key = key;
@@ -369,10 +376,13 @@ final class RelationCounter {
     }
     int later = trial.check.relation.backward() ? trial.cell : cell;
     unknown = Doubt.first(unknown, key.unconfirmed(trial.check, unless, from, later));
-    return unknown != null
-        ? unsure(Answer.UNKNOWN, unknown)
-        : unlessUnseen(
-            key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew));
+    if (unknown != null) {
+      return unsure(Answer.UNKNOWN, unknown);
+    }
+    Doubt unseen = key.unseen(trial.check, trial.cell, unless, from + trial.skew, to - trial.skew);
+    int earlier = later == cell ? trial.cell : cell;
+    return unlessUnseen(
+        unseen != null ? unseen : absence.betweenCrossings(trial, earlier, later, from, to));
   }
 
   /** The order against the trigger is asked first, since that answer serves every event. */

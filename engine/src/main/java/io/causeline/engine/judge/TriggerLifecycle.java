@@ -63,8 +63,9 @@ final class TriggerLifecycle {
     Orders orders = new Orders(key);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
-    counter = new RelationCounter(key, orders, stepWindow, trials, outcomes);
-    judge = new Judge(key, orders, counter, stepWindow, new Absence(key, orders, trials, limits));
+    Absence absence = new Absence(key, orders, trials, limits);
+    counter = new RelationCounter(key, orders, stepWindow, trials, outcomes, absence);
+    judge = new Judge(key, orders, counter, stepWindow, absence);
     evidence = new Evidence(key, orders, new Ways(key, orders));
   }
 

@@ -3,7 +3,6 @@ package io.causeline.engine.loss;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
-import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Outage;
@@ -68,8 +67,8 @@ public final class Coverage {
       case CAN_PERSIST -> known.ableToPersist.add(remark.node());
       case STATES_REACHED -> known.journals.addReached(remark);
       case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(remark));
-      case CHANNEL_WRITTEN -> noteWritten(remark);
-      case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED, POSITION_SCHEME ->
+      case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(remark);
+      case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
           known.crossings.add(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
       case UNKNOWN_CAUSE -> addLoss(Loss.of(Hidden.CAUSES, from, to));
@@ -117,7 +116,7 @@ public final class Coverage {
 
   /** A crossing joins nodes that are not tied, so this takes no view. */
   public boolean anyNodeLacksRecords(long from, long to) {
-    return anyNodeLostEvents(from, to, false)
+    return anyNodeLostEvents(from, to)
         || known.losses.hide(Hidden.STEPS, from, to)
         || known.losses.hide(Hidden.SLICES, from, to);
   }
@@ -127,17 +126,12 @@ public final class Coverage {
     return anyNodeLacksRecords(from, to) || lacksState(from, to) || idsHideHandOff(from, to);
   }
 
-  /** Whether any node may have lost an event; or, of {@code journals}, any that could query one. */
-  public boolean anyNodeLostEvents(long from, long to, boolean journals) {
-    if (known.losses.hide(Hidden.EVENTS, from, to)
-        && (!journals
-            || known.losses.hide(Hidden.EVENTS, from, to, known.ableToPersist::contains))) {
-      return true;
-    }
+  /** Whether any node may have lost an event, and so may have written or read any crossing. */
+  public boolean anyNodeLostEvents(long from, long to) {
     // A JVM may have run and ended unheard in an outage.
-    return !known.outages.isEmpty()
-        && (!journals || known.crossings.wasRead(Channels.JOURNAL, 0, Long.MAX_VALUE))
-        && known.outages.stream().anyMatch(it -> !it.endsPeer() && it.overlaps(from, to));
+    return known.losses.hide(Hidden.EVENTS, from, to)
+        || (!known.outages.isEmpty()
+            && known.outages.stream().anyMatch(it -> !it.endsPeer() && it.overlaps(from, to)));
   }
 
   /** Whether an open write's position or confirmation is worth waiting for. */

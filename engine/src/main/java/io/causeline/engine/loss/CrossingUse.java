@@ -136,9 +136,10 @@ public final class CrossingUse {
     return channel == Channels.JOURNAL || written.overlaps(channel, from, to);
   }
 
-  /** Leaves out the writes to journals. */
+  /** Any use of a journal's position counts as a write. */
   public boolean wasAnyWritten(long from, long to) {
-    return written.overlaps(from, to);
+    return written.overlaps(from, to)
+        || schemes.values().stream().anyMatch(times -> times.overlaps(from, to));
   }
 
   public boolean wasRead(int channel, long from, long to) {

@@ -2,7 +2,6 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.rules.Relation;
-import io.causeline.wire.Mark;
 
 /** Shows that no crossing joins an event to a lost node. Its methods throw while they wait. */
 public final class LostNodes {
@@ -16,17 +15,11 @@ public final class LostNodes {
         graph, event, relation, Math.max(0, from - skew), to + skew, any -> false);
   }
 
-  /** Whether an event's future has no write, with or without those to journals. */
+  /** Whether an event's future has no write to a journal, a topic or a call. */
   public static boolean readNothingAfter(
-      Graph graph, long event, Relation relation, long from, long to, boolean journals) {
+      Graph graph, long event, Relation relation, long from, long to) {
     long skew = graph.skewSince(from);
     return !Related.mayReach(
-        graph,
-        event,
-        relation,
-        from - skew,
-        to + skew,
-        record ->
-            journals ? CrossingRecord.isWrite(record.type) : record.type.mark() == Mark.WRITE);
+        graph, event, relation, from - skew, to + skew, it -> CrossingRecord.isWrite(it.type));
   }
 }
