@@ -3,6 +3,7 @@ package io.causeline.api;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.View;
 import io.causeline.report.OpenSince;
+import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.javalin.http.Context;
@@ -134,6 +135,22 @@ final class Metrics {
         Long.signum(rule.counts().triggers()),
         name);
     gauge("rule_unmatched_patterns", "Patterns never matched", rule.neverMatched().size(), name);
+    RuleCost cost = rule.costHere();
+    counter(
+        "monitor_rule_cpu_seconds",
+        "This monitor's processor time for judging a rule",
+        (double) cost.cpuMicros() / 1e6,
+        name);
+    gauge(
+        "monitor_rule_state_bytes",
+        "A rule's open matches and look-back events on this monitor",
+        (double) cost.stateBytes(),
+        name);
+    counter(
+        "monitor_rule_questions",
+        "Questions that this monitor has asked for a rule",
+        (double) cost.questions(),
+        name);
   }
 
   /** A rule's time window bounds this, so the ledger's figure stands still once it has one. */

@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
 import java.time.Instant;
 import java.util.List;
@@ -55,6 +56,8 @@ public record Status(
    * @param neverMatched the text of each of its patterns that no event has matched
    * @param deletedThrough the latest time of a deleted report or gap that may have been this rule's
    * @param hasTimeWindow whether each of its triggers is settled within a known time
+   * @param cost the sum over the monitors that are up, each since it started
+   * @param costHere the answering monitor's part of that
    */
   public record Rule(
       String name,
@@ -63,7 +66,14 @@ public record Status(
       RuleCounts counts,
       List<String> neverMatched,
       @Nullable Instant deletedThrough,
-      boolean hasTimeWindow) {}
+      boolean hasTimeWindow,
+      RuleCost cost,
+      RuleCost costHere) {
+    public Rule {
+      cost = cost == null ? RuleCost.NONE : cost;
+      costHere = costHere == null ? RuleCost.NONE : costHere;
+    }
+  }
 
   /**
    * A member of the cluster.

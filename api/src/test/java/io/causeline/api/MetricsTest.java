@@ -56,6 +56,15 @@ class MetricsTest {
   }
 
   @Test
+  void showsOnlyThisMonitorsPartOfARulesCost() throws IOException {
+    assertThat(scrape())
+        .contains(
+            "causeline_monitor_rule_cpu_seconds_total{rule=\"paid\"} 1.5",
+            "causeline_monitor_rule_state_bytes{rule=\"paid\"} 2000.0",
+            "causeline_monitor_rule_questions_total{rule=\"paid\"} 10.0");
+  }
+
+  @Test
   void aMonitorThatRunsAndTakesNoPartIsNotUp() throws IOException {
     assertThat(scrape()).contains("causeline_monitors_up 1.0");
     monitor.takesPart = 0;

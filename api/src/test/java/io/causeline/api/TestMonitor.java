@@ -9,6 +9,7 @@ import io.causeline.ledger.RuleSet;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import java.net.InetAddress;
@@ -75,7 +76,9 @@ final class TestMonitor implements Backend, AutoCloseable {
             new RuleCounts(10, 7, 2, 1, List.of(), List.of(), 1, 1),
             List.of(),
             null,
-            hasTimeWindow);
+            hasTimeWindow,
+            new RuleCost(7_000_000, 9_000, 50),
+            new RuleCost(1_500_000, 2_000, 10));
     var monitor =
         new Status.Monitor(
             self.name(),

@@ -131,11 +131,19 @@ final class StatusText {
       lines.add("\nNo rules are installed. 'causeline rules apply FILE' installs some.");
       return;
     }
-    Table table = new Table("rule", "triggers", "held", "violated", "unchecked");
+    Table table =
+        new Table("rule", "triggers", "held", "violated", "unchecked", "cpu", "state", "questions");
     for (Status.Rule rule : status.rules()) {
       RuleCounts counts = rule.counts();
       table.row(
-          rule.name(), counts.triggers(), counts.held(), counts.violated(), counts.unchecked());
+          rule.name(),
+          counts.triggers(),
+          counts.held(),
+          counts.violated(),
+          counts.unchecked(),
+          String.format(Locale.ROOT, "%.2f s", (double) rule.cost().cpuMicros() / 1e6),
+          bytes(rule.cost().stateBytes()),
+          rule.cost().questions());
     }
     lines.add("\nRules, version " + status.rulesVersion() + "\n" + table);
     for (Status.Rule rule : status.rules()) {
@@ -144,6 +152,12 @@ final class StatusText {
         rule.neverMatched().forEach(it -> say("  " + rule.name() + ": never matched: " + it));
       }
     }
+  }
+
+  private static String bytes(long count) {
+    return count < 10_000
+        ? count + " B"
+        : count < 10_000_000 ? count / 1_000 + " kB" : count / 1_000_000 + " MB";
   }
 
   private void say(String line) {

@@ -22,6 +22,12 @@ class StatusTest {
         .contains("s behind this machine's clock");
   }
 
+  @Test
+  void showsWhatARuleCosts() throws IOException {
+    assertThat(StatusText.of(status(ENDED, 0, 1, "exited")))
+        .containsPattern("cpu +state +questions\n.* 1.25 s +34 MB +56$");
+  }
+
   @ParameterizedTest
   @CsvSource(
       textBlock =
@@ -68,6 +74,7 @@ class StatusTest {
         {"monitor": "m", "now": "%1$s", "checkedThrough": "%5$s", "gaps": %2$d, "off": [],
          "monitors": [], "nodes": [{"name": "n", "state": "%4$s", "since": "%1$s"}],
          "rules": [{"name": "r", "neverMatched": [],
+                    "cost": {"cpuMicros": 1250000, "stateBytes": 34000000, "questions": 56},
                     "counts": {"triggers": %3$d, "held": 1, "matched": [], "errors": []}}]}
         """;
     return Json.MAPPER.readValue(json.formatted(now, gaps, triggers, node, checked), Status.class);

@@ -26,6 +26,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
 import io.causeline.report.ViolatedTrigger;
@@ -361,6 +362,15 @@ public final class Engine {
   /** The bytes that open matches and look-back events take up. */
   public long stateBytes() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.stateBytes()).sum();
+  }
+
+  /** As {@link KeyOwner#takeCosts}, of all monitors together. */
+  public Map<String, RuleCost> takeCosts() {
+    Map<String, RuleCost> all = new HashMap<>();
+    for (Monitor monitor : monitors) {
+      monitor.keys.takeCosts(time).forEach((rule, cost) -> all.merge(rule, cost, RuleCost::plus));
+    }
+    return all;
   }
 
   private Monitor ownerOf(int partition) {

@@ -101,7 +101,7 @@ public final class Exchange {
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
     figures.put("clockErrorMicros", clock.error());
-    return new Heartbeat.Details(agents, figures);
+    return new Heartbeat.Details(agents, figures, stages.keys.costs());
   }
 
   void tick() {

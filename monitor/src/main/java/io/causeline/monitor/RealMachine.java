@@ -131,6 +131,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.threads = config.threads();
     settings.sliceCellBytesMax = memory.sliceCellBytes();
     settings.stopwatch = this::monotonic;
+    settings.judgingMicros = workers::judgingMicros;
     settings.executor = forKeys ? judges : this::link;
     if (forKeys) {
       settings.stateMemory = state.emptied();

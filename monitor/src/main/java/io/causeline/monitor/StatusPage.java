@@ -17,6 +17,7 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
+import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.rules.Clause;
@@ -148,6 +149,11 @@ final class StatusPage {
             .map(pattern -> pattern.text())
             .distinct()
             .toList();
+    RuleCost costHere = stages.keys.costs().getOrDefault(name, RuleCost.NONE);
+    RuleCost cost =
+        peers.live().stream()
+            .map(peer -> peer.details().costs().getOrDefault(name, RuleCost.NONE))
+            .reduce(costHere, RuleCost::plus);
     long deleted = view.storage().deletions().through(name);
     return new Status.Rule(
         name,
@@ -164,7 +170,9 @@ final class StatusPage {
             counts.suspected()),
         neverMatched,
         deleted == 0 ? null : Times.instant(deleted),
-        compiled.stream().anyMatch(rule -> rule.reachMicros() != Clause.FOREVER));
+        compiled.stream().anyMatch(rule -> rule.reachMicros() != Clause.FOREVER),
+        cost,
+        costHere);
   }
 
   private Status.Monitor monitor(String name, View view, long now) {

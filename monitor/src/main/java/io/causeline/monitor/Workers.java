@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,7 +29,10 @@ final class Workers implements AutoCloseable {
   private static final Map<String, Integer> LOWERED =
       Map.of("keys", 3, "judging", 3, "slices", 3, "archive", 3, "checkpoints", 3, "linking", 2);
 
+  private static final Set<String> JUDGING = Set.of("keys", "judging");
+
   private final Counters counters;
+  private final ProcessorTime judging = new ProcessorTime();
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> loops = new ArrayList<>();
   private volatile boolean closed;
@@ -67,6 +71,11 @@ final class Workers implements AutoCloseable {
     return task ->
         (givingWay || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY ? lowered : usual)
             .execute(task);
+  }
+
+  /** The processor time that judging keys has taken so far. */
+  long judgingMicros() {
+    return judging.micros();
   }
 
   void giveWay(boolean giving) {
@@ -187,7 +196,7 @@ final class Workers implements AutoCloseable {
   private ThreadFactory factory(String name, int priority) {
     ThreadFactory named = new DefaultThreadFactory("causeline-" + name, true, priority);
     return task -> {
-      Thread thread = named.newThread(task);
+      Thread thread = named.newThread(JUDGING.contains(name) ? () -> judging.run(task) : task);
       thread.setUncaughtExceptionHandler((failed, failure) -> counters.bug(failure));
       return thread;
     };

@@ -15,6 +15,7 @@ import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Sender;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCost;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frame;
@@ -68,6 +69,40 @@ class MonitorTest extends WithMonitors {
         .extracting(bindings -> bindings.get("s"))
         .containsExactlyInAnyOrder(1001L, 1002L);
     assertThat(client.gaps()).isEmpty();
+  }
+
+  @Test
+  void addsUpWhatEachRuleCostsTheMonitors() throws IOException {
+    ApiClient client = start(3);
+    client.applyRules("test.rules", RULES + "rule unused { never any sends Refund }");
+    var config =
+        RecorderConfig.of("app", addresses.stream().map(MonitorAddress::toString).toList())
+            .withCredentials(credentials(Access.AGENT));
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = sender.open(config);
+      assertThat(recorder.awaitPlan(Duration.ofSeconds(30))).isTrue();
+      Context context = new Context();
+      ActorState dock = dock(recorder);
+      for (int id = 1; id <= 100; id++) {
+        recorder.root(context, "main", new Ack(id));
+        recorder.step(context, dock, new Ack(id), context.stampId(), context.stampBits());
+      }
+      recorder.send(context, new Release(1001));
+
+      eventually()
+          .untilAsserted(
+              () -> {
+                Status.Rule paid = client.status().rules().get(0);
+                assertThat(paid.cost().questions()).isPositive();
+                assertThat(paid.costHere().cpuMicros())
+                    .isPositive()
+                    .isLessThan(paid.cost().cpuMicros());
+                assertThat(paid.costHere().stateBytes())
+                    .isPositive()
+                    .isLessThan(paid.cost().stateBytes());
+              });
+    }
+    assertThat(client.status().rules().get(1).cost()).isEqualTo(RuleCost.NONE);
   }
 
   @Test

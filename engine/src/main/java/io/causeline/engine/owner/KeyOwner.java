@@ -24,6 +24,7 @@ import io.causeline.engine.protocol.VertexReader;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Findings;
+import io.causeline.report.RuleCost;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.Pages;
@@ -75,6 +76,7 @@ public final class KeyOwner {
   private final Skips skips = new Skips();
   private final Jobs jobs;
   private final Collector collector;
+  private final CostMeter costs;
   private boolean storeIsBehind;
   private boolean hasWork;
 
@@ -94,6 +96,7 @@ public final class KeyOwner {
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
     flood = new Flood(limits);
+    costs = new CostMeter(plan, limits, config.judgingMicros);
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits);
@@ -396,6 +399,11 @@ public final class KeyOwner {
   /** How many questions its keys have put to other owners. */
   public long questions() {
     return questions.written;
+  }
+
+  /** For each rule that is on: its time and questions since the last call, and its state now. */
+  public Map<String, RuleCost> takeCosts(long now) {
+    return costs.take(partitions.values(), jobs.eventSamples(), now);
   }
 
   /** How often it has put time aside. */

@@ -3,6 +3,7 @@ package io.causeline.monitor.check;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
+import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Counters;
@@ -10,6 +11,9 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
+import io.causeline.report.RuleCost;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,8 @@ public final class KeyStage {
 
   private static final long FAILURES_REMEMBERED_MICROS = 60_000_000;
 
+  private static final long COSTS_EVERY_MICROS = 1_000_000;
+
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
   private final Situations situations;
@@ -43,10 +49,12 @@ public final class KeyStage {
   private long failedAt;
   private long skipsCounted;
   private long skippedAt;
+  private long costsTakenAt;
   private volatile Standing.Judging judging = Standing.Judging.NONE;
   private volatile boolean stuck;
   private volatile long stateBytes;
   private volatile int checkedLate;
+  private volatile Map<String, RuleCost> costs = Map.of();
 
   /** {@code bufferBytes} bounds its unread messages, and likewise its unwritten checkpoints. */
   public KeyStage(
@@ -87,6 +95,11 @@ public final class KeyStage {
 
   public int partitionsCheckedLate() {
     return checkedLate;
+  }
+
+  /** What each installed rule has cost this monitor. */
+  public Map<String, RuleCost> costs() {
+    return costs;
   }
 
   /** Takes one turn, and returns the microseconds until the next is due. */
@@ -154,7 +167,20 @@ public final class KeyStage {
             engine.skippedTo());
     stateBytes = engine.stateBytes();
     checkedLate = engine.partitionsCheckedLate();
+    if (now - costsTakenAt >= COSTS_EVERY_MICROS) {
+      costsTakenAt = now;
+      addCosts(engine.takeCosts(now), view);
+    }
     return assigned.isOf(view) && engine.hasWork();
+  }
+
+  private void addCosts(Map<String, RuleCost> since, View view) {
+    Map<String, RuleCost> all = new HashMap<>();
+    for (RuleSet.Installed rule : view.rules().rules()) {
+      RuleCost before = costs.getOrDefault(rule.name(), RuleCost.NONE);
+      all.put(rule.name(), before.then(since.getOrDefault(rule.name(), RuleCost.NONE)));
+    }
+    costs = all;
   }
 
   private void abandon(long now) {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.peer;
 
+import io.causeline.report.RuleCost;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.HashMap;
@@ -43,9 +44,11 @@ public record Heartbeat(
    *
    * @param agents the nodes that are connected to the sender, each with what it has lately failed
    *     to record, or an empty text
+   * @param costs what each rule costs the sender
    */
-  public record Details(Map<Integer, String> agents, Map<String, Long> figures) {
-    public static final Details NONE = new Details(Map.of(), Map.of());
+  public record Details(
+      Map<Integer, String> agents, Map<String, Long> figures, Map<String, RuleCost> costs) {
+    public static final Details NONE = new Details(Map.of(), Map.of(), Map.of());
   }
 
   /** Encodes the part that is the same for every peer. */
@@ -66,6 +69,13 @@ public record Heartbeat(
       details.agents.forEach((node, problem) -> out.varint(node).text(problem));
       out.varint(details.figures.size());
       details.figures.forEach((name, value) -> out.text(name).signed(value));
+      out.varint(details.costs.size());
+      details.costs.forEach(
+          (rule, cost) ->
+              out.text(rule)
+                  .varint(cost.cpuMicros())
+                  .varint(cost.stateBytes())
+                  .varint(cost.questions()));
     }
     return out;
   }
@@ -89,12 +99,15 @@ public record Heartbeat(
   }
 
   private static Details readDetails(ByteReader in) {
-    Details details = new Details(new HashMap<>(), new HashMap<>());
+    Details details = new Details(new HashMap<>(), new HashMap<>(), new HashMap<>());
     for (int left = in.count(); left > 0; left--) {
       details.agents.put(in.count(), in.text());
     }
     for (int left = in.count(); left > 0; left--) {
       details.figures.put(in.text(), in.signed());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      details.costs.put(in.text(), new RuleCost(in.varint(), in.varint(), in.varint()));
     }
     return details;
   }
