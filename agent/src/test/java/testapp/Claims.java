@@ -27,6 +27,15 @@ final class Claims {
     claim(first, "may cause", second);
   }
 
+  /** The first is known not to cause the second, whatever their order is. */
+  static void doesNotCause(Note first, Note second) {
+    claim(first, "does not cause", second);
+  }
+
+  static void notKnownToCause(Note first, Note second) {
+    claim(first, "is not known to cause", second);
+  }
+
   static void notBefore(Note first, Note second) {
     claim(first, "is not before", second);
   }
@@ -43,6 +52,11 @@ final class Claims {
   static void recordsAtMost(String actor, int count) {
     String claim = Scene.newId("records") + "\thas at most\t" + count;
     System.out.println(String.join("\t", "CLAIM", claim, Scene.named(actor)));
+  }
+
+  static void sendersRecordsAtMost(Note note, int count) {
+    System.out.println(
+        String.join("\t", "CLAIM", note.id(), "has a sender with at most", "" + count));
   }
 
   static void receivedAfter(Note note, Note earlier) {

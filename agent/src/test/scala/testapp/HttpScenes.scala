@@ -49,7 +49,7 @@ final class HttpScenes(shared: Shared) {
       val check = Flow[HttpRequest].map { request => checked.add(answered().value.get.get); request }
       val server = Await.result(builder.bindFlow(check.via(Route.toFlow(route))), patience)
       val (sent, _) = get(server, "plain")
-      Claims.mayCause(take(checked), sent)
+      Claims.causes(take(checked), sent)
     }
   }
 

@@ -25,6 +25,7 @@ object OrderApp {
     new PoolScenes(shared).playAll()
     new PeriodicScenes(shared).playAll()
     new StreamScenes(shared).playAll()
+    new ElementScenes(shared).playAll()
     new HttpScenes(shared).playAll()
   }
 }

@@ -126,7 +126,7 @@ final class StreamScenes(shared: Shared) {
     allGiven.countDown()
     for (_ <- 1 to Elements) {
       val (element, sent) = take(pairs)
-      Claims.mayCause(element, sent)
+      Claims.before(element, sent)
       Claims.notBefore(racing, sent)
     }
   }
@@ -138,7 +138,7 @@ final class StreamScenes(shared: Shared) {
       Source.lazyFuture(() => answered()),
       Source.future(answered()))
     for (source <- sources; (reply, sent) <- Await.result(source.map(_ -> mark()).runWith(Sink.seq), patience)) {
-      Claims.mayCause(reply, sent)
+      Claims.causes(reply, sent)
       Claims.received(reply, 1)
     }
   }
@@ -167,7 +167,7 @@ final class StreamScenes(shared: Shared) {
       }
     }
     val pairs = source.map(_ -> mark()).runWith(Sink.seq)
-    for ((reply, sent) <- Await.result(pairs, patience)) Claims.mayCause(reply, sent)
+    for ((reply, sent) <- Await.result(pairs, patience)) Claims.causes(reply, sent)
   }
 
   /** The stream itself completes the last thing that the result waits for, and so runs its callback. */
@@ -179,7 +179,7 @@ final class StreamScenes(shared: Shared) {
       if (n == 1) result else { gate.success(()); Future.never }
     }
     val (first, sent) = Await.result(source.map(_ -> mark()).runWith(Sink.head), patience)
-    Claims.mayCause(first, sent)
+    Claims.causes(first, sent)
   }
 
   /** Another thread writes to the stream while it is still being put together. */
@@ -190,7 +190,7 @@ final class StreamScenes(shared: Shared) {
       Scene.startOutside(writer)
       while (writer.isAlive) Thread.sleep(1)
     }
-    Claims.mayCause(early, Await.result(source.map(_ => mark()).runWith(Sink.head), patience))
+    Claims.causes(early, Await.result(source.map(_ => mark()).runWith(Sink.head), patience))
   }
 
   private def queueEnd(): Unit = {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -126,6 +127,12 @@ class OrderIT {
       return;
     }
     Entry first = requireNonNull(sends.get(claim[1]), claim[1]);
+    if (claim[2].equals("has a sender with at most")) {
+      assertThat(byId.values())
+          .filteredOn(entry -> entry.actorId().equals(first.actorId()))
+          .hasSizeLessThanOrEqualTo(Integer.parseInt(claim[3]));
+      return;
+    }
     String expected = claim[2] + " " + claim[3];
     String found =
         switch (claim[2]) {
@@ -156,10 +163,15 @@ class OrderIT {
   }
 
   private String relation(Entry first, String claimed, Entry second) {
-    if (!isBefore(first, second)) {
-      return "is not before";
-    }
-    return claimed.equals("is before") ? claimed : causes(first, second);
+    String found = isBefore(first, second) ? causes(first, second) : "is not before";
+    boolean holds =
+        switch (claimed) {
+          case "is before" -> !found.equals("is not before");
+          case "does not cause" -> !found.equals("causes") && !found.equals("may cause");
+          case "is not known to cause" -> !found.equals("causes");
+          default -> false;
+        };
+    return holds ? claimed : found;
   }
 
   private boolean isBefore(Entry first, Entry second) {
@@ -181,11 +193,20 @@ class OrderIT {
     Set<Long> seen = new HashSet<>();
     ArrayDeque<Long> next = new ArrayDeque<>(List.of(second.id()));
     while (!next.isEmpty()) {
-      Entry at = byId.get(next.pop());
-      if (at == null || at.id() < first.id() || !seen.add(at.id())) {
+      // An id is negated where an element's record names it.
+      long id = next.pop();
+      Entry at = byId.get(Math.abs(id));
+      if (at == null || !seen.add(id)) {
         continue;
       }
-      if (at.kind() == RecordKind.OVERRUN || at.role().nature() == Role.Nature.OPAQUE) {
+      boolean ofStream = at.role().nature() == Role.Nature.OPAQUE;
+      boolean begins = at.kind() == RecordKind.STEP || at.kind() == RecordKind.START;
+      if (ofStream && begins && id > 0) {
+        answer = "may cause";
+        continue;
+      } else if (at.id() < first.id()) {
+        continue;
+      } else if (at.kind() == RecordKind.OVERRUN) {
         answer = "may cause";
         continue;
       }
@@ -193,7 +214,8 @@ class OrderIT {
         if (at.cause() == first.id() && at.causeIndex() == 0) {
           return "causes";
         }
-        next.add(at.cause());
+        boolean ofElement = Positions.markOf(at) == Mark.ELEMENT && at.causeIndex() == Stamp.OWN;
+        next.add(ofElement ? -at.cause() : at.cause());
       }
       if (at.kind() == RecordKind.JOIN || at.kind() == RecordKind.WAIT) {
         next.add(at.previous());

@@ -26,6 +26,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Recorder;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
@@ -36,6 +37,7 @@ import io.causeline.wire.WriteOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -141,6 +143,73 @@ class CrossingsTest {
     scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
     reader.records(polls(record("paid", 17, PROOF)));
     releaseFrom(reader);
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "paid, HHHHH",
+    "other, HVHVV",
+    "unknown, H?H??",
+    "other paid, HHHHH",
+    "paid unknown, HHHHH",
+    "other unknown, H?H??"
+  })
+  void aStreamOrdersAllThatItReadsButPassesOnOnlyItsElementsCauses(String group, String verdicts)
+      throws RuleException {
+    begin("sends");
+    PlayedStream stream = new PlayedStream(scene.west);
+    ElementCauses other = stream.reads(reads(record("paid", 16, PROOF)));
+    scene.pass(ofMillis(300));
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    ElementCauses paid = stream.reads(reads(record("paid", 17, PROOF)));
+    scene.pass(ofMillis(300));
+    var elements = Map.of("paid", paid, "other", other, "unknown", ElementCauses.UNKNOWN);
+    releaseFrom(
+        stream.actsFor(
+            Stream.of(group.split(" ")).map(elements::get).reduce(stream::groups).orElseThrow()));
+
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, HHHHH", "16, HVHVV"})
+  void aStreamWritesEachRecordForTheMessageThatBroughtIt(long read, String verdicts)
+      throws RuleException {
+    begin("sends");
+    PlayedStream producer = new PlayedStream(scene.east);
+    ElementCauses early = producer.receives(payment.wakes().sends("early"));
+    ElementCauses ack = producer.receives(payment.wakes().sends(new Ack(7)));
+    producer.receives(scene.fromOutside("demand"));
+    Strand network = scene.east.thread("network");
+    network.records(placed(producer.actsFor(early).records(publishes("paid")), 16, ONCE));
+    network.records(placed(producer.actsFor(ack).records(publishes("paid")), 17, ONCE));
+    PlayedStream consumer = new PlayedStream(scene.west);
+    releaseFrom(consumer.actsFor(consumer.reads(reads(record("paid", read, PROOF)))));
+
+    assertVerdicts(verdicts);
+    assertThat(scene.reports())
+        .filteredOn(report -> report.rule().equals("r4"))
+        .allMatch(report -> report.complete() && chain(report).contains("Payment/7 SEND String"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, HHHHH", "2, 1, HHHHH", "1, 0, HVHVV", "1, 1, HVHVV"})
+  void anotherStreamsUnknownElementLeavesAProjectionDecided(
+      long event, int seconds, String verdicts) throws RuleException {
+    begin("persists");
+    Entity dock = scene.west.start("Dock", 1);
+    PlayedStream projection = new PlayedStream(scene.west);
+    payment.wakes().writes(1, PROOF);
+    Sent write = payment.wakes().records(stores(2));
+    ElementCauses first = projection.reads(reads(event(1, PROOF)));
+    ElementCauses second = projection.reads(reads(event(2, PROOF)));
+    dock.receives(scene.west.streamStep().sends("tick"));
+    dock.receives(projection.actsFor(event == 1 ? first : second).sends("paid"))
+        .sends(new Release(7));
+    scene.pass(ofSeconds(seconds));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+
     assertVerdicts(verdicts);
   }
 

@@ -22,6 +22,9 @@ public class ActorState {
   @Nullable Class<?> type;
   boolean opaque;
 
+  /** Null unless it runs a stream. */
+  public @Nullable ElementRecorder elements;
+
   /** For a persistent actor, a code of its journal and persistence id; otherwise 0. */
   public long identity;
 

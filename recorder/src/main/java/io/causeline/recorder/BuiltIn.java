@@ -18,12 +18,15 @@ public enum BuiltIn {
   SIGNAL,
   PERSISTED,
   REQUEST,
-  DEATH_NOTICE;
+  DEATH_NOTICE,
+  /** Names a cause of the element for which a stream acts. */
+  FOR_ELEMENT;
 
   Shape newShape() {
     return switch (this) {
       case COMPLETIONS -> Mark.COMPLETIONS.newShape();
       case PERSISTED -> Mark.PERSISTED.newShape();
+      case FOR_ELEMENT -> Mark.ELEMENT.newShape();
       default -> Shape.builtIn(name().toLowerCase(Locale.ROOT).replace('_', ' '));
     };
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
-  @Stable private final Scribe scribe;
+  @Stable final Scribe scribe;
   private final Lifecycle lifecycle;
 
   /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */
@@ -477,8 +477,12 @@ public final class Recorder implements AutoCloseable {
   private void recordDeferred(Context context, Activity activity) {
     BuiltIn why = activity.deferred;
     activity.deferred = null;
-    scribe.record(
-        context, activity, RecordKind.ASIDE, why, activity.deferredId, activity.deferredBits);
+    if (why == BuiltIn.FOR_ELEMENT) {
+      requireNonNull(requireNonNull(activity.actor).elements).record(context, activity);
+    } else {
+      scribe.record(
+          context, activity, RecordKind.ASIDE, why, activity.deferredId, activity.deferredBits);
+    }
   }
 
   private void conclude(

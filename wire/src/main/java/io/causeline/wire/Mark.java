@@ -100,7 +100,12 @@ public enum Mark {
   LEAVING("leaving", "state", "writer", "age"),
 
   /** The actor has read the journal up to this event. */
-  RECOVERED("recovered", "state", "writer", "age");
+  RECOVERED("recovered", "state", "writer", "age"),
+  /**
+   * An aside from which a stream acts for one element, or a join that adds to that one's causes. If
+   * its cause is a step of that stream, then the step's message has brought the element.
+   */
+  ELEMENT("element");
 
   private final String shapeName;
 

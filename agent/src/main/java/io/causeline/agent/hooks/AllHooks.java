@@ -31,6 +31,7 @@ public final class AllHooks {
           StreamHooks.class,
           TestKitHooks.class,
           SourceHooks.class,
+          ElementHooks.class,
           HttpHooks.class,
           JdkClientHooks.class,
           JdkServerHooks.class,

@@ -265,7 +265,7 @@ public final class KafkaHooks {
   public static final class Emit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object record) {
-      Element.handOver(record);
+      Element.emit(record);
     }
   }
 }

@@ -1,12 +1,9 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Element;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Interpreter;
 import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.Queries;
-import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -23,9 +20,6 @@ public final class QueryHooks {
   private static final String ENVELOPE = "persistence.query.EventEnvelope";
   private static final String TYPED_ENVELOPE = "persistence.query.typed.EventEnvelope";
   private static final String REJECTED = "persistence.JournalProtocol$WriteMessageRejected";
-
-  /** Spares the streams of a JVM that has no query a look at each element. */
-  private static boolean queried;
 
   private QueryHooks() {}
 
@@ -76,21 +70,7 @@ public final class QueryHooks {
         @FieldValue("persistenceId") String persistenceId,
         @FieldValue("sequenceNr") long number,
         @FieldValue("timestamp") long timestamp) {
-      if (!queried) {
-        queried = true;
-      }
       Queries.made(envelope, persistenceId, number, timestamp);
-    }
-  }
-
-  @Hook(in = "stream.stage.GraphStageLogic", method = "push")
-  public static final class PushEnvelope {
-    @OnMethodEnter
-    public static void enter(@Argument(0) Object outlet, @Argument(1) @Nullable Object element)
-        throws ReflectiveOperationException {
-      if (queried && element instanceof Holder && !Interpreter.isFetching(outlet)) {
-        Element.handOver(element);
-      }
     }
   }
 }

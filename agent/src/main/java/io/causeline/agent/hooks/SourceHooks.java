@@ -2,6 +2,8 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Interpreter;
+import io.causeline.agent.trace.StreamPart;
+import io.causeline.agent.trace.StreamStage;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;
@@ -18,6 +20,7 @@ public final class SourceHooks {
     @OnMethodEnter
     public static void enter(@This Holder interpreter, @FieldValue("logics") Object[] stages) {
       Interpreter.start(interpreter, stages);
+      StreamStage.follow((StreamPart) interpreter, stages);
     }
   }
 

@@ -5,6 +5,8 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.HandOvers;
+import io.causeline.agent.trace.StreamActor;
+import io.causeline.agent.trace.StreamPart;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -236,14 +238,20 @@ public final class StreamHooks {
       if (frame.hasPast() && frame.activation() == null && event instanceof Carrier input) {
         HandOvers.give(input);
       }
+      if (event instanceof StreamPart input) {
+        StreamActor.queue(input);
+      }
     }
   }
 
   @Hook(in = "stream.impl.fusing.GraphInterpreterShell$AsyncInput", method = "execute")
   public static final class TakeInput {
     @OnMethodEnter
-    public static void enter(@This Carrier input) {
+    public static void enter(@This Carrier input, @FieldValue("logic") StreamPart stage) {
       HandOvers.take(input);
+      if (stage.causelineFollowed() != null) {
+        StreamActor.expect((StreamPart) input);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class Element {
   private long turn;
 
   /** The clock of its first read, or 0 before that. */
-  private long firstReadAt;
+  long firstReadAt;
 
   Element(Read read, long writtenAt, @Nullable Element commit) {
     this.read = read;
@@ -37,8 +38,40 @@ public final class Element {
   /** Notes that the application or its stream is handed this, which may be anything. */
   public static void handOver(@Nullable Object thing) {
     if (thing instanceof Holder holder && holder.causelineHeld() instanceof Element element) {
-      element.readIn(Frames.current().top());
+      element.readIn(Frames.current().top(), false);
     }
+  }
+
+  /** Notes that the Kafka connector's source is about to push this record. */
+  public static void emit(Object record) {
+    ElementCauses causes = push(record, null);
+    StreamStage source = StreamStage.running();
+    if (source != null) {
+      source.take(causes);
+    }
+  }
+
+  /**
+   * Notes that a stage pushes this with these causes, and returns those that it goes on with. Only
+   * the first read is among them: a later one would leave out whoever has passed the element on.
+   */
+  public static @Nullable ElementCauses push(Object thing, @Nullable ElementCauses causes) {
+    if (!(thing instanceof Holder holder && holder.causelineHeld() instanceof Element element)) {
+      return causes;
+    }
+    Frame frame = Frames.current().top();
+    StreamActor actor = StreamActor.running();
+    if (actor == null) {
+      element.readIn(frame, false);
+      return ElementCauses.UNKNOWN;
+    }
+    ElementCauses before = actor.inHand();
+    boolean first = element.firstReadAt == 0;
+    actor.take(!first ? null : causes != null && causes.isComplete() ? causes : ElementCauses.NONE);
+    boolean read = element.readIn(frame, actor.inHand() != null);
+    ElementCauses after = !first ? causes : read ? actor.inHandOrUnknown() : ElementCauses.UNKNOWN;
+    actor.take(before);
+    return after;
   }
 
   /**
@@ -49,7 +82,7 @@ public final class Element {
     if (holder.causelineHeld() instanceof Element element) {
       Frame frame = Frames.current().top();
       if (element.turn == 0 || element.mayHaveComeUnseenTo(frame)) {
-        element.readIn(frame);
+        element.readIn(frame, false);
       }
     }
   }
@@ -70,21 +103,26 @@ public final class Element {
             && (run.hasRunLong() || run.isTaskSetUpBefore(firstReadAt)));
   }
 
-  private void readIn(Frame frame) {
+  /**
+   * Returns whether it has recorded a read.
+   *
+   * @param traced whether that is known to cause what the frame goes on to do
+   */
+  private boolean readIn(Frame frame, boolean traced) {
     if (!frame.isRecorded()
-        || turn == frame.turn()
-        || (stream != null && stream == frame.cell)
+        || (!traced && (turn == frame.turn() || (stream != null && stream == frame.cell)))
         || frame.context.isReadingFields()) {
-      return;
+      return false;
     }
     turn = frame.turn();
     stream = frame.cell != null && frame.cell.role == Cell.Role.OPAQUE ? frame.cell : null;
     if (commit != null) {
-      commit.readIn(frame);
+      commit.readIn(frame, traced);
     }
-    Crossings.read(frame, read.withAge(ageOf(writtenAt)), false);
+    Crossings.read(frame, read.withAge(ageOf(writtenAt)), traced);
     if (firstReadAt == 0) {
       firstReadAt = Stamp.clock(frame.context.stampBits());
     }
+    return true;
   }
 }

@@ -215,6 +215,13 @@ public final class Frame extends Slot {
     return turn;
   }
 
+  /** Goes on in another turn, or with 0 in a new one, and returns the one that it leaves. */
+  long swapTurn(long next) {
+    long left = turn;
+    turn = next;
+    return left;
+  }
+
   /** The actor for which continuations are set up here. */
   @Nullable ActorState owner() {
     return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : standIn;

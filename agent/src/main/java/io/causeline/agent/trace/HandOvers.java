@@ -63,6 +63,9 @@ public final class HandOvers {
     }
     try {
       take(stamped);
+      if (StreamStage.running() != null) {
+        StreamActor.takeGiven(stamped);
+      }
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }

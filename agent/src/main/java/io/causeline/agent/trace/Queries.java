@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   private static final ThreadLocal<@Nullable Original> LOOKED_AT = new ThreadLocal<>();
 
-  private record Original(String persistenceId, long number, long timestamp, long writer) {
+  private record Original(
+      String persistenceId, long number, long timestamp, long writer, long firstReadAt) {
     /** The very same string shows that the id was taken from here, and not from another journal. */
     @SuppressWarnings("ReferenceEquality")
     boolean is(String otherId, long otherNumber, long otherTimestamp) {
@@ -20,28 +21,42 @@ public final class Queries {
     }
   }
 
+  private static boolean used;
+
   private Queries() {}
+
+  /** Spares the streams of a JVM that has no query a look at each element. */
+  public static boolean areUsed() {
+    return used;
+  }
 
   /** Notes that the running code takes the timestamp of an event as its journal has it. */
   public static void lookAtEvent(String persistenceId, long number, long timestamp, String writer) {
-    LOOKED_AT.set(new Original(persistenceId, number, timestamp, JournalPlace.writerCode(writer)));
+    LOOKED_AT.set(
+        new Original(persistenceId, number, timestamp, JournalPlace.writerCode(writer), 0));
   }
 
   /** The same for an envelope. */
   public static void lookAtEnvelope(Holder envelope, String persistenceId, long timestamp) {
     if (envelope.causelineHeld() instanceof Element element) {
       Read read = element.read();
-      LOOKED_AT.set(new Original(persistenceId, read.offset(), timestamp, read.proof()));
+      LOOKED_AT.set(
+          new Original(persistenceId, read.offset(), timestamp, read.proof(), element.firstReadAt));
     }
   }
 
   /** Notes a new envelope. */
   public static void made(Holder envelope, String persistenceId, long number, long timestamp) {
-    Original original = LOOKED_AT.get();
-    long writer =
-        original != null && original.is(persistenceId, number, timestamp) ? original.writer : 0;
+    if (!used) {
+      used = true;
+    }
+    Original seen = LOOKED_AT.get();
+    Original original = seen != null && seen.is(persistenceId, number, timestamp) ? seen : null;
+    long writer = original == null ? 0 : original.writer;
     long position = JournalPlace.positionOfEvent(persistenceId, number);
     Read read = new Read(Transport.JOURNAL, persistenceId, position, writer, 0, number, 0, 0);
-    envelope.causelineHold(new Element(read, timestamp, null));
+    Element element = new Element(read, timestamp, null);
+    element.firstReadAt = original == null ? 0 : original.firstReadAt;
+    envelope.causelineHold(element);
   }
 }

@@ -91,7 +91,20 @@ final class StreamSources {
         && holds(function, "", test);
   }
 
-  private static boolean isOutside(Object source) {
+  /** Whether a stateful stage is a plain {@code mapConcat}, as in older frameworks. */
+  static boolean isMapConcat(Object stage) {
+    return nameOf(stage).startsWith("stream.impl.fusing.StatefulMapConcat$")
+        && wasGiven(stage, "f", maker -> nameOf(maker).startsWith("stream.scaladsl.FlowOps$"));
+  }
+
+  /** Whether a stage that makes groups has put an element aside for the next one. */
+  static boolean holdsPending(Object stage) {
+    return FIELDS.get(stage.getClass()).stream()
+        .anyMatch(
+            field -> field.getName().endsWith("pending") && Reflect.read(field, stage) != null);
+  }
+
+  static boolean isOutside(Object source) {
     return switch (KINDS.get(source.getClass())) {
       case KNOWN -> false;
       case ELEMENTS -> wasGiven(source, "elem", StreamSources::makesIterator);

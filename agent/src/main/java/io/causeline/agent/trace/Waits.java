@@ -44,6 +44,10 @@ public final class Waits {
         receive(frame, send.messageForRead(), send.record, send.tick, send.thread, made);
       }
     }
+    StreamStage stage = StreamActor.stageIn(frame);
+    if (stage != null && stage.result != null) {
+      stage.result.read(future, made);
+    }
   }
 
   /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
@@ -81,8 +85,7 @@ public final class Waits {
     }
     long id = root ? context.stampId() : record;
     long bits = root ? context.stampBits() : tick;
-    // A stream's interpreter mixes its elements, so none is known to cause its next send.
-    if (causes && (frame.cell == null || frame.cell.role != Cell.Role.OPAQUE)) {
+    if (causes && !StreamActor.mixesElements(frame)) {
       recorder.join(context, message, id, bits);
     } else {
       recorder.waited(context, message, id, bits);

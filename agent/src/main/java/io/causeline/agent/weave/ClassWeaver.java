@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -17,20 +16,20 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.SerialVersionUIDAdder;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Gives one class its graft and its hooks. Its other methods are copied without being parsed. */
+/** Gives one class its grafts and its hooks. Its other methods are copied without being parsed. */
 final class ClassWeaver extends ClassVisitor {
   /** The sites that matched no method, once the class is woven. */
   final Set<Site> unmatched;
 
   private final ClassReader reader;
-  private final @Nullable Graft graft;
+  private final List<Graft> grafts;
   private final List<Site> sites;
   private final Map<String, Type> fields = new HashMap<>();
 
-  ClassWeaver(byte[] classFile, @Nullable Graft graft, List<Site> sites) {
+  ClassWeaver(byte[] classFile, List<Graft> grafts, List<Site> sites) {
     super(Opcodes.ASM9);
     reader = new ClassReader(classFile);
-    this.graft = graft;
+    this.grafts = grafts;
     this.sites = sites;
     unmatched = new LinkedHashSet<>(sites);
   }
@@ -39,7 +38,7 @@ final class ClassWeaver extends ClassVisitor {
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     cv = writer;
     // Java's serialization must take the class for the same as in a JVM with no agent.
-    ClassVisitor first = graft == Graft.ENVELOPE ? new SerialVersionUIDAdder(this) : this;
+    ClassVisitor first = grafts.contains(Graft.ENVELOPE) ? new SerialVersionUIDAdder(this) : this;
     reader.accept(first, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
   }
@@ -48,8 +47,10 @@ final class ClassWeaver extends ClassVisitor {
   public void visit(
       int version, int access, String name, String signature, String parent, String[] interfaces) {
     Set<String> all = new LinkedHashSet<>(List.of(interfaces));
-    if (graft != null && graft.face != null) {
-      all.add(Type.getInternalName(graft.face));
+    for (Graft graft : grafts) {
+      if (graft.face != null) {
+        all.add(Type.getInternalName(graft.face));
+      }
     }
     super.visit(version, access, name, signature, parent, all.toArray(new String[0]));
   }
@@ -64,8 +65,11 @@ final class ClassWeaver extends ClassVisitor {
   @Override
   public MethodVisitor visitMethod(
       int access, String name, String descriptor, String signature, String[] exceptions) {
-    MethodVisitor written = super.visitMethod(access, name, descriptor, signature, exceptions);
-    MethodVisitor out = graft == null ? written : graft.rewrite(written);
+    MethodVisitor rewritten = super.visitMethod(access, name, descriptor, signature, exceptions);
+    for (Graft graft : grafts) {
+      rewritten = graft.rewrite(rewritten);
+    }
+    MethodVisitor out = rewritten;
     List<Site> matching = new ArrayList<>();
     for (Site site : sites) {
       if (site.matches(access, name, descriptor)) {
@@ -90,7 +94,7 @@ final class ClassWeaver extends ClassVisitor {
 
   @Override
   public void visitEnd() {
-    if (graft != null) {
+    for (Graft graft : grafts) {
       graft.addTo(new Members(cv, reader.getClassName(), fields));
     }
     super.visitEnd();

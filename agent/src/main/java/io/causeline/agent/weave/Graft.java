@@ -12,6 +12,7 @@ import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.SetUp;
 import io.causeline.agent.trace.StampedDeque;
 import io.causeline.agent.trace.Stashed;
+import io.causeline.agent.trace.StreamPart;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
@@ -55,6 +56,18 @@ enum Graft {
       "stream.impl.fusing.GraphInterpreterShell$AsyncInput",
       "stream.MapAsyncPartitioned$Holder",
       "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource"),
+  STREAM_PART(
+      StreamPart.class,
+      "stream.impl.FixedSizeBuffer$FixedSizeBuffer",
+      "stream.impl.fusing.GraphInterpreter",
+      "stream.impl.fusing.GraphInterpreterShell",
+      "stream.impl.fusing.GraphInterpreterShell$AsyncInput",
+      "stream.stage.GraphStageLogic",
+      "stream.stage.GraphStageLogic$EmittingSingle",
+      "stream.stage.GraphStageLogic$SubSinkInlet",
+      "stream.stage.GraphStageLogic$SubSourceOutlet"),
+  CONNECTION(StreamPart.Connection.class, "stream.impl.fusing.GraphInterpreter$Connection"),
+  PORT(StreamPart.Port.class, "stream.InPort", "stream.OutPort"),
   FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
   ACTOR(ActorHolder.class, "actor.ActorCell"),
   HOLDER(
@@ -155,6 +168,13 @@ enum Graft {
         type.outcomeAccess("causelineSwap", "compareAndSet", Type.BOOLEAN_TYPE, 2);
         type.outcomeAccess("causelineNote", "setRelease", Type.VOID_TYPE, 1);
       }
+      case STREAM_PART -> type.variable("causelineFollowed", Object.class);
+      case CONNECTION -> {
+        STREAM_PART.addTo(type);
+        type.getter("causelineUpstream", "outOwner", StreamPart.class);
+        type.getter("causelineDownstream", "inOwner", StreamPart.class);
+      }
+      case PORT -> type.getter("causelineIndex", "id", int.class);
       case ADAPTER -> type.getter("causelineAdapted", "runnable", Object.class);
       case FRAME_BUFFER, STAMPED_DEQUE -> {}
     }

@@ -25,7 +25,7 @@ public final class ScalaFunctions extends ClassLoader {
   public static Object advised(Object function, Class<?> hook) throws ReflectiveOperationException {
     ClassLoader loader = function.getClass().getClassLoader();
     Class<?> type = Class.forName(FUNCTION.getClassName(), false, loader);
-    byte[] woven = new ClassWeaver(plainWrapper(), null, List.of(new Site(0, hook))).weave();
+    byte[] woven = new ClassWeaver(plainWrapper(), List.of(), List.of(new Site(0, hook))).weave();
     Class<?> wrapper =
         Privileged.get(() -> new ScalaFunctions(type.getClassLoader()))
             .defineClass(null, woven, 0, woven.length);

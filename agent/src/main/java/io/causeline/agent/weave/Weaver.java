@@ -29,14 +29,14 @@ public final class Weaver implements ClassFileTransformer {
 
   private static final class Target {
     final List<Site> sites = new ArrayList<>();
-    @Nullable Graft graft;
+    final List<Graft> grafts = new ArrayList<>();
   }
 
   public Weaver(List<Site> sites) {
     for (Graft graft : Graft.values()) {
       for (String type : graft.classes) {
         for (Target target : targetsFor(type)) {
-          target.graft = graft;
+          target.grafts.add(graft);
         }
       }
     }
@@ -104,7 +104,7 @@ public final class Weaver implements ClassFileTransformer {
     Target target = targets.get(name);
     return target == null || name == null
         ? null
-        : weave(loader, name, bytes, target.graft, target.sites);
+        : weave(loader, name, bytes, target.grafts, target.sites);
   }
 
   private ClassFileTransformer forLoaded(Set<Class<?>> types) {
@@ -117,7 +117,7 @@ public final class Weaver implements ClassFileTransformer {
           @Nullable ProtectionDomain domain,
           byte[] bytes) {
         Target target = types.contains(redefined) ? targets.get(name) : null;
-        return target == null ? null : weave(loader, name, bytes, null, target.sites);
+        return target == null ? null : weave(loader, name, bytes, List.of(), target.sites);
       }
     };
   }
@@ -134,7 +134,7 @@ public final class Weaver implements ClassFileTransformer {
       @Nullable ClassLoader loader,
       String internalName,
       byte[] bytes,
-      @Nullable Graft graft,
+      List<Graft> grafts,
       List<Site> sites) {
     String name = internalName.replace('/', '.');
     try {
@@ -142,7 +142,7 @@ public final class Weaver implements ClassFileTransformer {
       if (Class.forName(Carrier.class.getName(), false, loader) != Carrier.class) {
         throw new LinkageError("its class loader has another copy of the agent");
       }
-      ClassWeaver weaver = new ClassWeaver(bytes, graft, sites);
+      ClassWeaver weaver = new ClassWeaver(bytes, grafts, sites);
       byte[] woven = weaver.weave();
       for (Site site : weaver.unmatched) {
         if (!site.hook().optional()) {

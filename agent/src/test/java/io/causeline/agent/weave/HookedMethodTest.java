@@ -178,7 +178,7 @@ public class HookedMethodTest {
 
   private static Object woven(byte[] classFile, Class<?>... hooks) throws Exception {
     List<Site> sites = List.of(hooks).stream().map(hook -> new Site(0, hook)).toList();
-    byte[] bytes = new ClassWeaver(classFile, null, sites).weave();
+    byte[] bytes = new ClassWeaver(classFile, List.of(), sites).weave();
     var loader =
         new ClassLoader(Subject.class.getClassLoader()) {
           Class<?> define() {

@@ -322,7 +322,7 @@ public final class Chain {
     long record = within;
     while (record != Stamp.NONE) {
       Vertex at = find(record);
-      if (at == null ? !Stamp.isRecord(record) : at.type.hidesCauses()) {
+      if (at == null ? !Stamp.isRecord(record) : at.hidesCausesFrom(last)) {
         // An unknown past is never a root.
         complete = false;
         if (at != null) {

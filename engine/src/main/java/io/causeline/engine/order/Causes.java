@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the causes relation backward. A record has one cause, or two where a result is read. */
 public final class Causes {
+  /** An element that has waited or read more often than this is not told from its stream's step. */
+  private static final int READS_MAX = 32;
+
   private final Graph graph;
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
@@ -219,9 +222,20 @@ public final class Causes {
     if (from == null) {
       return false;
     }
-    long before = record.kind() == RecordKind.SEND ? record.cause : record.previous;
-    Vertex parent = graph.find(before, Walk.CAUSES, from.clock);
-    return parent == null || parent.clock < from.clock;
+    Vertex parent = graph.find(ownCauseOf(record), Walk.CAUSES, from.clock);
+    return (parent == null || parent.clock < from.clock) && !isForElement(record);
+  }
+
+  private boolean isForElement(Vertex record) {
+    Vertex at = record;
+    for (int left = READS_MAX; left > 0 && at != null && at.type.liesInHidingStep(); left--) {
+      at = graph.find(ownCauseOf(at), Walk.CAUSES, record.clock - Timing.PROMISE);
+    }
+    return at != null && at.type.isForElement() && at.kind() == RecordKind.ASIDE;
+  }
+
+  private static long ownCauseOf(Vertex record) {
+    return record.type.readsResult() ? record.previous : record.cause;
   }
 
   /** A send causes only its own receives. What else hangs on it passes through to its step. */
@@ -231,11 +245,9 @@ public final class Causes {
     }
     if (from != null && cause == from.id) {
       // Nothing that lies before the first event can lead back to it.
-      whole &= !from.type.hidesCauses();
-      found =
-          !from.type.hidesCauses() && (asItsReceive || from.type.causesWhatFollows())
-              ? visit
-              : null;
+      boolean hidden = from.hidesCausesFrom(visit.record);
+      whole &= !hidden;
+      found = !hidden && (asItsReceive || from.type.causesWhatFollows()) ? visit : null;
       return;
     }
     Vertex parent =
@@ -245,7 +257,7 @@ public final class Causes {
     if (parent == null) {
       whole &= from != null && !graph.isLost(cause, earliest);
     } else if (parent.clock >= earliest) {
-      if (parent.type.hidesCauses()) {
+      if (parent.hidesCausesFrom(visit.record)) {
         whole = false;
       } else if (walk.of(cause) == null && (passage == null || passage.admitsAfterAsking(parent))) {
         walk.add(parent, visit);

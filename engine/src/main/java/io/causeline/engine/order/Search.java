@@ -3,6 +3,7 @@ package io.causeline.engine.order;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Answer;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Stamp;
@@ -54,7 +55,7 @@ public final class Search {
   private record Key(long a, long b, @Nullable Through through, OwnActors own) {}
 
   /** A record that the backward side has yet to reach, from one that it has. */
-  private record Link(long record, Reached.Visit from) {}
+  record Link(long record, Reached.Visit from) {}
 
   /**
    * Two namesakes' records in different actor systems, which join the sides if they are in order.
@@ -80,6 +81,7 @@ public final class Search {
   private final Persisted persisted;
   private final SearchCrossings crossings;
   private final Passage passage;
+  private final ElementPaths elements;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
   private final ArrayDeque<Link> links = new ArrayDeque<>();
@@ -115,10 +117,13 @@ public final class Search {
     skew = graph.skewSince(Math.min(begins, to.clock));
     fall = graph.fallSince(Math.min(begins, to.clock));
     passage = new Passage(graph, from, to, through, own);
+    elements = new ElementPaths(from, to, through);
     since = begins - skew;
     earliest = begins - fall;
     old = graph.isOld(since);
-    forward = new Cone(graph, from, Walk.ORDER, to.clock + fall, 2, passage::admits);
+    forward =
+        new Cone(
+            graph, from, Walk.ORDER, to.clock + fall, 2, record -> admitsForward(record, false));
     crossings =
         new SearchCrossings(
             graph,
@@ -221,7 +226,10 @@ public final class Search {
       } else if (record == null) {
         pastIsWhole &= place == Graph.Place.EARLIER;
         lostLink |= place == Graph.Place.LOST && graph.isAnswerMissing(link.record);
-      } else if (record.clock >= earliest && passage.admits(record)) {
+        elements.noteEarlyCauseOf(link.from.record);
+      } else if (record.clock < earliest) {
+        elements.noteEarlyCauseOf(link.from.record);
+      } else if (passage.admits(record) && elements.admitsBackward(record, link.from)) {
         reachBack(record, link.from);
       }
     }
@@ -239,11 +247,11 @@ public final class Search {
       pastIsWhole = false;
       edges.add(visit);
     }
-    if (record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
+    if (elements.followsCause(record)) {
       links.addFirst(new Link(record.cause, visit));
     }
     long previous = graph.previousSince(record, since);
-    if (previous != Stamp.NONE) {
+    if (previous != Stamp.NONE && elements.followsPrevious(record)) {
       links.add(new Link(previous, visit));
     }
   }
@@ -253,7 +261,9 @@ public final class Search {
     Reached.Visit same = other.of(record.id);
     Reached own = isForward ? forward.reached : backward;
     Reached.Visit opposite =
-        same != null || !own.isInActorsOrder(record) ? same : other.bestOf(record);
+        same != null || !own.isInActorsOrder(record) || elements.restricts(record)
+            ? same
+            : other.bestOf(record);
     if (opposite != null) {
       Meeting meeting = isForward ? new Meeting(visit, opposite) : new Meeting(opposite, visit);
       if (same == null && !opposite.record.sharesHomeWith(record)) {
@@ -269,7 +279,8 @@ public final class Search {
     LongArrays.reverse(path.elements(), 0, path.size());
     path.size(path.size() - (path.topLong() == meeting.backward.record.id ? 1 : 0));
     path.addAll(meeting.backward.trace());
-    result = crossings.doubt == null ? Order.along(path) : Order.unknown(crossings.doubt);
+    Doubt doubt = Doubt.first(crossings.doubt, elements.hasGuessed() ? Doubt.CROSSING : null);
+    result = doubt == null ? Order.along(path) : Order.unknown(doubt);
   }
 
   /** Returns whether it has reached more. */
@@ -303,9 +314,13 @@ public final class Search {
   private void reachForward(Vertex start, Reached.Visit stop) {
     if (start.clock <= to.clock + fall
         && forward.reached.of(start.id) == null
-        && passage.admits(start)) {
+        && admitsForward(start, CrossingRecord.isRead(start.type))) {
       forward.add(start, stop);
     }
+  }
+
+  private boolean admitsForward(Vertex record, boolean byCrossing) {
+    return passage.admits(record) && elements.admitsForward(record, byCrossing);
   }
 
   /** Returns whether the sides have met. */
@@ -352,6 +367,9 @@ public final class Search {
     boolean noPath =
         (exhausted && !lostWrite && (pastIsWhole || noLoss)) || (crossed && nothingLost);
     if (noPath) {
+      if (elements.guess(backward, links)) {
+        return null;
+      }
       Doubt unlinked = crossings.sidesMayMeet();
       if (unlinked != null) {
         return Order.unknown(unlinked);
@@ -449,7 +467,9 @@ public final class Search {
   }
 
   private long forwardFront() {
-    return Math.min(forward.front(), edgeClocks(true).min().orElse(Long.MAX_VALUE));
+    return Math.min(
+        Math.min(forward.front(), elements.enteredAt),
+        edgeClocks(true).min().orElse(Long.MAX_VALUE));
   }
 
   private LongStream edgeClocks(boolean handingOver) {

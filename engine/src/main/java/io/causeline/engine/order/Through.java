@@ -22,7 +22,8 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
   public enum Also {
     NOTHING,
     THREADS,
-    THREADS_AND_STREAMS
+    /** Streams too, but only along an element's causes. */
+    THREADS_AND_ELEMENTS
   }
 
   /** Null if the clause has no {@code through}. */
@@ -45,7 +46,7 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
     Answer named =
         Answer.of(
             (nature == Role.Nature.THREAD && also != Also.NOTHING)
-                || (nature == Role.Nature.OPAQUE && also == Also.THREADS_AND_STREAMS));
+                || (nature == Role.Nature.OPAQUE && also == Also.THREADS_AND_ELEMENTS));
     for (int at = 0; at < actors.size(); at++) {
       named =
           named.or(Route.isActor(record.type.role, record.actorId(), actors.get(at), ids.get(at)));

@@ -11,9 +11,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a {@code through} pass the threads that write and read a crossing. A record does not show
- * whether its thread will do so. So a search first passes every thread and stream, and the path
- * that it finds is checked.
+ * Lets a {@code through} pass the threads that write and read a crossing, and the streams that
+ * carry its element. A record does not show whether its thread or stream will do so. So a search
+ * first passes all of them, and the path that it finds is checked.
  */
 final class ThroughCrossings {
   private ThroughCrossings() {}
@@ -32,17 +32,17 @@ final class ThroughCrossings {
     if (through == null || !graph.coverage.mayCross(since, until)) {
       return search.apply(through);
     }
-    Order widest = search.apply(through.passing(Through.Also.THREADS_AND_STREAMS));
-    if (widest.answer() == Answer.NO || isAllowed(graph, from, to, widest, through)) {
-      return widest;
+    Order byElements = search.apply(through.passing(Through.Also.THREADS_AND_ELEMENTS));
+    if (byElements.answer() == Answer.NO || isAllowed(graph, from, to, byElements, through)) {
+      return byElements;
     }
     Order byThreads = search.apply(through.passing(Through.Also.THREADS));
     if (isAllowed(graph, from, to, byThreads, through)) {
       return byThreads;
     }
     Order strict = search.apply(through);
-    if (strict.answer() != Answer.YES && widest.doubt() == Doubt.UNDECIDED) {
-      return widest;
+    if (strict.answer() != Answer.YES && byElements.doubt() == Doubt.UNDECIDED) {
+      return byElements;
     } else if (strict.answer() != Answer.NO
         || (!Persisted.of(graph, from).mayLeadBack()
             && !Related.mayReach(
@@ -66,7 +66,7 @@ final class ThroughCrossings {
 
   /**
    * Whether each stretch of the path along threads is an event's own strand, or has an end of a
-   * crossing that the path takes. Which element a stream's step is for is unknown.
+   * crossing that the path takes. A path along a stream must take some crossing.
    */
   private static boolean isAllowed(
       Graph graph, Vertex from, Vertex to, Order order, Through through) {
@@ -84,25 +84,24 @@ final class ThroughCrossings {
     }
     boolean needsCrossing = false;
     boolean hasCrossing = false;
+    boolean passesStream = false;
+    boolean crosses = false;
     for (int at = 0; at < path.size(); at++) {
       Vertex record = path.get(at);
-      Role.Nature nature = record.type.role.nature();
-      if (nature == Role.Nature.THREAD) {
-        needsCrossing |= at > first && at < last && !record.type.gathersCompletions();
+      boolean ofStream = ElementPaths.isStrangers(record, from, to, through);
+      passesStream |= ofStream && !record.type.isTransport();
+      crosses |= crossesTo(path, at);
+      if (ofStream || record.type.role.nature() == Role.Nature.THREAD) {
+        needsCrossing |= !ofStream && at > first && at < last && !record.type.gathersCompletions();
         hasCrossing |= crossesTo(path, at) || crossesTo(path, at + 1);
       } else if (needsCrossing && !hasCrossing) {
-        return false;
-      } else if (nature == Role.Nature.OPAQUE
-          && record.actor != from.actor
-          && record.actor != to.actor
-          && through.names(record) != Answer.YES) {
         return false;
       } else {
         needsCrossing = false;
         hasCrossing = false;
       }
     }
-    return hasCrossing || !needsCrossing;
+    return (hasCrossing || !needsCrossing) && (crosses || !passesStream);
   }
 
   private static boolean crossesTo(List<Vertex> path, int at) {

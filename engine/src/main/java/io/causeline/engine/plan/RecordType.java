@@ -169,9 +169,17 @@ public final class RecordType {
     return (mayBeStep() || kind == RecordKind.START) && role.nature() == Role.Nature.OPAQUE;
   }
 
-  /** Whether this is a send or a read within such a step. */
+  /** Whether this lies within such a step, and does not itself begin the work for an element. */
   public boolean liesInHidingStep() {
-    return (kind == RecordKind.SEND || readsResult()) && role.nature() == Role.Nature.OPAQUE;
+    return role.nature() == Role.Nature.OPAQUE
+        && (kind == RecordKind.SEND
+            || readsResult()
+            || (kind == RecordKind.ASIDE && !isForElement()));
+  }
+
+  /** Whether this names a cause of the element for which a stream acts. */
+  public boolean isForElement() {
+    return is(Mark.ELEMENT);
   }
 
   /** Whether this is a read of a future's result or a stream's element, within a step or strand. */

@@ -76,6 +76,12 @@ public final class Vertex {
     return Stamp.isRecord(cause) && causeIndex != Stamp.OWN;
   }
 
+  /** Whether this is a stream's step that may not cause a later record, although that names it. */
+  public boolean hidesCausesFrom(Vertex later) {
+    return type.hidesCauses()
+        && !(later.type.isForElement() && later.cause == id && later.causeIndex == Stamp.OWN);
+  }
+
   /** Whether both are of one actor in one actor system, so that their ids give their order. */
   public boolean sharesHomeWith(Vertex other) {
     return actor == other.actor && node() == other.node();

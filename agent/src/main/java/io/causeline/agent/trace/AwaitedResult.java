@@ -1,0 +1,70 @@
+package io.causeline.agent.trace;
+
+import static io.causeline.recorder.ElementCauses.UNKNOWN;
+
+import io.causeline.recorder.ElementCauses;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The futures that a stage such as {@code mapAsync} has found complete in its running handler. The
+ * one whose result it gives out causes that element, whoever made the future.
+ */
+final class AwaitedResult {
+  private final StreamActor actor;
+
+  /** The latest that was read, and that the element in hand has not made. */
+  private @Nullable Object future;
+
+  /** Whether there were more of those, from which the result may have been copied. */
+  private boolean readOthers;
+
+  /** The buffer in which it has just made a place for the result. */
+  private @Nullable BufferedElements reserved;
+
+  AwaitedResult(StreamActor actor) {
+    this.actor = actor;
+  }
+
+  void forget() {
+    future = null;
+    readOthers = false;
+    reserved = null;
+  }
+
+  void reserveIn(BufferedElements buffer) {
+    reserved = buffer;
+  }
+
+  /**
+   * Notes a read.
+   *
+   * @param joined whether it is among the causes in hand already
+   */
+  void read(Object complete, boolean joined) {
+    if (future != complete) {
+      readOthers |= future != null;
+      future = joined ? null : complete;
+    }
+    if (reserved != null) {
+      reserved.replaceLast(causes(true));
+      reserved = null;
+    }
+  }
+
+  ElementCauses causesOf(@Nullable Object element) {
+    return causes(
+        future instanceof AtomicReference<?> promise
+            && Messages.valueOf(promise.get()) == Messages.valueOf(element));
+  }
+
+  private ElementCauses causes(boolean isItsResult) {
+    ElementCauses all = actor.inHandOrUnknown();
+    if (future != null && isItsResult) {
+      for (Completion send = Outcomes.of(future); send != null; send = send.also) {
+        all = actor.both(all, ElementCauses.of(send.record, send.tick));
+      }
+    }
+    return readOthers || (future != null && !isItsResult) ? actor.both(all, UNKNOWN) : all;
+  }
+}

@@ -1,0 +1,191 @@
+package testapp
+
+import java.util.concurrent.{ CountDownLatch, LinkedBlockingQueue }
+import org.apache.pekko.actor.{ ActorRef, ActorSystem }
+import org.apache.pekko.stream._
+import org.apache.pekko.stream.scaladsl._
+import org.apache.pekko.stream.stage.{ GraphStage, GraphStageLogic, InHandler, OutHandler }
+import scala.concurrent.{ Await, Future, Promise }
+import scala.concurrent.duration._
+
+/** Each element lists the notes that have caused it, and no other note may. */
+final class ElementScenes(shared: Shared) {
+  import shared._
+  import system.dispatcher
+
+  private implicit val actors: ActorSystem = system
+  private val Elements = 20
+
+  private type Notes = Seq[Note]
+  private type Stages = Flow[Notes, Notes, Any]
+  private val flow = Flow[Notes]
+
+  def playAll(): Unit = {
+    for ((name, stages) <- followed; slow <- Seq(false, true)) {
+      play(s"element-$name${if (slow) "-slowSink" else ""}")(exactly(sent(stages, slow)))
+    }
+    for ((name, stages) <- stateful) play(s"element-$name") {
+      for ((notes, after) <- sent(stages, slow = false)._2) {
+        Claims.causes(notes.last, after)
+        notes.init.foreach(Claims.mayCause(_, after))
+      }
+    }
+    for ((name, stages) <- unknown) play(s"element-$name") {
+      val (all, results) = sent(stages, slow = true)
+      for ((notes, after) <- results; note <- all) {
+        if (notes.contains(note)) Claims.mayCause(note, after) else Claims.notKnownToCause(note, after)
+      }
+    }
+    play("element-fixed")(fixedSources())
+    play("element-replies")(replies())
+    play("element-waits")(waits())
+    play("element-silent")(silent())
+    offered("queue") { out => val queue = Source.queue[Notes](4, OverflowStrategy.backpressure, 50).to(out).run(); queue.offer(_) }
+    offered("boundedQueue") { out => val queue = Source.queue[Notes](50).to(out).run(); queue.offer(_) }
+    offered("mergeHub") { out => val hub = MergeHub.source[Notes].to(out).run(); Source.single(_).runWith(hub) }
+  }
+
+  private def number(notes: Notes): Int = notes.head.id.hashCode.abs
+  private def later(notes: Notes): Future[Notes] = Future { Thread.sleep(number(notes) % 3); notes }
+
+  private def followed: Seq[(String, Stages)] = Seq(
+    "map" -> flow.map(identity).log("log").drop(1).take(50).takeWhile(_ => true).collect { case it => it },
+    "watched" -> flow.via(KillSwitches.shared("unused").flow).watchTermination()(Keep.none).idleTimeout(patience).detach,
+    "filter" -> flow.filter(number(_) % 3 != 0),
+    "mapConcat" -> flow.mapConcat(it => Seq.fill(number(it) % 3)(it)),
+    "buffer" -> flow.buffer(5, OverflowStrategy.backpressure),
+    "dropHead" -> flow.buffer(3, OverflowStrategy.dropHead),
+    "dropTail" -> flow.buffer(4, OverflowStrategy.dropTail),
+    "dropBuffer" -> flow.buffer(7, OverflowStrategy.dropBuffer),
+    "async" -> flow.map(identity).async.map(identity).async,
+    "mapAsync" -> flow.mapAsync(4)(it => if (number(it) % 2 == 0) later(it) else Future.successful(it)),
+    "unordered" -> flow.mapAsyncUnordered(4)(it => if (number(it) % 2 == 0) later(it) else Future.successful(it)),
+    "throttle" -> flow.take(5).throttle(1, 5.millis),
+    "delay" -> flow.delay(15.millis, DelayOverflowStrategy.backpressure),
+    "grouped" -> flow.grouped(3).map(_.flatten),
+    "largeGroup" -> flow.grouped(19).map(_.flatten),
+    "groupedWithin" -> flow.groupedWithin(3, 5.millis).map(_.flatten),
+    "groupedWeighted" -> flow.groupedWeightedWithin(5, patience)(_ => 2L).map(_.flatten),
+    "batch" -> flow.batch(4, identity)(_ ++ _),
+    "conflate" -> flow.conflate(_ ++ _),
+    "groupBy" -> flow.groupBy(4, number(_) % 4).map(identity).mergeSubstreams,
+    "groupByAsync" -> flow.groupBy(4, number(_) % 4).mapAsync(1)(later).async.mergeSubstreams,
+    "splitWhen" -> flow.splitWhen(number(_) % 3 == 0).concatSubstreams,
+    "splitAfter" -> flow.splitAfter(number(_) % 3 == 0).async.concatSubstreams,
+    "flatMapConcat" -> flow.flatMapConcat(it => Source(List(it, it))),
+    "flatMapSingle" -> flow.flatMapMerge(4, Source.single(_)),
+    "flatMapFuture" -> flow.flatMapMerge(4, it => Source.future(later(it))),
+    "innerStream" -> flow.mapAsync(4)(Source.single(_).runWith(Sink.head)),
+    "restarting" -> RestartFlow.onFailuresWithBackoff(RestartSettings(patience, patience, 0))(() => flow),
+    "partition" -> Flow.fromGraph(GraphDSL.create() { implicit builder =>
+      import GraphDSL.Implicits._
+      val (split, merge) = (builder.add(Partition[Notes](2, number(_) % 2)), builder.add(MergePreferred[Notes](1)))
+      split ~> flow.mapAsync(2)(later) ~> merge.preferred
+      split ~> merge.in(0)
+      FlowShape(split.in, merge.out)
+    }),
+    "zip" -> Flow.fromGraph(GraphDSL.create() { implicit builder =>
+      import GraphDSL.Implicits._
+      val (copy, zip) = (builder.add(Broadcast[Notes](2)), builder.add(ZipWith[Notes, Notes, Notes](_ ++ _)))
+      copy ~> flow.buffer(4, OverflowStrategy.backpressure) ~> zip.in0
+      copy ~> flow.drop(2) ~> zip.in1
+      FlowShape(copy.in, zip.out)
+    }),
+    "balance" -> Flow.fromGraph(GraphDSL.create() { implicit builder =>
+      import GraphDSL.Implicits._
+      val (balance, merge) = (builder.add(Balance[Notes](2)), builder.add(Merge[Notes](2)))
+      for (_ <- 1 to 2) balance ~> flow.map(identity).async ~> merge
+      FlowShape(balance.in, merge.out)
+    }))
+
+  private def stateful: Seq[(String, Stages)] = Seq(
+    "scan" -> flow.scan(Seq.empty[Note])(_.takeRight(1) ++ _).drop(1),
+    "statefulMapConcat" -> flow.statefulMapConcat { () =>
+      var before = Seq.empty[Note]
+      notes => { val both = before ++ notes; before = notes; Seq(both) }
+    })
+
+  private def unknown: Seq[(String, Stages)] = Seq(
+    "ownStage" -> flow.via(new OneBehind),
+    "supervisedGroup" -> flow.grouped(2).map(_.flatten).withAttributes(ActorAttributes.supervisionStrategy(Supervision.resumingDecider)))
+
+  /** Gives out each element when the next one comes. */
+  private final class OneBehind extends GraphStage[FlowShape[Notes, Notes]] {
+    val shape: FlowShape[Notes, Notes] = FlowShape(Inlet("in"), Outlet("out"))
+
+    def createLogic(attributes: Attributes): GraphStageLogic = new GraphStageLogic(shape) with InHandler with OutHandler {
+      private var kept = Option.empty[Notes]
+      def onPull(): Unit = pull(shape.in)
+      def onPush(): Unit = {
+        val before = kept
+        kept = Some(grab(shape.in))
+        before.fold(onPull())(push(shape.out, _))
+      }
+      setHandlers(shape.in, shape.out, this)
+    }
+  }
+
+  /** Sends notes through the stages. A slow sink takes nothing until they have all queued up. */
+  private def sent(stages: Stages, slow: Boolean): (Notes, Seq[(Notes, Note)]) = {
+    val gate = Promise[Unit]()
+    val (in: ActorRef, results) = Source
+      .actorRef[Note](PartialFunction.empty, PartialFunction.empty, Elements, OverflowStrategy.fail)
+      .take(Elements).map(Seq(_)).via(stages)
+      .via(if (slow) flow.mapAsync(1)(notes => gate.future.map(_ => notes)) else flow)
+      .map(_ -> mark()).toMat(Sink.seq)(Keep.both).run()
+    val notes = Seq.fill(Elements)(Note.root("element"))
+    notes.foreach(in ! _)
+    if (slow) Thread.sleep(20)
+    gate.success(())
+    (notes, Await.result(results, patience))
+  }
+
+  private def exactly(run: (Notes, Seq[(Notes, Note)])): Unit = {
+    require(run._2.nonEmpty)
+    for ((notes, after) <- run._2; note <- run._1) {
+      if (notes.contains(note)) Claims.causes(note, after) else Claims.doesNotCause(note, after)
+    }
+  }
+
+  /** Runs this in a step, and returns the note that has caused it. */
+  private def caused(body: Note => Any): Note = {
+    val (go, done) = (Note.root("go"), new CountDownLatch(1))
+    system.actorOf(Doer.props((_, _) => { body(go); done.countDown() })) ! go
+    done.await()
+    go
+  }
+
+  private def offered(name: String)(start: Sink[Notes, Any] => Notes => Any): Unit = play(s"element-$name") {
+    val (results, gate) = (new LinkedBlockingQueue[(Notes, Note)], new CountDownLatch(1))
+    val offer = start(Sink.foreach { notes => gate.await(); results.add(notes -> mark()) })
+    val notes = Seq.fill(Elements)(caused(go => offer(Seq(go))))
+    gate.countDown()
+    exactly((notes, notes.map(_ => take(results))))
+  }
+
+  private def fixedSources(): Unit =
+    for (source <- Seq(Source.single(1), Source(1 to 3), Source(List(1, 2)).async, Source.future(Future.successful(1)))) {
+      val results = new LinkedBlockingQueue[Seq[Note]]
+      val go = caused(_ => source.map(_ => mark()).runWith(Sink.seq).foreach(results.add))
+      take(results).foreach(Claims.causes(go, _))
+    }
+
+  /** Whoever completes a future causes its element, also if it was made elsewhere and is complete. */
+  private def replies(): Unit =
+    for (stage <- Seq(Flow[Future[Note]].mapAsync(4)(identity), Flow[Future[Note]].mapAsyncUnordered(4)(identity))) {
+      val futures = List.fill(4)(answered()) ++ List.fill(8)(Future(Thread.sleep(5)).flatMap(_ => ask()))
+      val pairs = Await.result(Source(futures).via(stage).map(Seq(_) -> mark()).runWith(Sink.seq), patience)
+      exactly((pairs.flatMap(_._1), pairs))
+    }
+
+  private def waits(): Unit = {
+    val asking = Source(1 to 4).mapConcat { _ => val reply = Await.result(ask(), patience); Seq(reply, reply) }
+    val pairs = Await.result(asking.map(Seq(_) -> mark()).runWith(Sink.seq), patience)
+    exactly((pairs.flatMap(_._1), pairs))
+  }
+
+  private def silent(): Unit = {
+    val stream = Source(1 to 500).map(_ + 1).filter(_ % 2 == 0).buffer(8, OverflowStrategy.backpressure).grouped(3)
+    Claims.sendersRecordsAtMost(Await.result(stream.drop(83).map(_ => mark()).runWith(Sink.head), patience), 30)
+  }
+}

@@ -1,0 +1,61 @@
+package io.causeline.recorder;
+
+import io.causeline.wire.Stamp;
+import java.util.Arrays;
+
+/**
+ * What has caused one element of a stream: some sends, or records of the stream's own actor. Only
+ * that actor may use it.
+ */
+public final class ElementCauses {
+  public static final ElementCauses UNKNOWN = new ElementCauses(new long[0], false);
+
+  /** Those of an element that is about to be read from a crossing. */
+  public static final ElementCauses NONE = new ElementCauses(new long[0], true);
+
+  /** The two longs of each stamp. Once they are recorded, that record takes their place. */
+  long[] stamps;
+
+  private final boolean complete;
+
+  ElementCauses(long[] stamps, boolean complete) {
+    this.stamps = stamps;
+    this.complete = complete;
+  }
+
+  public static ElementCauses of(long id, long bits) {
+    return Stamp.isRecord(id) ? new ElementCauses(new long[] {id, bits}, true) : UNKNOWN;
+  }
+
+  /** False if there may be more causes than these. */
+  public boolean isComplete() {
+    return complete;
+  }
+
+  int count() {
+    return stamps.length / 2;
+  }
+
+  ElementCauses and(ElementCauses other) {
+    long[] both = stamps;
+    for (int at = 0; at < other.stamps.length; at += 2) {
+      if (!has(other.stamps[at], other.stamps[at + 1])) {
+        both = Arrays.copyOf(both, both.length + 2);
+        System.arraycopy(other.stamps, at, both, both.length - 2, 2);
+      }
+    }
+    boolean bothComplete = complete && other.complete;
+    return both == stamps && bothComplete == complete
+        ? this
+        : new ElementCauses(both, bothComplete);
+  }
+
+  private boolean has(long id, long bits) {
+    for (int at = 0; at < stamps.length; at += 2) {
+      if (stamps[at] == id && stamps[at + 1] == bits) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
