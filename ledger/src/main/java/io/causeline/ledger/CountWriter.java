@@ -22,6 +22,7 @@ final class CountWriter {
     Map<String, Long> installedAt = rules.installedAt();
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     Map<String, Meter> meters = new HashMap<>(head.meters);
+    Map<Integer, Totals> byPartition = new HashMap<>(head.storedTotals);
     add(findings.counts(), counts, meters);
     findings
         .totals()
@@ -29,12 +30,14 @@ final class CountWriter {
             (partition, stated) -> {
               String key = Layout.TOTALS + partition;
               Totals stored =
-                  Objects.requireNonNullElse(writing.get(key, Totals.class), Totals.NONE);
-              Totals before = current(stored, installedAt);
+                  byPartition.computeIfAbsent(partition, unused -> writing.get(key, Totals.class));
+              Totals before = current(Objects.requireNonNullElse(stored, Totals.NONE), installedAt);
               Totals after = before.then(current(stated, installedAt));
               writing.put(key, after);
+              byPartition.put(partition, after);
               add(after.beyond(before), counts, meters);
             });
+    head.storedTotals = byPartition;
     counts.keySet().retainAll(installedAt.keySet());
     meters
         .entrySet()

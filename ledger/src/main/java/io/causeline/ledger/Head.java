@@ -1,10 +1,12 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Totals;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +67,9 @@ final class Head implements Cloneable {
 
   /** The sums of the partitions' totals. Readers get them as {@link ViolatedMarks} raises them. */
   Map<String, RuleCounts> counts = Map.of();
+
+  /** By partition, the totals that this process last stored, so that it need not read them back. */
+  @JsonIgnore Map<Integer, Totals> storedTotals = Map.of();
 
   /** Null until the first entry of format 5. */
   @Nullable ViolatedMarks violated;

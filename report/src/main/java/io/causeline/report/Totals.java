@@ -2,9 +2,12 @@ package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one partition has counted in all. Its owner states totals and not additions, so a replay, a
@@ -59,9 +62,15 @@ public record Totals(long through, List<Share> shares) {
   /** By rule, what these totals have beyond earlier ones. A number may be negative. */
   public Map<String, RuleCounts> beyond(Totals earlier) {
     Map<String, RuleCounts> change = new HashMap<>();
-    shares.forEach(share -> change.merge(share.rule, share.counts(), RuleCounts::plus));
-    earlier.shares.forEach(
-        share -> change.merge(share.rule, share.counts().negated(), RuleCounts::plus));
+    // Most shares are the very same objects, which cancel out.
+    Set<Share> replaced = Collections.newSetFromMap(new IdentityHashMap<>());
+    replaced.addAll(earlier.shares);
+    for (Share share : shares) {
+      if (!replaced.remove(share)) {
+        change.merge(share.rule, share.counts(), RuleCounts::plus);
+      }
+    }
+    replaced.forEach(share -> change.merge(share.rule, share.counts().negated(), RuleCounts::plus));
     change.values().removeIf(RuleCounts.NONE::equals);
     return change;
   }

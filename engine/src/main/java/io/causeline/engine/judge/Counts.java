@@ -7,6 +7,7 @@ import io.causeline.report.Totals.Share;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -36,6 +37,9 @@ public final class Counts {
 
   private static final int KINDS = Kind.values().length;
 
+  /** Until a rule has had so many triggers in a partition, readers may be following each one. */
+  private static final int FEW_TRIGGERS = 100;
+
   /** By the end of a slice, and then by clause and {@link Kind}. */
   private final NavigableMap<Long, long[]> bySlice = new TreeMap<>();
 
@@ -47,6 +51,7 @@ public final class Counts {
   private static final class Total {
     final long installedAt;
     final long[] byKind = new long[KINDS];
+    boolean isPressing;
 
     Total(long installedAt) {
       this.installedAt = installedAt;
@@ -102,7 +107,11 @@ public final class Counts {
       for (int at = 0; slice.getKey() > since && at < counts.length; at++) {
         if (counts[at] != 0) {
           Check check = plan.checksEver().get(at / KINDS);
-          total(check.rule.name(), check.countedSince).byKind[at % KINDS] += counts[at];
+          Total total = total(check.rule.name(), check.countedSince);
+          total.isPressing |=
+              at % KINDS > Kind.HELD.ordinal()
+                  || total.byKind[Kind.TRIGGERS.ordinal()] < FEW_TRIGGERS;
+          total.byKind[at % KINDS] += counts[at];
         }
       }
       currentEnd = 0;
@@ -132,16 +141,34 @@ public final class Counts {
     plan.checks().forEach(check -> total(check.rule.name(), check.countedSince));
   }
 
-  public List<Share> shares() {
-    return byRule.entrySet().stream()
-        .map(
-            rule -> {
-              long[] n = rule.getValue().byKind;
-              long installedAt = rule.getValue().installedAt;
-              return new Share(
-                  rule.getKey(), installedAt, since, n[0], n[1], n[2], n[3], n[4], n[5]);
-            })
-        .toList();
+  /** Whether it has counted a trigger that is later than the totals. */
+  public boolean hasLaterTrigger() {
+    for (long[] counts : bySlice.values()) {
+      for (int at = Kind.TRIGGERS.ordinal(); at < counts.length; at += KINDS) {
+        if (counts[at] != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The totals of all rules, or of those with pressing news since the last call: anything but
+   * further triggers, and held ones, of a rule that has had many.
+   */
+  public List<Share> takeShares(boolean onlyPressing) {
+    List<Share> shares = new ArrayList<>();
+    byRule.forEach(
+        (rule, total) -> {
+          if (total.isPressing || !onlyPressing) {
+            total.isPressing = false;
+            long[] n = total.byKind;
+            shares.add(
+                new Share(rule, total.installedAt, since, n[0], n[1], n[2], n[3], n[4], n[5]));
+          }
+        });
+    return shares;
   }
 
   /** One kind of the totals, over all rules. */

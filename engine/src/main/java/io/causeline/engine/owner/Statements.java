@@ -3,20 +3,29 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.judge.Counts;
 import io.causeline.engine.plan.Plan;
+import io.causeline.report.NodeState;
 import io.causeline.report.Totals;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a partition states its totals, and leaves out what the ledger has from it. */
+/**
+ * Decides when a partition states its totals, and leaves out what the ledger has from it. They go
+ * with the progress that they belong to. Only while triggers keep coming may those that are not
+ * pressing wait, since every voter pays for each statement.
+ */
 final class Statements {
-  private Set<Totals.Share> stated = Set.of();
+  private static final long ROUTINE_EVERY_MICROS = 5_000_000;
+
+  private final Map<String, Totals.Share> stated = new HashMap<>();
+  private long allStatedAt;
   private int rulesVersion;
   private boolean changed;
 
   /** The ledger may hold another pass's totals. */
   void oweAll() {
-    stated = Set.of();
+    stated.clear();
   }
 
   /** Null if there is nothing to say. Call it before the partition is covered through this time. */
@@ -35,10 +44,17 @@ final class Statements {
     if (stated.isEmpty()) {
       counts.follow(plan, situation.counts().keySet());
     }
-    List<Totals.Share> all = counts.shares();
-    List<Totals.Share> news = all.stream().filter(share -> !stated.contains(share)).toList();
-    stated = Set.copyOf(all);
-    changed = false;
+    changed = routineMayWait(counts, situation);
+    allStatedAt = changed ? allStatedAt : situation.now();
+    List<Totals.Share> news = counts.takeShares(/* onlyPressing= */ changed);
+    news.removeIf(share -> share.equals(stated.put(share.rule(), share)));
     return news.isEmpty() ? null : new Totals(through, news);
+  }
+
+  private boolean routineMayWait(Counts counts, Situation situation) {
+    return !stated.isEmpty()
+        && situation.now() - allStatedAt < ROUTINE_EVERY_MICROS
+        && counts.hasLaterTrigger()
+        && situation.roster().stream().anyMatch(node -> node.status() == NodeState.Status.LIVE);
   }
 }
