@@ -70,6 +70,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--flood", description = "Only the main rule, and every flow has this bug.")
   @Nullable Script flood;
 
+  @Option(names = "--rules", split = ",", description = "Files in place of the reference rules.")
+  List<Path> ruleFiles = new ArrayList<>();
+
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
@@ -81,14 +84,14 @@ public final class ReferenceCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, RuleException {
-    RuleSet rules =
-        RuleCompiler.compile(
-            "reference.rules", (flood == null ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE).text());
+    String text = ruleText();
+    RuleSet rules = RuleCompiler.compile("bench.rules", text);
     Path file =
         tapes.resolve(
-            "%s-%d-%d-%d-%d-%d-%d.tape"
+            "%s-%08x-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
                     flood != null ? flood : awkward ? "awkward" : "reference",
+                    text.hashCode(),
                     rate,
                     nodes,
                     seconds,
@@ -128,7 +131,17 @@ public final class ReferenceCommand implements Callable<Integer> {
         gaps,
         archives.megabytes(),
         engine.questions());
-    return unplanted == 0 && gaps == 0 && !reportIds.isEmpty() ? 0 : 1;
+    boolean foundPlanted = unplanted == 0 && !reportIds.isEmpty();
+    return gaps == 0 && (foundPlanted || !ruleFiles.isEmpty()) ? 0 : 1;
+  }
+
+  private String ruleText() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (Path file : ruleFiles) {
+      text.append(Files.readString(file)).append('\n');
+    }
+    RuleFile usual = flood == null ? RuleFile.REFERENCE : RuleFile.PAID_RELEASE;
+    return ruleFiles.isEmpty() ? usual.text() : text.toString();
   }
 
   private void play(Tape tape, Engine engine) throws IOException {
