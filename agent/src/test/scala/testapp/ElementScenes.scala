@@ -173,7 +173,10 @@ final class ElementScenes(shared: Shared) {
   /** Whoever completes a future causes its element, also if it was made elsewhere and is complete. */
   private def replies(): Unit =
     for (stage <- Seq(Flow[Future[Note]].mapAsync(4)(identity), Flow[Future[Note]].mapAsyncUnordered(4)(identity))) {
-      val futures = List.fill(4)(answered()) ++ List.fill(8)(Future(Thread.sleep(5)).flatMap(_ => ask()))
+      def linked() = Future(Thread.sleep(5)).flatMap(_ => ask())
+      val complete = List.fill(4)(linked())
+      while (!complete.forall(_.isCompleted)) Thread.sleep(1)
+      val futures = complete ++ List.fill(4)(answered()) ++ List.fill(8)(linked())
       val pairs = Await.result(Source(futures).via(stage).map(Seq(_) -> mark()).runWith(Sink.seq), patience)
       exactly((pairs.flatMap(_._1), pairs))
     }

@@ -53,9 +53,21 @@ final class AwaitedResult {
   }
 
   ElementCauses causesOf(@Nullable Object element) {
-    return causes(
-        future instanceof AtomicReference<?> promise
-            && Messages.valueOf(promise.get()) == Messages.valueOf(element));
+    return causes(future != null && valueOf(future) == Messages.valueOf(element));
+  }
+
+  private static @Nullable Object valueOf(Object future) {
+    if (!(future instanceof AtomicReference<?>)) {
+      // These stages take their results from Scala's promises alone.
+      return null;
+    }
+    Frame frame = Frames.current().top();
+    frame.takeResultFrom(future);
+    try {
+      return Messages.valueOf(Reflect.orNull(Reflect.call(future, "value")));
+    } finally {
+      frame.takeResultFrom(null);
+    }
   }
 
   private ElementCauses causes(boolean isItsResult) {
