@@ -48,6 +48,10 @@ final class ClusterOptions {
     return credentials == null ? null : RoleFolder.ofAgent(credentials);
   }
 
+  @Nullable Path localHashKey() throws IOException {
+    return dir == null ? null : local(dir).hashKey();
+  }
+
   AgentFlag agentFlag() throws IOException {
     return dir != null
         ? local(dir).agentFlag()

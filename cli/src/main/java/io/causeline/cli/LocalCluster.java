@@ -240,8 +240,13 @@ final class LocalCluster {
     }
     return new AgentFlag(jar, monitors())
         .with("credentials", credentials(Access.AGENT))
-        .with("hash-key", layout.tls() ? null : dir.resolve(Credentials.HASH_KEY_FILE))
+        .with("hash-key", hashKey())
         .with("spool", dir.resolve("spool"));
+  }
+
+  /** Null with TLS, where the agents' credentials hold it. */
+  @Nullable Path hashKey() {
+    return layout.tls() ? null : dir.resolve(Credentials.HASH_KEY_FILE);
   }
 
   private List<LocalMonitor> processes() {

@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       SwitchCommand.Off.class,
       SwitchCommand.On.class,
       NodesCommand.class,
+      SpoolCommand.class,
       RetentionCommand.class,
       ReplayCommand.class,
       MonitorCommand.class,

@@ -5,6 +5,7 @@ import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.rules.RuleException;
+import io.causeline.simulator.Deaths;
 import io.causeline.simulator.Figures;
 import io.causeline.simulator.Fleet;
 import io.causeline.simulator.FleetMember;
@@ -52,6 +53,36 @@ final class SimCommand implements Callable<Integer> {
       paramLabel = "NODE=SECOND",
       description = "Kill a node, numbered from 0, at that second.")
   @Nullable Map<Integer, Double> kills;
+
+  /** What a kill kills. */
+  enum Death {
+    MACHINE,
+    CONTAINER
+  }
+
+  @Option(
+      names = "--deaths",
+      paramLabel = "machine|container",
+      description =
+          "What --kill kills. A machine takes its last records with it."
+              + " A container leaves its files to a successor, which joins.")
+  Death death = Death.MACHINE;
+
+  @Option(
+      names = "--witness-seconds",
+      paramLabel = "N",
+      description = "How long until a death is told. Default: never, or 2 for a container.")
+  @Nullable Double witnessSeconds;
+
+  @Option(
+      names = "--deploy",
+      paramLabel = "NODE=SECOND",
+      description =
+          "At that second a new node joins and takes over that one's actors, and it exits.")
+  @Nullable Map<Integer, Double> deploys;
+
+  @Option(names = "--all-peers", description = "Associate each node with all others, and not two.")
+  boolean allPeers;
 
   @Option(
       names = "--pause",
@@ -220,6 +251,12 @@ final class SimCommand implements Callable<Integer> {
     if (pauses != null) {
       pauses.forEach((node, at) -> faults.add(new Settings.Fault(node, at, pauseSeconds)));
     }
+    List<Settings.Deploy> replacements = new ArrayList<>();
+    if (deploys != null) {
+      deploys.forEach((node, at) -> replacements.add(new Settings.Deploy(node, at)));
+    }
+    boolean container = death == Death.CONTAINER;
+    double usualWitness = container ? Deaths.RESTART_SECONDS : Double.POSITIVE_INFINITY;
     try {
       return new Settings(
           workload.seed,
@@ -228,7 +265,10 @@ final class SimCommand implements Callable<Integer> {
           workload.load(),
           addresses(workers),
           faults,
-          removalSeconds);
+          removalSeconds,
+          new Deaths(container, witnessSeconds == null ? usualWitness : witnessSeconds),
+          replacements,
+          allPeers);
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

@@ -104,6 +104,17 @@ final class ClusterClock {
     worstErrorNanos = 0;
   }
 
+  /** A bound in microseconds on the error of another clock, which showed this at a local time. */
+  long errorOf(long time, long local) {
+    return Math.abs(time - (local + offsetNanos) / 1000) + micros(errorNanos(local));
+  }
+
+  /** A time that is certainly not before this local time, which has passed. */
+  long latestPossibleAt(long local) {
+    long elapsed = localNanos() - local;
+    return latestPossible() - (elapsed - elapsed / SLEW_DIVISOR) / 1000;
+  }
+
   /** A time that is certainly not in the past. */
   long latestPossible() {
     return now() + errorNanos(localNanos()) / 1000 + 1;

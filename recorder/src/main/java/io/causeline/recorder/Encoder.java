@@ -1,9 +1,11 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -22,7 +24,7 @@ final class Encoder {
 
   private final Segment segment;
   private final Assignment.Node node;
-  private final Assignment.Follower application;
+  private final Consumer<Assignment> application;
   private final ClusterClock clock;
   private final int batchBytesMax;
   private final Consumer<byte[]> sink;
@@ -85,7 +87,7 @@ final class Encoder {
       int spoolBytes,
       Consumer<byte[]> sink) {
     this.segment = segment;
-    this.application = application;
+    this.application = application::follow;
     this.clock = clock;
     this.wantedSince = wantedSince;
     batchBytesMax = Math.min(BATCH_BYTES_MAX, spoolBytes / 8);
@@ -94,7 +96,10 @@ final class Encoder {
     losses = new Losses(segment.memory);
     ties = new Ties(segment.memory);
     writer = new BatchWriter(identity.node());
-    copier = new RecordCopier(identity.node(), segment.ringRecords, ring, writer, losses, clock);
+    copier = new RecordCopier(identity.node(), segment, ring, writer, losses, clock);
+    if (segment.saved != null) {
+      segment.saved.begin(identity);
+    }
     clock.start(segment);
     watermark = clock.now() - 1;
     declaredThrough = watermark;
@@ -103,6 +108,35 @@ final class Encoder {
     node =
         new Assignment.Node(
             generation, identity.cluster(), identity.node(), trustedFrom, ring.claimed());
+  }
+
+  /** Goes on after a killed sender's latest batch, only to {@link #finishKilled}. */
+  Encoder(
+      Segment segment,
+      BatchHeader latest,
+      SavedNode.Readings readings,
+      KeyedHash hash,
+      ClusterClock clock,
+      Consumer<byte[]> sink) {
+    this.segment = segment;
+    this.clock = clock;
+    this.sink = sink;
+    application = assignment -> {};
+    wantedSince = 0;
+    batchBytesMax = BATCH_BYTES_MAX;
+    ring = new RingReader(segment);
+    losses = new Losses(segment.memory);
+    ties = new Ties(segment.memory);
+    writer = new BatchWriter(latest);
+    copier = new RecordCopier(latest.node(), segment, ring, writer, losses, clock);
+    copier.resume(latest.firstSeq() + latest.records(), readings, hash);
+    watermark = latest.watermark();
+    declaredThrough = watermark;
+    completeThrough = watermark;
+    node = readings.assignment().node();
+    begun = true;
+    planVersion = latest.planVersion();
+    oldestPlanInBatch = planVersion;
   }
 
   /** Tells the application to record under this plan, unless the node is switched off. */
@@ -115,7 +149,10 @@ final class Encoder {
     oldestPlanInBatch = Math.min(oldestPlanInBatch, plan.version());
     Assignment assignment = new Assignment(assigned, node, plan, hash.keyPrint(), off);
     copier.expect(assignment, hash);
-    application.follow(assignment);
+    if (segment.saved != null) {
+      segment.saved.assign(assignment);
+    }
+    application.accept(assignment);
     checkApplication();
   }
 
@@ -126,7 +163,9 @@ final class Encoder {
     awaitsApplication = false;
     planVersion = assignedVersion;
     planSince = clock.now();
-    if (!begun && losses.takeMissed()) {
+    // What a node has missed while it was switched off is declared as that.
+    boolean missed = (!begun || offInBatch) && losses.takeMissed();
+    if (!begun && missed) {
       ranUnheard = true;
       long now = clock.now();
       long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
@@ -252,6 +291,24 @@ final class Encoder {
     finishBatch(last);
   }
 
+  /**
+   * Makes batches of all that a killed JVM had written. If that is all but what it could still owe,
+   * they vouch for the whole time until it had stopped. Otherwise that time is left out, as lost.
+   */
+  void finishKilled(long stoppedBy, Courtesy courtesy) {
+    boolean whole =
+        begun && !losses.areUndeclared() && HalfWrittenSlots.blank(segment, watermark + 1);
+    if (whole) {
+      losses.killed();
+    }
+    stopWaitingForHolds();
+    drain(courtesy);
+    if (whole) {
+      completeThrough = Math.max(completeThrough, Slices.lastMicro(Slices.of(stoppedBy + 1)));
+    }
+    finishNow(false);
+  }
+
   private void finishBatch(boolean last) {
     if (offInBatch) {
       writer.notice(
@@ -266,6 +323,10 @@ final class Encoder {
     if (watermark >= planSince - 1) {
       oldestPlanInBatch = planVersion;
     }
+    if (segment.saved != null) {
+      segment.saved.batches.add(batch, ring.position());
+    }
+    losses.noteDeclared();
     sink.accept(batch);
   }
 

@@ -46,6 +46,7 @@ final class LiveNode implements Sender.Node, Uplink.Source {
   private final Spool spool;
   private final Uplink uplink;
   private final @Nullable SpoolFolder folder;
+  private final DeadNodeSearch deadNodes;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Long closeBy;
   private volatile long closingSince;
@@ -97,6 +98,7 @@ final class LiveNode implements Sender.Node, Uplink.Source {
       Segment segment,
       Assignment.Follower application,
       long wantedSince,
+      RingFolders rings,
       Dialer dialer) {
     this.config = config;
     this.segment = segment;
@@ -110,10 +112,8 @@ final class LiveNode implements Sender.Node, Uplink.Source {
     drainEveryMax = Math.max(IDLE_EVERY, fillNanos);
     spool = new Spool(config.spoolBytes());
     identity = unregistered(config.name());
-    folder =
-        config.spoolFolder() == null
-            ? null
-            : new SpoolFolder(config.spoolFolder(), dialer, this::monitors);
+    folder = config.spoolFolder() == null ? null : new SpoolFolder(config.spoolFolder());
+    deadNodes = new DeadNodeSearch(config, rings, dialer, this::monitors);
     uplink = new Uplink(this, spool, dialer, config.monitors());
   }
 
@@ -143,7 +143,7 @@ final class LiveNode implements Sender.Node, Uplink.Source {
     }
     if (encoder != null && clock != null && goodbye == null) {
       if (deadline != null) {
-        if (!segment.hasExited() || now - closingSince >= HOLD_WAIT) {
+        if (now - closingSince >= HOLD_WAIT) {
           encoder.stopWaitingForHolds();
         }
         finish(encoder, clock, now - closingSince >= STRAGGLER_WAIT);
@@ -167,8 +167,8 @@ final class LiveNode implements Sender.Node, Uplink.Source {
       }
       return now + (outstays && !uplink.isConnected() ? IDLE_EVERY : DRAIN_EVERY_MIN);
     }
-    if (folder != null && encoder != null && clock != null) {
-      folder.recover(now, identity.cluster(), clock);
+    if (encoder != null) {
+      deadNodes.work(now, identity.cluster());
     }
     if (encoder == null) {
       return now + IDLE_EVERY;
@@ -297,19 +297,21 @@ final class LiveNode implements Sender.Node, Uplink.Source {
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */
   private void finish(Encoder from, ClusterClock time, boolean outOfTime) {
     application.stop();
+    if (!segment.hasExited()) {
+      long stoppedBy = time.latestPossible();
+      from.finishKilled(stoppedBy, courtesy);
+      goodbye = new Frame.Goodbye(spool.next() - 1, false, stoppedBy);
+      return;
+    }
     from.drain(courtesy);
-    // A killed JVM may have owed records, such as the step of an actor that could still stash.
-    boolean clean = segment.hasExited();
-    if (clean && !from.isDrained()) {
+    if (!from.isDrained()) {
       if (!outOfTime) {
         return;
       }
       losses.once("it exited while a thread was recording");
     }
-    from.finishNow(clean);
-    goodbye =
-        new Frame.Goodbye(
-            spool.next() - 1, clean, clean ? from.watermark() : time.latestPossible());
+    from.finishNow(true);
+    goodbye = new Frame.Goodbye(spool.next() - 1, true, from.watermark());
   }
 
   /** Stops for good. A node that has not said goodbye falls silent, which the monitors flag. */
@@ -317,6 +319,7 @@ final class LiveNode implements Sender.Node, Uplink.Source {
   public void end() {
     application.stop();
     uplink.disconnect();
+    deadNodes.end();
     if (endingPredecessor != null) {
       endingPredecessor.disconnect();
     }
@@ -343,6 +346,13 @@ final class LiveNode implements Sender.Node, Uplink.Source {
       identity = new Identity(identity.name(), identity.token(), 0, 0, hash.keyPrint());
     }
     return identity;
+  }
+
+  /** For any thread. */
+  @Override
+  public int id() {
+    Identity registered = segment.lastNode(config.name());
+    return registered == null ? 0 : registered.node();
   }
 
   @Override

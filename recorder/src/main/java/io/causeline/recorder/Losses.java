@@ -36,6 +36,10 @@ final class Losses {
   private static final int OTHER_SINCE = Segment.LOSSES + 8;
 
   private static final int LOST_SIGHT = Segment.LOSSES + 9;
+  private static final int KILLED = Segment.LOSSES + 10;
+
+  /** The sender has lowered a flag, and has not yet saved the batch that says so. */
+  private static final int LOWERED = Segment.LOSSES + 11;
 
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
@@ -183,7 +187,28 @@ final class Losses {
   }
 
   private boolean lower(int flag) {
-    return isRaised(flag) && memory.compareAndSet(flag, 1, 0);
+    if (!isRaised(flag)) {
+      return false;
+    }
+    raise(LOWERED);
+    return memory.compareAndSet(flag, 1, 0);
+  }
+
+  /** Says that all that was taken is in a batch which outlives the sender. */
+  void noteDeclared() {
+    if (isRaised(LOWERED)) {
+      memory.setVolatile(LOWERED, 0);
+    }
+  }
+
+  /** Whether something was lost that neither a batch nor the next {@link #take} tells of. */
+  boolean areUndeclared() {
+    return isRaised(LOWERED) || isRaised(MISSED);
+  }
+
+  /** From now on, each batch owns up to what a killed JVM may have owed. */
+  void killed() {
+    raise(KILLED);
   }
 
   /** Declares a peer with no agent once more, after the batches that did so were dropped. */
@@ -219,6 +244,9 @@ final class Losses {
     if (blind) {
       LossCause cause = LossCause.of(LossCause.Kind.CANNOT_RECORD, read(BLIND_TEXT));
       notices.add(new Notice.Loss(from, to, Scope.ALL, cause));
+    }
+    if (isRaised(KILLED)) {
+      notices.add(new Notice.Loss(from, to, Scope.OWED, LossCause.KILLED));
     }
     if (present || departed || lostSight) {
       notices.add(

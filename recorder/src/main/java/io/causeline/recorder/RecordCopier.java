@@ -45,6 +45,13 @@ final class RecordCopier {
       this.hash = hash;
     }
 
+    void define(int reading, byte[] definition) {
+      if (reading >= byNumber.length) {
+        byNumber = Arrays.copyOf(byNumber, 2 * reading);
+      }
+      byNumber[reading] = Definition.decode(definition, roles, shapes);
+    }
+
     /** An entity's kinds are sure from its start, unless the plan declares some by class. */
     Role provisional(Role presumed) {
       if (presumed.nature() == Role.Nature.ENTITY
@@ -74,6 +81,7 @@ final class RecordCopier {
   private final BatchWriter writer;
   private final Losses losses;
   private final ClusterClock clock;
+  private final @Nullable SavedNode saved;
   private final @Nullable Readings[] readings = new Readings[ASSIGNMENTS_KEPT];
   private final @Nullable KnownActor[] actors;
 
@@ -87,7 +95,7 @@ final class RecordCopier {
 
   RecordCopier(
       int node,
-      int ringRecords,
+      Segment segment,
       RingReader ring,
       BatchWriter writer,
       Losses losses,
@@ -98,12 +106,21 @@ final class RecordCopier {
     this.losses = losses;
     this.clock = clock;
     undecided = new Undecided(writer, losses);
-    actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, ringRecords / 16))];
+    actors = new KnownActor[Math.max(64, Math.min(ACTORS_MAX, segment.ringRecords / 16))];
+    saved = segment.saved;
   }
 
   /** Prepares for the records of an assignment, whose values this key hashes. */
   void expect(Assignment assignment, KeyedHash hash) {
     readings[assignment.number() % ASSIGNMENTS_KEPT] = new Readings(assignment, hash);
+  }
+
+  /** Goes on from this seq, with what a killed sender has saved. */
+  void resume(long nextSeq, SavedNode.Readings left, KeyedHash hash) {
+    seq = nextSeq;
+    Readings known = new Readings(left.assignment(), hash);
+    left.definitions().forEach(known::define);
+    readings[known.number % ASSIGNMENTS_KEPT] = known;
   }
 
   /** Brings the loaded records' actors into the cache together, instead of one miss at a time. */
@@ -219,11 +236,11 @@ final class RecordCopier {
   private Definition definition(Readings known) {
     int number = ring.reading();
     if (ring.definesReading()) {
-      if (number >= known.byNumber.length) {
-        known.byNumber = Arrays.copyOf(known.byNumber, 2 * number);
+      byte[] definition = ring.payload.takeBytes();
+      known.define(number, definition);
+      if (saved != null) {
+        saved.define(known.number, number, definition);
       }
-      known.byNumber[number] =
-          Definition.decode(ring.payload.takeBytes(), known.roles, known.shapes);
     }
     return Objects.requireNonNull(known.byNumber[number]);
   }

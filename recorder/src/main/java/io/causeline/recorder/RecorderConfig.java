@@ -159,6 +159,11 @@ public record RecorderConfig(
         name, monitors, folder, key, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
   }
 
+  public RecorderConfig withFiles(@Nullable Path key, Path spool) {
+    return new RecorderConfig(
+        name, monitors, credentials, key, spool, ringRecords, spoolBytes, clockSkewMicros);
+  }
+
   public RecorderConfig withClockSkew(long micros) {
     return new RecorderConfig(
         name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, micros);

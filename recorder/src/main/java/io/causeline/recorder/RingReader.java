@@ -41,6 +41,11 @@ final class RingReader {
     return Ring.count(head);
   }
 
+  /** The position that follows them. */
+  long position() {
+    return head;
+  }
+
   /** How many slots have been claimed. */
   long claimed() {
     return Ring.count(memory.getVolatile(Ring.TAIL));
@@ -64,7 +69,15 @@ final class RingReader {
 
   private boolean isPublished(long count) {
     long found = memory.getVolatile(Ring.slotAt(count, capacity) + Ring.HEADER);
-    return (found ^ Ring.lapOf(count, capacity)) >>> LAP_SHIFT == 0;
+    return isPublished(found, count, capacity);
+  }
+
+  static boolean isPublished(long header, long count, int capacity) {
+    return (header ^ Ring.lapOf(count, capacity)) >>> LAP_SHIFT == 0;
+  }
+
+  static int overflowOf(long header) {
+    return (int) (header >>> OVERFLOW_SHIFT) & Ring.OVERFLOW_WORDS_MAX;
   }
 
   private long holdOf(long count) {
@@ -127,7 +140,7 @@ final class RingReader {
 
   /** Completes a payload that has its inline words, and returns how many more there were. */
   private int addOverflow(long slotHeader, long position, Payload into) {
-    int overflow = (int) (slotHeader >>> OVERFLOW_SHIFT) & Ring.OVERFLOW_WORDS_MAX;
+    int overflow = overflowOf(slotHeader);
     into.at = INLINE_WORDS;
     for (int word = 0; word < overflow; word++) {
       into.putWord(memory.get(Ring.overflowAt(position, word, capacity)));

@@ -31,9 +31,21 @@ final class Segment {
   final Memory memory;
   final int ringRecords;
 
+  /** Null in the application, and where nothing outlives the sender. */
+  final @Nullable SavedNode saved;
+
   Segment(Memory memory, int ringRecords) {
+    this(memory, ringRecords, null);
+  }
+
+  private Segment(Memory memory, int ringRecords, @Nullable SavedNode saved) {
     this.memory = memory;
     this.ringRecords = ringRecords;
+    this.saved = saved;
+  }
+
+  Segment with(SavedNode savedNode) {
+    return new Segment(memory, ringRecords, savedNode);
   }
 
   static Segment onHeap(int ringRecords) {

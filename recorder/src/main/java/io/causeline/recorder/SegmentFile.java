@@ -1,24 +1,30 @@
 package io.causeline.recorder;
 
+import static java.nio.channels.FileChannel.MapMode.READ_WRITE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * The file behind a shared {@link Segment}, which only its owner can open. The application locks it
- * for as long as it lives, and whichever of the two processes ends first removes it.
+ * The file behind a {@link SavedNode} and a shared {@link Segment}, which only its owner can open.
+ * Each of the two processes locks a byte of it for as long as it lives, and the last to end removes
+ * it. If both are killed, it is a {@link LeftRing}.
  */
 final class SegmentFile {
   private static final String PREFIX = "causeline-";
   private static final String SUFFIX = ".ring";
+  static final String NAMES = PREFIX + "*" + SUFFIX;
+
+  private static final long APPLICATIONS_BYTE = 0;
+  private static final long SENDERS_BYTE = 1;
 
   /** A thread that writes to a mapped file on a disk can be made to wait, and here it cannot. */
   private static final Path LINUX_MEMORY = Path.of("/dev/shm");
@@ -26,17 +32,34 @@ final class SegmentFile {
   final Path path;
   final Segment segment;
 
-  @SuppressWarnings("UnusedVariable") // The lock would go if the file were collected.
-  private final RandomAccessFile locked;
+  /** The lock would go if the file were collected. */
+  private final Closeable locked;
 
-  private SegmentFile(Path path, Segment segment, RandomAccessFile locked) {
+  private SegmentFile(Path path, Segment segment, Closeable locked) {
     this.path = path;
     this.segment = segment;
     this.locked = locked;
   }
 
   static long bytes(int ringRecords) {
+    return SavedNode.bytes(ringRecords) + segmentBytes(ringRecords);
+  }
+
+  private static long segmentBytes(int ringRecords) {
     return (long) Segment.words(ringRecords) * Long.BYTES;
+  }
+
+  /** Prefers the spool folder if that is in memory, since it is sure to outlive the container. */
+  static SegmentFile create(RecorderConfig config) throws IOException {
+    Path spool = config.spoolFolder();
+    try {
+      if (spool != null && Files.getFileStore(SpoolFile.makeFolder(spool)).type().equals("tmpfs")) {
+        return create(spool, config.ringRecords());
+      }
+    } catch (IOException e) {
+      Log.warn("cannot keep the shared memory in " + spool + ": " + e);
+    }
+    return create(defaultFolder(), config.ringRecords());
   }
 
   static Path defaultFolder() {
@@ -50,7 +73,7 @@ final class SegmentFile {
     Path path = Files.createTempFile(folder, PREFIX, SUFFIX);
     RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
     try {
-      file.getChannel().lock();
+      file.getChannel().lock(APPLICATIONS_BYTE, 1, false);
       byte[] zeros = new byte[64 << 10];
       for (long left = bytes(ringRecords); left > 0; left -= zeros.length) {
         file.write(zeros, 0, (int) Math.min(left, zeros.length));
@@ -63,16 +86,31 @@ final class SegmentFile {
     }
   }
 
-  /** Maps the file that an application has made. */
-  static Segment open(Path path, int ringRecords) throws IOException {
-    try (FileChannel file = FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS)) {
-      return map(file, ringRecords);
+  /** For the sender: opens the file that its application has made. */
+  static SegmentFile open(Path path, int ringRecords) throws IOException {
+    SpoolFile.OPEN.add(path.toRealPath());
+    FileChannel file = FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS);
+    if (file.tryLock(SENDERS_BYTE, 1, false) == null) {
+      file.close();
+      throw new IOException("another process has taken " + path);
     }
+    return new SegmentFile(path, mapAll(file, ringRecords), file);
+  }
+
+  static Segment mapAll(FileChannel file, int ringRecords) throws IOException {
+    MappedByteBuffer saved = file.map(READ_WRITE, 0, SavedNode.bytes(ringRecords));
+    return map(file, ringRecords).with(new SavedNode(saved, ringRecords));
   }
 
   private static Segment map(FileChannel file, int ringRecords) throws IOException {
-    MappedByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, bytes(ringRecords));
+    MappedByteBuffer mapped =
+        file.map(READ_WRITE, SavedNode.bytes(ringRecords), segmentBytes(ringRecords));
     return new Segment(Memory.of(mapped.load()), ringRecords);
+  }
+
+  void deleteAndClose() throws IOException {
+    delete(path);
+    locked.close();
   }
 
   static void delete(Path path) {
@@ -80,33 +118,6 @@ final class SegmentFile {
       Files.deleteIfExists(path);
     } catch (IOException e) {
       Log.warn("cannot remove " + path + ": " + e);
-    }
-  }
-
-  /** Removes this user's files beside this one whose two processes were both killed. */
-  static void removeAbandoned(Path own) throws IOException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(own.toAbsolutePath().getParent(), PREFIX + "*" + SUFFIX)) {
-      for (Path path : files) {
-        if (isAbandoned(path, own)) {
-          delete(path);
-        }
-      }
-    }
-  }
-
-  private static boolean isAbandoned(Path path, Path own) {
-    try {
-      // A file that is still empty may be about to be locked.
-      if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(own))
-          || Files.size(path) == 0) {
-        return false;
-      }
-      try (FileChannel file = FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS)) {
-        return file.tryLock() != null;
-      }
-    } catch (IOException removedMeanwhile) {
-      return false;
     }
   }
 }

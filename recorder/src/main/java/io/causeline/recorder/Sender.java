@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -39,6 +40,11 @@ public final class Sender implements AutoCloseable {
   /** What a sender's thread works for. */
   interface Node {
     Identity identity();
+
+    /** For any thread. It is 0 unless a recorder of this JVM has that id. */
+    default int id() {
+      return 0;
+    }
 
     /** Does what is due, and returns when to come back unless a socket stirs first. */
     long work(long now) throws IOException;
@@ -93,10 +99,28 @@ public final class Sender implements AutoCloseable {
 
   /** Opens a recorder in this JVM. It returns at once, and connects in the background. */
   public Recorder open(RecorderConfig config) {
+    return open(config, Segment.onHeap(config.ringRecords()));
+  }
+
+  /** Ships what killed JVMs leave in the spool folder, and returns only if that fails. */
+  public void shipDeadNodes(RecorderConfig config) throws InterruptedException {
+    var rings = new RingFolders(List.of(Objects.requireNonNull(config.spoolFolder())), null);
+    var search = new DeadNodeSearch(config, rings, dialer(config), config::monitors);
+    Errand.Step step =
+        now -> {
+          search.work(now, DeadNodeSearch.ANY_CLUSTER);
+          return true;
+        };
+    Errand errand = new Errand(config.name(), step, search::end);
+    serve(errand);
+    errand.awaitEnd();
+  }
+
+  Recorder open(RecorderConfig config, Segment segment) {
     Scribe scribe = new Scribe();
-    Segment segment = Segment.onHeap(config.ringRecords());
     Application application = new Application(scribe, segment, config.localNanos());
-    LiveNode node = attach(config, segment, application, config.localNanos().getAsLong());
+    LiveNode node =
+        attach(config, segment, application, config.localNanos().getAsLong(), RingFolders.NONE);
     return new Recorder(scribe, new InThisJvm(application, node));
   }
 
@@ -106,8 +130,12 @@ public final class Sender implements AutoCloseable {
    * @param wantedSince the local time since which its events have gone unrecorded
    */
   LiveNode attach(
-      RecorderConfig config, Segment segment, Assignment.Follower application, long wantedSince) {
-    LiveNode node = new LiveNode(config, segment, application, wantedSince, dialer(config));
+      RecorderConfig config,
+      Segment segment,
+      Assignment.Follower application,
+      long wantedSince,
+      RingFolders rings) {
+    LiveNode node = new LiveNode(config, segment, application, wantedSince, rings, dialer(config));
     serve(node);
     return node;
   }
@@ -124,6 +152,13 @@ public final class Sender implements AutoCloseable {
   /** For how long the thread has had work to do that it has not finished; negative if it rests. */
   Duration overdue() {
     return Duration.ofNanos(System.nanoTime() - dueAt);
+  }
+
+  /** Closes the recorder of one node in the background. */
+  public void beginClosing(int nodeId, Duration limit) {
+    nodes.stream()
+        .filter(node -> nodeId != 0 && node.id() == nodeId)
+        .forEach(node -> node.beginClosing(System.nanoTime() + limit.toNanos()));
   }
 
   /** Closes every recorder, within half a second in all, and ends the thread. */

@@ -10,6 +10,7 @@ final class SharedClock {
   private static final int OFFSET_NANOS = Segment.CLOCK;
   private static final int FLOOR = Segment.CLOCK + 1;
   private static final int RECENT = Segment.CLOCK + 2;
+  private static final int PUSH_TAKEN = Segment.CLOCK + 3;
 
   /** Application threads write it, so it has a cache line of its own. */
   private static final int PUSH = Segment.CLOCK + 8;
@@ -46,8 +47,14 @@ final class SharedClock {
     long push;
     do {
       push = memory.getVolatile(PUSH);
+      memory.setVolatile(PUSH_TAKEN, push);
     } while (push != 0 && !memory.compareAndSet(PUSH, push, 0));
     return push;
+  }
+
+  /** The same, with what a sender that was then killed may have taken and not stated. */
+  long recentPush() {
+    return Math.max(memory.getVolatile(PUSH), memory.getVolatile(PUSH_TAKEN));
   }
 
   /** A recent time, which costs no reading of the clock. */

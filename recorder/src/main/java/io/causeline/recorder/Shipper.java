@@ -10,6 +10,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -128,13 +129,17 @@ public final class Shipper {
     // Monitors that are restarted may come back at new addresses.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
-    Segment segment = SegmentFile.open(file, setup.ringRecords());
+    SegmentFile shared = SegmentFile.open(file, setup.ringRecords());
+    Segment segment = shared.segment;
+    RingFolders rings = RingFolders.beside(file);
+    rings.makeRoom(2 * SegmentFile.bytes(setup.ringRecords()));
     Sender sender = Sender.start();
-    LiveNode node = sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince());
+    LiveNode node =
+        sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince(), rings);
     Priority priority = new Priority(new IdleClass(), System.nanoTime());
-    new Thread(() -> closeAfterApplication(sender, priority, node, file), "causeline-input")
+    AtomicBoolean alone = new AtomicBoolean();
+    new Thread(() -> closeAfterApplication(sender, priority, node, alone), "causeline-input")
         .start();
-    SegmentFile.removeAbandoned(file);
     MemoryLimit limit = MemoryLimit.find(Path.of("/"));
     while (!node.hasEnded()) {
       if (limit != null && limit.free() < FREE_BYTES_MIN) {
@@ -145,17 +150,20 @@ public final class Shipper {
       priority.adjust(System.nanoTime(), behind);
       node.awaitEnd(System.nanoTime() + CHECK_EVERY.toNanos());
     }
+    if (alone.get()) {
+      shared.deleteAndClose();
+    }
     return 0;
   }
 
   private static void closeAfterApplication(
-      Sender sender, Priority priority, LiveNode node, Path file) {
+      Sender sender, Priority priority, LiveNode node, AtomicBoolean alone) {
     try {
       Sightings.read(new DataInputStream(System.in), node::sighted);
     } catch (IOException e) {
       Log.warn("the agent's process has lost its application: " + e);
     }
-    SegmentFile.delete(file);
+    alone.set(true);
     priority.end(System.nanoTime());
     node.waitToBeHeard();
     sender.close(LINGER);

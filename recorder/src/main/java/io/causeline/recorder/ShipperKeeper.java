@@ -128,7 +128,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     try {
       MemoryLimit limit = MemoryLimit.find(Path.of("/"));
       ShipperCommand.requireRoom(limit, Runtime.getRuntime().maxMemory(), config);
-      SegmentFile made = SegmentFile.create(SegmentFile.defaultFolder(), config.ringRecords());
+      SegmentFile made = SegmentFile.create(config);
       file = made;
       return restartAsNeeded(made, use(made.segment));
     } catch (IOException | RuntimeException | Error e) {
@@ -228,7 +228,11 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     follower.recordNothing();
     try (Sender sender = Sender.start()) {
       sender.attach(
-          config.withSizes(segment.ringRecords, Spool.BYTES_MIN), segment, follower, wantedSince);
+          config.withSizes(segment.ringRecords, Spool.BYTES_MIN),
+          segment,
+          follower,
+          wantedSince,
+          RingFolders.NONE);
       while (!isClosed()) {
         Application.await(closed, System.nanoTime() + PAUSE_MAX);
         Thread.interrupted();
@@ -266,7 +270,10 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     // A thread may exit just because it was interrupted.
     Thread.interrupted();
     Application.await(mayExit, deadline);
-    deleteFile();
+    // Otherwise the process removes it, or the next agent ships it if a container ends both.
+    if (mayExit.getCount() == 0) {
+      deleteFile();
+    }
   }
 
   private boolean isClosed() {

@@ -69,9 +69,7 @@ final class Spool implements Batches {
     oldest = batch.length <= capacity() ? oldest : next;
     if (oldest < next) {
       starts[index(header.number())] = end;
-      int at = (int) (end % capacity());
-      int beforeWrap = Math.min(batch.length, capacity() - at);
-      bytes.put(at, batch, 0, beforeWrap).put(0, batch, beforeWrap, batch.length - beforeWrap);
+      Circle.put(bytes, end, batch);
       end += batch.length;
     }
   }
@@ -79,10 +77,8 @@ final class Spool implements Batches {
   @Override
   public byte[] get(long number) {
     long start = starts[index(number)];
-    byte[] batch = new byte[(int) ((number + 1 == next ? end : starts[index(number + 1)]) - start)];
-    int at = (int) (start % capacity());
-    int beforeWrap = Math.min(batch.length, capacity() - at);
-    bytes.get(at, batch, 0, beforeWrap).get(0, batch, beforeWrap, batch.length - beforeWrap);
+    long until = number + 1 == next ? end : starts[index(number + 1)];
+    byte[] batch = Circle.get(bytes, start, (int) (until - start));
     for (Jump jump : jumps) {
       if (number >= jump.from() && number < jump.until()) {
         batch = FinishedBatch.withClockError(batch, jump.micros());

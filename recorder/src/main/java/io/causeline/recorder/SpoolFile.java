@@ -39,7 +39,7 @@ final class SpoolFile {
   private static final String SUFFIX = ".spool";
 
   /** Closing any channel of a file lifts this process's lock on it, so each is opened only once. */
-  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+  static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final FileChannel channel;
@@ -53,10 +53,22 @@ final class SpoolFile {
     this.channel = channel;
   }
 
+  static Path makeFolder(Path folder) throws IOException {
+    return Files.createDirectories(folder, privateTo(folder, "rwx------"));
+  }
+
+  static String nameOf(Identity node) {
+    return Long.toHexString(node.cluster()) + "-" + node.node() + SUFFIX;
+  }
+
+  /** A pattern for the names of a cluster's files. */
+  static String namesOf(long cluster) {
+    return (cluster == DeadNodeSearch.ANY_CLUSTER ? "*" : Long.toHexString(cluster) + "-*")
+        + SUFFIX;
+  }
+
   static SpoolFile create(Path folder, Identity node) throws IOException {
-    Files.createDirectories(folder, privateTo(folder, "rwx------"));
-    Path path =
-        folder.toRealPath().resolve(Long.toHexString(node.cluster()) + "-" + node.node() + SUFFIX);
+    Path path = makeFolder(folder).toRealPath().resolve(nameOf(node));
     // It gets its name only once it is locked, or a neighbour could take the node for dead.
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     FileChannel channel =
@@ -76,12 +88,13 @@ final class SpoolFile {
     }
   }
 
-  /** Takes over the file of one node of this cluster whose JVM has died, if the folder has one. */
-  static @Nullable SpoolFile adopt(Path folder, long cluster) throws IOException {
-    String names = Long.toHexString(cluster) + "-*" + SUFFIX;
+  /** Takes over one file whose name fits the pattern and whose JVM has died, if there is one. */
+  static @Nullable SpoolFile adopt(Path folder, String names, Set<String> except)
+      throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder.toRealPath(), names)) {
       for (Path path : files) {
-        SpoolFile file = OPEN.add(path) ? tryLock(path) : null;
+        boolean wanted = !except.contains(path.getFileName().toString());
+        SpoolFile file = wanted && OPEN.add(path) ? tryLock(path) : null;
         if (file != null) {
           return file;
         }
@@ -109,21 +122,30 @@ final class SpoolFile {
     return channel.size();
   }
 
-  /** Reads the file into a spool, as far as it is whole, and returns whose it is. */
-  Identity readInto(Spool spool) throws IOException {
-    var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
-    if (!(Frames.read(in) instanceof Frame.Hello hello)) {
+  Identity identity() throws IOException {
+    if (!(Frames.read(fromStart()) instanceof Frame.Hello hello)) {
       throw new ProtocolException(path + " does not begin with a hello");
     }
+    return new Identity(
+        hello.name(), hello.token(), hello.cluster(), hello.node(), hello.keyPrint());
+  }
+
+  /** Reads the file's batches into a spool, as far as they are whole. */
+  void readInto(Spool spool) throws IOException {
+    DataInputStream in = fromStart();
     try {
+      Frames.read(in);
       while (Frames.read(in) instanceof Frame.Batch batch) {
         spool.add(batch.bytes());
       }
-      throw new ProtocolException("a frame is no batch");
     } catch (EOFException | ProtocolException | WireException endOfWhatIsWhole) {
-      return new Identity(
-          hello.name(), hello.token(), hello.cluster(), hello.node(), hello.keyPrint());
+      // The monitors see what is missing.
     }
+  }
+
+  private DataInputStream fromStart() throws IOException {
+    return new DataInputStream(
+        new BufferedInputStream(Channels.newInputStream(channel.position(0))));
   }
 
   /** Brings the file up to date with every batch from this one on. */

@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.protocol.Frame;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** The separate process, beside an application that exits, is killed or cannot have one. */
 @EnabledOnOs(OS.LINUX)
@@ -74,8 +78,48 @@ class ShipperTest {
       assertThat(goodbye.clean()).isFalse();
       assertThat(goodbye.time()).isGreaterThan(aliveAt);
       assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
-      assertThat(file).doesNotExist();
+      assertThat(losses(1)).containsOnly(LossCause.KILLED.text());
       Await.until("it has ended", () -> shipper.info().command().isEmpty());
+      assertThat(file).doesNotExist();
+    } finally {
+      victim.destroyForcibly();
+    }
+  }
+
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(SegmentFile.defaultFolder(), "spool");
+    }
+  }
+
+  @Test
+  void aNeighbourShipsTheRingOfAJvmThatWasKilledWithItsProcess(
+      @TempDir(factory = InMemory.class) Path spool) throws Exception {
+    String options = this.options + ",spool=" + spool;
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    Process victim =
+        new ProcessBuilder(java, "-cp", CLASSES, Victim.class.getName(), options).start();
+    try (BufferedReader output = victim.inputReader()) {
+      assertThat(output.readLine()).isEqualTo("ready");
+      ProcessHandle shipper = victim.children().findFirst().orElseThrow();
+      Path file = fileOf(shipper);
+      try (Recorder unused = connected(options, CLASSES)) {
+        Await.until("a batch", () -> !cluster.transcriptOf(1).headers().isEmpty());
+        new ProcessBuilder("sh", "-c", "kill -STOP " + shipper.pid()).start().waitFor();
+        victim.getOutputStream().close();
+        victim.waitFor();
+        assertThat(cluster.transcriptOf(1).entries()).isEmpty();
+        shipper.destroyForcibly();
+
+        assertThat(awaitGoodbye(1).clean()).isFalse();
+        assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
+        assertThat(losses(1)).containsOnly(LossCause.KILLED.text());
+        Await.until("its file is gone", () -> !Files.exists(file));
+      } finally {
+        shipper.destroyForcibly();
+      }
     } finally {
       victim.destroyForcibly();
     }
@@ -246,7 +290,7 @@ class ShipperTest {
     Path abandoned = Files.write(folder.resolve("causeline-1.ring"), new byte[8]);
     Path beingMade = Files.createFile(folder.resolve("causeline-2.ring"));
     Path other = Files.write(folder.resolve("other.ring"), new byte[8]);
-    SegmentFile.removeAbandoned(beingMade);
+    RingFolders.beside(beingMade).makeRoom(0);
     assertThat(abandoned).doesNotExist();
     assertThat(List.of(beingMade, other)).allMatch(Files::exists);
   }

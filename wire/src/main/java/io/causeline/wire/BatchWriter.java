@@ -38,6 +38,12 @@ public final class BatchWriter {
     this.node = node;
   }
 
+  /** Goes on after another writer's batch. */
+  public BatchWriter(BatchHeader previous) {
+    node = previous.node();
+    goOnAfter(previous);
+  }
+
   public int size() {
     return body.size();
   }
@@ -163,9 +169,10 @@ public final class BatchWriter {
   public byte[] finish(long watermark, int clockErrorMicros, int planVersion, boolean last) {
     since = number == 0 ? Math.min(earliest, watermark + 1) : since;
     whole.clear();
-    new BatchHeader(
+    BatchHeader header =
+        new BatchHeader(
             node,
-            number++,
+            number,
             Slices.of(since) != previousSlice,
             last,
             last && liveEntities != 0,
@@ -177,27 +184,33 @@ public final class BatchWriter {
             latest,
             clockErrorMicros,
             planVersion,
-            notices)
-        .write(whole);
+            notices);
+    header.write(whole);
     byte[] batch = whole.raw(body).toArray();
+    goOnAfter(header);
     body.clear();
-    // If this batch never arrives, the next must show how far its losses reached.
-    for (Notice notice : notices) {
-      if (notice instanceof Notice.Loss loss && loss.scope() != Notice.Scope.PEER) {
-        latestEarlier = Math.max(latestEarlier, loss.to());
-      }
-    }
     notices.clear();
     roles.clear();
     rolesInOrder.clear();
     shapes.clear();
-    batchFirstSeq = nextSeq;
-    previousSlice = Slices.of(since);
-    since = Math.max(since, watermark + 1);
-    latestEarlier = Math.max(latestEarlier, latest);
     latest = 0;
     lastClock = 0;
     return batch;
+  }
+
+  private void goOnAfter(BatchHeader previous) {
+    number = previous.number() + 1;
+    nextSeq = previous.firstSeq() + previous.records();
+    batchFirstSeq = nextSeq;
+    previousSlice = previous.slice();
+    since = Math.max(previous.since(), previous.watermark() + 1);
+    latestEarlier = Math.max(previous.latestEarlier(), previous.latest());
+    // If that batch never arrives, the next must show how far its losses reached.
+    for (Notice notice : previous.notices()) {
+      if (notice instanceof Notice.Loss loss && loss.scope() != Notice.Scope.PEER) {
+        latestEarlier = Math.max(latestEarlier, loss.to());
+      }
+    }
   }
 
   private byte[] definition(Object of, Consumer<ByteWriter> write) {

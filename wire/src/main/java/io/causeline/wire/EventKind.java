@@ -11,5 +11,13 @@ public enum EventKind {
   /** A journal or state store has confirmed a write. See {@link Shape#standsFor}. */
   PERSIST,
   /** A step has left its message unhandled. */
-  UNHANDLED
+  UNHANDLED;
+
+  /**
+   * Whether it can have happened before its record is written. A send or a receive that a rule
+   * names is published before the message leaves, or the handler runs.
+   */
+  public boolean mayBeOwed() {
+    return this != SEND && this != RECEIVE;
+  }
 }

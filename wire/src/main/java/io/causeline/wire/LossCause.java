@@ -29,7 +29,9 @@ public record LossCause(Kind kind, String peer, String text) {
     /** A partition put a time aside for late checking. */
     SKIPPED,
     /** A partition had the events, and no longer has them. */
-    FORGOTTEN
+    FORGOTTEN,
+    /** The JVM was killed, and its ring was shipped to the end. */
+    KILLED
   }
 
   public static final LossCause RING_FULL = of(Kind.RING_FULL, "the agent's ring was full");
@@ -41,6 +43,9 @@ public record LossCause(Kind kind, String peer, String text) {
   public static final LossCause DID_NOT_ARRIVE = of(Kind.DID_NOT_ARRIVE, "they did not arrive");
   public static final LossCause SKIPPED =
       of(Kind.SKIPPED, "checking fell behind, and this time was put aside");
+
+  public static final LossCause KILLED =
+      of(Kind.KILLED, "it was killed, and only its last sends and receives are sure to be known");
 
   public static LossCause of(Kind kind, String text) {
     return new LossCause(kind, "", text);

@@ -95,7 +95,12 @@ public sealed interface Notice {
     /** Any record of this node. */
     ALL,
     /** Anything at all on a peer that has no agent, since long before {@code from}. */
-    PEER
+    PEER,
+    /**
+     * What this node could still owe while all that it had written was shipped: records that no
+     * rule names, and events that {@link EventKind#mayBeOwed}.
+     */
+    OWED
   }
 
   static void write(Notice notice, ByteWriter out) {

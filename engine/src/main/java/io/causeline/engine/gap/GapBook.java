@@ -96,7 +96,7 @@ public final class GapBook {
     for (Remark remark : outline.remarks()) {
       boolean isLoss =
           switch (remark.kind()) {
-            case MISSING_PIECES, LOST_EVENTS, UNMONITORED_PEER -> true;
+            case MISSING_PIECES, LOST_EVENTS, LOST_OWED, UNMONITORED_PEER -> true;
             default -> false;
           };
       if (isLoss && (!whole || reachesBack(remark, outline))) {

@@ -2,11 +2,13 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.rules.Rule;
 import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -144,6 +146,7 @@ final class NodeGaps {
         declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
         addTimeBeforeJoining(remark, reason);
       }
+      case LOST_OWED -> addOwed(remark, node);
       case UNMONITORED_PEER -> {
         if (remark.lossCause().kind() != LossCause.Kind.PEER_LEFT_BEHIND) {
           peers.add(remark);
@@ -163,6 +166,22 @@ final class NodeGaps {
 
   static String reasonOfLoss(String node, LossCause cause) {
     return node + ": " + cause.text();
+  }
+
+  /** Only a rule whose trigger is recorded after the fact can have lost one. */
+  private void addOwed(Remark loss, String node) {
+    List<String> names =
+        installed.stream()
+            .map(InstalledRule::rule)
+            .filter(rule -> Slot.mayBeOwed(rule.trigger()))
+            .map(Rule::name)
+            .toList();
+    if (!names.isEmpty()) {
+      String id = Ids.of("owed", loss.node());
+      String reason = reasonOfLoss(node, loss.lossCause());
+      String incident = incidents.add(loss.node(), id, loss.from(), loss.to(), reason);
+      state(id, incident, names, loss.from(), loss.to(), reason, List.of(node));
+    }
   }
 
   private void addTimeBeforeJoining(Remark loss, String reason) {

@@ -20,6 +20,7 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,7 @@ final class Absence {
     boolean mayBeRead =
         check.relation.forward()
             && closesAt - clock > Timing.NODE_SILENT
-            && key.coverage.anyNodeLostEvents(from, key.moment.frontier())
+            && key.coverage.anyNodeLostEvents(check.target, from, key.moment.frontier())
             && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
     return mayBeRead ? Doubt.LOSS : null;
   }
@@ -100,7 +101,8 @@ final class Absence {
    */
   @Nullable Doubt beyondCrossing(Trial trial, long from, long to) {
     Check check = trial.check;
-    if (key.coverage.anyNodeLostEvents(from, to) && mayReachLostNode(trial, from, to)) {
+    if (key.coverage.anyNodeLostEvents(check.target, from, to)
+        && mayReachLostNode(trial, from, to)) {
       return Doubt.LOSS;
     } else if (check.relation.backward()) {
       return key.unconfirmed(check, check.target, from, trial.cell);
@@ -119,7 +121,7 @@ final class Absence {
 
   /** Why an event of a lost node may lie between two of the key's, by crossings; or null. */
   @Nullable Doubt betweenCrossings(Trial trial, int earlier, int later, long from, long to) {
-    if (!key.coverage.anyNodeLostEvents(from, to)) {
+    if (!key.coverage.anyNodeLostEvents(Objects.requireNonNull(trial.check.unless), from, to)) {
       return null;
     }
     long pair = Keys.combine(Keys.code(row.id(earlier)), row.id(later));

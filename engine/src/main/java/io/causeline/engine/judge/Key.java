@@ -372,7 +372,9 @@ final class Key {
           default -> Long.MAX_VALUE;
         };
     long to = trial.check.relation.backward() ? trial.clock : moment.frontier();
-    return coverage.latestLoss(Coverage.viewerFor(trial.check, node(trial.cell)), from, to);
+    boolean owedToo = (doubt != Doubt.LOSS && doubt != Doubt.HISTORY) || trial.check.looksForOwed();
+    return coverage.latestLoss(
+        Coverage.viewerFor(trial.check, node(trial.cell)), from, to, owedToo);
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {

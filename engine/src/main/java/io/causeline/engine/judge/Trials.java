@@ -135,7 +135,7 @@ final class Trials {
       doubt = doubt != null ? doubt : key.unseen(check, cell, slot, from, row.clock(cell));
       doubt = Doubt.first(doubt, key.unconfirmed(check, slot, from, cell));
       if (doubt == null
-          && key.coverage.anyNodeLostEvents(from, row.clock(cell))
+          && key.coverage.anyNodeLostEvents(slot, from, row.clock(cell))
           && key.coverage.crossings().wasAnyRead(from, row.clock(cell) + key.skewSince(from))
           && !LostNodes.wroteNothingBefore(
               key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell))) {

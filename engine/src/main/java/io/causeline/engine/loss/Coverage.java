@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ public final class Coverage {
           addLoss(Loss.ofNode(Hidden.EVENTS, remark.node(), from, to));
       case UNMONITORED_PEER -> addLoss(Loss.ofNode(Hidden.EVENTS, Loss.PEER, from, to));
       case LOST_STEPS -> addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
+      case LOST_OWED -> {
+        addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
+        addLoss(Loss.ofNode(Hidden.OWED_EVENTS, remark.node(), from, to));
+      }
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
       case CLUSTER -> {
@@ -126,8 +131,16 @@ public final class Coverage {
     return anyNodeLacksRecords(from, to) || lacksState(from, to) || idsHideHandOff(from, to);
   }
 
-  /** Whether any node may have lost an event, and so may have written or read any crossing. */
-  public boolean anyNodeLostEvents(long from, long to) {
+  /** Whether any node may have lost an event of a slot, which a crossing could order with any. */
+  public boolean anyNodeLostEvents(Slot slot, long from, long to) {
+    return anyNodeLostEvents(from, to) || touchesOwed(slot, EVERYWHERE, from, to);
+  }
+
+  private boolean touchesOwed(Slot slot, int seer, long from, long to) {
+    return slot.mayBeOwed && touches(Hidden.OWED_EVENTS, seer, from, to);
+  }
+
+  private boolean anyNodeLostEvents(long from, long to) {
     // A JVM may have run and ended unheard in an outage.
     return known.losses.hide(Hidden.EVENTS, from, to)
         || (!known.outages.isEmpty()
@@ -321,13 +334,17 @@ public final class Coverage {
         || known.losses.hide(Hidden.STEPS, from, to, own);
   }
 
-  /** The last loss of events that reaches into a time and counts for a node, or null. */
-  public @Nullable Loss latestLoss(int seer, long from, long to) {
-    return known.losses.latest(
-        Hidden.EVENTS,
-        from,
-        to,
-        (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start));
+  /**
+   * The last loss of events that reaches into a time and counts for a node, or null.
+   *
+   * @param owedToo whether to count those that hide only what a node could still owe
+   */
+  public @Nullable Loss latestLoss(int seer, long from, long to, boolean owedToo) {
+    BiPredicate<Integer, Long> counted =
+        (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start);
+    Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
+    Loss owed = owedToo ? known.losses.latest(Hidden.OWED_EVENTS, from, to, counted) : null;
+    return owed != null && (any == null || any.to() < owed.to()) ? owed : any;
   }
 
   public void skip(long from, long to) {
@@ -357,6 +374,7 @@ public final class Coverage {
     long since = Math.max(from, blindThrough(check.installed.since()) + 1);
     Doubt doubt =
         touches(Hidden.EVENTS, viewerFor(check, node), since, to)
+                || touchesOwed(slot, viewerFor(check, node), since, to)
                 || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);

@@ -19,7 +19,9 @@ public enum Hidden {
   /** Events that the partition had, and no longer has. */
   STATE,
   /** The same, of the subject's slot alone. */
-  STATE_OF_SLOT;
+  STATE_OF_SLOT,
+  /** Those of a node's events that are recorded after the fact. */
+  OWED_EVENTS;
 
   /** Whether open matches must be held against a new loss. The others only weaken searches. */
   boolean touchesOpenMatches() {

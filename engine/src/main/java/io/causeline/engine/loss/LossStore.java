@@ -23,7 +23,7 @@ final class LossStore {
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
-        case EVENTS, STEPS -> byNode.put(hidden, new NodeLosses(hidden));
+        case EVENTS, STEPS, OWED_EVENTS -> byNode.put(hidden, new NodeLosses(hidden));
         case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
         default -> fleetWide.put(hidden, new Intervals());
       }

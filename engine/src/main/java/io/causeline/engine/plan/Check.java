@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One clause of one installed rule, with the slots that hold its events. */
@@ -153,6 +154,13 @@ public final class Check {
     slot.needsFirstReceive = between || (byOrder && mayBeEarlier);
     slot.needsSenders =
         between || (byOrder && mayBeLater) || (slot == trigger && !earlier.isEmpty());
+  }
+
+  /** Whether what a killed node could still owe can be missing from its window. */
+  public boolean looksForOwed() {
+    return hasSteps
+        || Stream.concat(earlier.stream(), Stream.of(target, unless, historyFrom, historyUntil))
+            .anyMatch(slot -> slot != null && slot.mayBeOwed);
   }
 
   /** The kind of the actor whose steps are counted. */

@@ -46,6 +46,9 @@ public final class Slot {
   /** An actor can start, stop or fail before a history of its id begins, whatever that states. */
   public final boolean mayPrecedeHistory;
 
+  /** Whether a killed node can have had one of its events, and not yet have recorded it. */
+  public final boolean mayBeOwed;
+
   /** Null for a history's slots, which rules share. */
   public @Nullable Check check;
 
@@ -89,6 +92,7 @@ public final class Slot {
     this.variables = filing.variables();
     this.emptyKeyHash = filing.emptyKeyHash();
     this.lookBack = lookBack;
+    mayBeOwed = mayBeOwed(selector);
     mayPrecedeHistory =
         selector.alternatives().stream().anyMatch(pattern -> pattern.type() == null);
   }
@@ -100,6 +104,10 @@ public final class Slot {
 
   public boolean namesPersists() {
     return selector.alternatives().stream().anyMatch(it -> it.kind() == EventKind.PERSIST);
+  }
+
+  public static boolean mayBeOwed(Selector selector) {
+    return selector.alternatives().stream().anyMatch(it -> it.kind().mayBeOwed());
   }
 
   /** Only a history's events are used by their time alone. */

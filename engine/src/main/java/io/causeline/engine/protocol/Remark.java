@@ -38,6 +38,8 @@ public record Remark(
     LOST_EVENTS,
     /** A node has lost only records that no rule names. */
     LOST_STEPS,
+    /** A node has lost only what it could still owe: see {@link Notice.Scope#OWED}. */
+    LOST_OWED,
     /** Anything may have happened on a peer that has no agent. */
     UNMONITORED_PEER,
     /** A record has a cause that is unknown. */
@@ -129,6 +131,7 @@ public record Remark(
         switch (loss.scope()) {
           case STEPS -> Kind.LOST_STEPS;
           case ALL -> Kind.LOST_EVENTS;
+          case OWED -> Kind.LOST_OWED;
           case PEER -> Kind.UNMONITORED_PEER;
         };
     long from = Math.max(1, loss.from());

@@ -117,6 +117,11 @@ final class Mesh implements AutoCloseable {
         .orElseThrow();
   }
 
+  /** The ids of the nodes of a process's linked worker. None for this one, or one that is dead. */
+  int[] monitorIdsOf(int process) {
+    return Objects.requireNonNullElse(peers.get(process).monitorIds, new int[0]);
+  }
+
   /** Those that have not answered, or else those that still wait for another. */
   List<InetSocketAddress> awaited() {
     return IntStream.range(0, peers.size())

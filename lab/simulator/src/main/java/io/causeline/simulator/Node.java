@@ -46,7 +46,9 @@ final class Node {
     }
   }
 
+  /** A node that joins has the number of the one whose place it takes. */
   private final int number;
+
   private final World world;
   private final Recorder recorder;
   private final TruthLog truth;
@@ -55,6 +57,11 @@ final class Node {
   private final io.causeline.recorder.Context thread = new io.causeline.recorder.Context();
   private final Long2ObjectOpenHashMap<Cell> cells = new Long2ObjectOpenHashMap<>();
   private final Queue<Runnable> heldBack = new ArrayDeque<>();
+
+  /** The actors that it has taken over, until their next message starts them here. */
+  private final Long2ObjectOpenHashMap<Cell> takenOver = new Long2ObjectOpenHashMap<>(0);
+
+  private int timers;
   private boolean paused;
   private boolean dead;
 
@@ -81,7 +88,7 @@ final class Node {
   /** Tells the monitors of all its peers, by their ids there. Its own id is passed over. */
   void associateWith(int... peers) {
     for (int peer : peers) {
-      if (peer != recorder.nodeId()) {
+      if (peer != recorder.nodeId() && peer != 0) {
         recorder.associated(peer);
       }
     }
@@ -145,6 +152,29 @@ final class Node {
     recorder.close();
   }
 
+  /** Stops its actors, which go on with their state on the successor once that resumes. */
+  void handOver(Node successor) {
+    for (Cell cell : cells.values()) {
+      thread.push();
+      truth.stop(cell.lane);
+      recorder.stop(thread, cell.state);
+      thread.pop();
+    }
+    successor.takenOver.putAll(takenOver);
+    successor.takenOver.putAll(cells);
+    successor.paused = true;
+    takenOver.clear();
+    cells.clear();
+  }
+
+  boolean isPaused() {
+    return paused && !dead;
+  }
+
+  boolean hasTimers() {
+    return timers > 0 && !dead;
+  }
+
   /** Ends the log. A killed node's stays as the kill left it. */
   void closeTruth() throws IOException {
     if (!dead) {
@@ -167,7 +197,10 @@ final class Node {
               ? new ActorState(null, name, Gateway.class, () -> "/user/" + name)
               : new ActorState(
                   kind.title(), name, null, () -> "/system/sharding/" + kind.title() + "/" + name);
-      cell = new Cell(world.spawn(kind, id), state, FreightTruth.start(truth, kind, id));
+      Cell before = takenOver.isEmpty() ? null : takenOver.remove(Placement.key(kind, id));
+      Actor actor = before == null ? world.spawn(kind, id) : before.actor;
+      cell = new Cell(actor, state, FreightTruth.start(truth, kind, id));
+      cell.stashed = before == null ? null : before.stashed;
       cells.put(Placement.key(kind, id), cell);
       thread.push();
       recorder.start(thread, state, 0, 0);
@@ -262,6 +295,7 @@ final class Node {
       recorder.send(thread, BuiltIn.TIMER);
       long stampId = thread.stampId();
       long stampBits = thread.stampBits();
+      timers++;
       network.after(delayMs, () -> fire(message, setUp, stampId, stampBits));
     }
 
@@ -270,6 +304,7 @@ final class Node {
         holdBack(() -> fire(message, setUp, stampId, stampBits));
         return;
       }
+      timers--;
       int strand = truth.continuation(cell.lane, setUp);
       thread.push();
       recorder.strand(thread, cell.state, BuiltIn.TIMER, stampId, stampBits);

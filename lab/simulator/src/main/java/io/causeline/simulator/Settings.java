@@ -3,6 +3,7 @@ package io.causeline.simulator;
 import io.causeline.workload.Load;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What every process of one simulation must agree on.
@@ -11,6 +12,7 @@ import java.util.List;
  *     number leaves its own as the remainder
  * @param removalSeconds how long the others go on sending to a dead node, before its actors start
  *     afresh elsewhere
+ * @param allPeers whether each node is associated with all others, and not only with two
  */
 public record Settings(
     long seed,
@@ -19,7 +21,13 @@ public record Settings(
     Load load,
     List<InetSocketAddress> workers,
     List<Fault> faults,
-    double removalSeconds) {
+    double removalSeconds,
+    Deaths deaths,
+    List<Deploy> deploys,
+    boolean allPeers) {
+
+  /** A new node joins and takes over all actors of an old one, which then exits. */
+  public record Deploy(int node, double atSeconds) {}
 
   /** One node stands still, its recorder too, for so long. For ever is a kill. */
   public record Fault(int node, double atSeconds, double forSeconds) {
@@ -37,10 +45,12 @@ public record Settings(
       throw new IllegalArgumentException(
           "there must be a node for each of the " + workers.size() + " threads");
     }
-    for (Fault fault : faults) {
-      if (fault.node() < 0 || fault.node() >= nodes) {
+    for (int node :
+        Stream.concat(faults.stream().map(Fault::node), deploys.stream().map(Deploy::node))
+            .toList()) {
+      if (node < 0 || node >= nodes) {
         throw new IllegalArgumentException(
-            "there is no node " + fault.node() + "; they are numbered from 0");
+            "there is no node " + node + "; they are numbered from 0");
       }
     }
     if (faults.stream().filter(Fault::isKill).count() >= nodes) {
@@ -48,9 +58,44 @@ public record Settings(
     }
   }
 
+  /** With lost machines that have no witness, and no deploy. */
+  public Settings(
+      long seed,
+      int nodes,
+      long actors,
+      Load load,
+      List<InetSocketAddress> workers,
+      List<Fault> faults,
+      double removalSeconds) {
+    this(
+        seed,
+        nodes,
+        actors,
+        load,
+        workers,
+        faults,
+        removalSeconds,
+        Deaths.UNWITNESSED,
+        List.of(),
+        false);
+  }
+
   /** For one process, in which no node fails. */
   public static Settings faultless(long seed, int nodes, long actors, Load load, int threads) {
     return new Settings(seed, nodes, actors, load, Simulation.oneProcess(threads), List.of(), 0);
+  }
+
+  boolean kills(int node) {
+    return faults.stream().anyMatch(fault -> fault.isKill() && fault.node() == node);
+  }
+
+  /** The number of the node that joins in a deploy. Those of containers' successors follow. */
+  int successor(Deploy deploy) {
+    return nodes + deploys.indexOf(deploy);
+  }
+
+  int successor(Fault kill) {
+    return nodes + deploys.size() + faults.stream().filter(Fault::isKill).toList().indexOf(kill);
   }
 
   int workerOf(int node) {
@@ -59,7 +104,17 @@ public record Settings(
 
   /** Differs between processes that were started with different options. */
   int fingerprint() {
-    return List.of(seed, nodes, actors, load.toString(), workers.size(), faults, removalSeconds)
+    return List.of(
+            seed,
+            nodes,
+            actors,
+            load.toString(),
+            workers.size(),
+            faults,
+            removalSeconds,
+            deaths,
+            deploys,
+            allPeers)
         .hashCode();
   }
 }

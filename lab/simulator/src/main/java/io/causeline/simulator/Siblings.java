@@ -2,8 +2,11 @@ package io.causeline.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -13,13 +16,27 @@ import java.util.stream.Stream;
 final class Siblings {
   private final List<Queue<List<Envelope>>> mailboxes;
   private final AtomicInteger lowest = new AtomicInteger(Integer.MAX_VALUE);
+
+  /**
+   * By the number of each node's place, the id that the monitors gave to the node that is there.
+   */
+  final Map<Integer, Integer> monitorIds = new ConcurrentHashMap<>();
+
+  /** The ids of the nodes that have left their cluster, in that order. */
+  final List<Integer> removed = new CopyOnWriteArrayList<>();
+
+  /** The same for those that have joined since the start. */
+  final List<Integer> joined = new CopyOnWriteArrayList<>();
+
   private final CountDownLatch unready;
+  private final CountDownLatch withoutIds;
   private final CountDownLatch unfinished;
 
   Siblings(int count) {
     mailboxes =
         Stream.<Queue<List<Envelope>>>generate(ConcurrentLinkedQueue::new).limit(count).toList();
     unready = new CountDownLatch(count);
+    withoutIds = new CountDownLatch(count);
     unfinished = new CountDownLatch(count);
   }
 
@@ -40,6 +57,12 @@ final class Siblings {
       unready.countDown();
       unready.await();
       return lowest.get();
+    }
+
+    /** Returns when every worker has added the ids of other processes' nodes. */
+    void awaitIds() throws InterruptedException {
+      withoutIds.countDown();
+      withoutIds.await();
     }
 
     void send(int sibling, Envelope envelope) {

@@ -1,6 +1,8 @@
 package io.causeline.simulator;
 
+import io.causeline.recorder.KillableNode;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Sender;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.FreightTruth;
@@ -9,14 +11,19 @@ import io.causeline.workload.Kind;
 import io.causeline.workload.Message;
 import io.causeline.workload.World;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +46,11 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private static final long ROUND_NANOS = 500_000;
   private static final long SKEW_MICROS_MAX = 5_000_000;
 
+  /** An entity's messages wait this long while it moves, as they do in a shard region. */
+  private static final long HAND_OFF_MS = 100;
+
+  private static final long LOOK_AGAIN_MS = 20;
+
   /** {@code turn} keeps timers that are due together in the order in which they were set. */
   private record Timer(long dueNanos, long turn, Runnable task) {}
 
@@ -55,7 +67,9 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private final Generator generator;
   private final Figures figures;
   private final List<Node> nodes = new ArrayList<>();
+  private final Map<Node, KillableNode> killable = new HashMap<>();
   private final Inbox inbox;
+  private final Siblings all;
   private final Siblings.Port siblings;
 
   /** Where each node is, worked out once because every message asks. */
@@ -67,12 +81,16 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private final Mesh mesh;
   private long turns;
   private int processesLost;
+  private int joinsFollowed;
+  private int removalsFollowed;
+  private int[] firstPeers = {};
 
   Worker(Settings settings, int self, Simulation.Host host, Siblings all)
       throws IOException, InterruptedException {
     process = self / host.workers();
     sibling = self % host.workers();
     siblings = all.new Port(sibling);
+    this.all = all;
     this.host = host;
     this.settings = settings;
     this.self = self;
@@ -87,14 +105,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     placement = new Placement(settings.nodes(), settings.load());
     generator = new Generator(world, settings.load(), self, workers);
     for (int number = self; number < settings.nodes(); number += workers) {
-      String name = Node.name(number);
-      // The log comes first, so that a used folder leaves no silent node in the cluster.
-      TruthLog truth =
-          TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, host.clock());
-      host.fleet().ship(number, truth);
-      long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
-      Recorder recorder = sender.open(host.recorder().apply(name).withClockSkew(skewMicros));
-      nodes.add(new Node(number, world, recorder, truth, this, figures));
+      nodes.add(open(number, number));
     }
     inbox = new Inbox(nodes);
     awaitPlans();
@@ -108,6 +119,22 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
             process,
             nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray(),
             this);
+  }
+
+  private Node open(int number, int place) throws IOException {
+    String name = Node.name(number);
+    // The log comes first, so that a used folder leaves no silent node in the cluster.
+    TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, host.clock());
+    host.fleet().ship(number, truth);
+    long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
+    RecorderConfig config = host.recorder().apply(name).withClockSkew(skewMicros);
+    KillableNode doomed = settings.kills(place) ? new KillableNode(sender, config) : null;
+    Recorder recorder = doomed == null ? sender.open(config) : doomed.recorder();
+    Node node = new Node(place, world, recorder, truth, this, figures);
+    if (doomed != null) {
+      killable.put(node, doomed);
+    }
+    return node;
   }
 
   /** A recorder stops waiting when each monitor has failed it once, as a crowd can make them do. */
@@ -140,6 +167,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   }
 
   private void connect() throws IOException, InterruptedException {
+    noteIds(self, nodes.stream().mapToInt(node -> node.recorder().nodeId()).toArray());
     int ofProcess = siblings.awaitAll(nodes.get(0).recorder().nodeId());
     long deadline = System.nanoTime() + Simulation.START_LIMIT.toNanos();
     while (!mesh.connect()) {
@@ -149,14 +177,59 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       }
     }
     // Two associations for each node join the whole fleet, as a real cluster's gossip would.
-    nodes.forEach(node -> node.associateWith(ofProcess, mesh.lowestMonitorId()));
+    firstPeers = new int[] {ofProcess, mesh.lowestMonitorId()};
+    for (int other = 0; other < settings.workers().size() / host.workers(); other++) {
+      noteIds(other * host.workers() + sibling, mesh.monitorIdsOf(other));
+    }
+    siblings.awaitIds();
+    int[] peers = peers();
+    nodes.forEach(node -> node.associateWith(peers));
     host.fleet().started();
+  }
+
+  private void noteIds(int worker, int[] ids) {
+    for (int place = 0; place < ids.length; place++) {
+      all.monitorIds.put(worker + place * settings.workers().size(), ids[place]);
+    }
+  }
+
+  /** Those with which a new node is associated. */
+  private int[] peers() {
+    return (settings.allPeers()
+            ? all.monitorIds.values().stream().mapToInt(id -> id)
+            : IntStream.of(firstPeers))
+        .filter(id -> !all.removed.contains(id))
+        .toArray();
+  }
+
+  /** Tells its nodes of those that any worker of this process has added or removed. */
+  private void followMembers() {
+    for (; settings.allPeers() && joinsFollowed < all.joined.size(); joinsFollowed++) {
+      int id = all.joined.get(joinsFollowed);
+      members().forEach(member -> member.associateWith(id));
+    }
+    for (; removalsFollowed < all.removed.size(); removalsFollowed++) {
+      int id = all.removed.get(removalsFollowed);
+      for (Node member : members()) {
+        member.recorder().peerGone(id);
+        member.recorder().parted(id, true);
+      }
+    }
+  }
+
+  private List<Node> members() {
+    return nodes.stream().filter(node -> !node.isDead()).toList();
   }
 
   /** Sets what happens at fixed times from now, the end of the ramp. */
   private void planRun() {
     figures.open();
     settings.faults().forEach(this::plan);
+    for (Settings.Deploy deploy : settings.deploys()) {
+      if (settings.workerOf(deploy.node()) == self) {
+        after(millis(deploy.atSeconds()), () -> join(settings.successor(deploy), deploy.node()));
+      }
+    }
     if (settings.load().seconds() > World.LONGEST_WAIT_SECONDS) {
       after(millis(World.LONGEST_WAIT_SECONDS), figures::reachSteadyState);
     }
@@ -179,6 +252,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
           (now - start) / 1e9 - settings.load().rampSeconds(), EVENTS_PER_ROUND, this::inject);
       figures.behind(self, Math.max(generator.secondsBehind(), mesh.secondsBehind()));
       dropLostProcesses();
+      followMembers();
       siblings.receive(this::onEnvelope);
       if (inbox.deliverRound()) {
         lastBusy = now;
@@ -220,14 +294,87 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     long atMs = millis(fault.atSeconds());
     boolean here = settings.workerOf(fault.node()) == self;
     if (fault.isKill()) {
-      int[] monitorIds = here ? new int[] {node(fault.node()).recorder().nodeId()} : new int[0];
-      if (here) {
-        after(atMs, node(fault.node())::kill);
-      }
-      after(atMs, () -> removeLater(new int[] {fault.node()}, monitorIds));
+      after(atMs, () -> removeLater(new int[] {fault.node()}, here ? kill(fault) : new int[0]));
     } else if (here) {
-      after(atMs, node(fault.node())::pause);
-      after(atMs + millis(fault.forSeconds()), node(fault.node())::resume);
+      after(atMs, () -> pause(node(fault.node()), fault.forSeconds()));
+    }
+  }
+
+  private void pause(Node node, double seconds) {
+    node.pause();
+    after(millis(seconds), node::resume);
+  }
+
+  /** Returns the id that the node had. */
+  private int[] kill(Settings.Fault fault) {
+    Node node = node(fault.node());
+    int id = node.recorder().nodeId();
+    KillableNode dead = Objects.requireNonNull(killable.remove(node));
+    node.kill();
+    Deaths deaths = settings.deaths();
+    if (deaths.container()) {
+      after(millis(deaths.witnessSeconds()), dead::shipRemains);
+      after(millis(deaths.witnessSeconds()), () -> join(settings.successor(fault), fault.node()));
+    } else if (Double.isFinite(deaths.witnessSeconds())) {
+      after(millis(deaths.witnessSeconds()), dead::witnessEnd);
+    }
+    return new int[] {id};
+  }
+
+  private void join(int number, int place) {
+    Node successor;
+    try {
+      successor = open(number, place);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    // As a real JVM does, it runs unheard rather than wait for monitors that are down.
+    long deadline = System.nanoTime() + GOODBYE_LIMIT.toNanos();
+    once(
+        () ->
+            !node(place).isPaused()
+                && (successor.recorder().awaitPlan(Duration.ZERO)
+                    || System.nanoTime() - deadline > 0),
+        () -> replace(place, successor));
+  }
+
+  private void replace(int place, Node successor) {
+    Node old = nodes.set(seats[place].place, successor);
+    int id = successor.recorder().nodeId();
+    successor.associateWith(peers());
+    if (id != 0) {
+      // Both first peers may have gone, and a neighbour must join it to the fleet.
+      members().stream()
+          .filter(member -> !member.equals(successor))
+          .limit(1)
+          .forEach(member -> successor.associateWith(member.recorder().nodeId()));
+      all.monitorIds.put(place, id);
+      all.joined.add(id);
+    }
+    if (!old.isDead()) {
+      old.handOver(successor);
+      after(HAND_OFF_MS, successor::resume);
+      once(() -> !old.hasTimers(), () -> exit(old));
+    }
+  }
+
+  private void exit(Node node) {
+    killable.remove(node);
+    try {
+      node.closeTruth();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int id = node.recorder().nodeId();
+    sender.beginClosing(id, GOODBYE_LIMIT);
+    removeLater(new int[0], new int[] {id});
+  }
+
+  private void once(BooleanSupplier condition, Runnable task) {
+    if (condition.getAsBoolean()) {
+      task.run();
+    } else {
+      after(LOOK_AGAIN_MS, () -> once(condition, task));
     }
   }
 
@@ -236,16 +383,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     after(
         millis(settings.removalSeconds()),
         () -> {
-          nodes.stream()
-              .filter(node -> !node.isDead())
-              .map(Node::recorder)
-              .forEach(
-                  member -> {
-                    for (int dead : monitorIds) {
-                      member.peerGone(dead);
-                      member.parted(dead, true);
-                    }
-                  });
+          IntStream.of(monitorIds).filter(id -> id != 0).forEach(all.removed::add);
           IntStream.of(deadNodes).forEach(placement::remove);
         });
   }

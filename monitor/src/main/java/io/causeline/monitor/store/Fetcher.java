@@ -173,7 +173,7 @@ public final class Fetcher implements PieceSource {
       if (live && !hunt.beyondSpools.contains(node.id())) {
         return false;
       }
-      sentLately |= (live || node.status() == NodeState.Status.EXITED) && hunt.ended.add(node.id());
+      sentLately |= node.status() != NodeState.Status.SILENT && hunt.ended.add(node.id());
     }
     // A node's last pieces may have reached a monitor after it said that it had none.
     if (sentLately) {

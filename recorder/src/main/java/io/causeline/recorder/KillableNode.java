@@ -1,0 +1,56 @@
+package io.causeline.recorder;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For simulations: a recorder that can die as a container does, or as a machine. It is killed as
+ * {@link Recorder#suspend} says.
+ */
+public final class KillableNode {
+  private final Sender sender;
+  private final RecorderConfig config;
+  private final Segment segment;
+  private final Recorder recorder;
+
+  public KillableNode(Sender sender, RecorderConfig config) {
+    this.sender = sender;
+    this.config = config;
+    int records = config.ringRecords();
+    var saved = new SavedNode(ByteBuffer.allocate(SavedNode.bytes(records)), records);
+    segment = Segment.onHeap(records).with(saved);
+    recorder = sender.open(config, segment);
+  }
+
+  public Recorder recorder() {
+    return recorder;
+  }
+
+  /** Does what a killed container's successor does. It returns at once. */
+  public void shipRemains() {
+    end(new KilledSegment(segment, KeyedHash.load(config.hashKey())));
+  }
+
+  /** Says only that it has stopped by now, as the witness of a lost machine does. */
+  public void witnessEnd() {
+    end(null);
+  }
+
+  private void end(@Nullable KilledSegment left) {
+    try {
+      DeadNode dead =
+          DeadNode.found(
+              Objects.requireNonNull(segment.lastNode(config.name())),
+              new DeadNode.Remains(null, null, left),
+              config.localNanos(),
+              sender.dialer(config),
+              config.monitors());
+      sender.serve(new Errand(config.name(), dead::work, dead::disconnect));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
