@@ -38,6 +38,7 @@ class Application(NamedTuple):
 APPLICATIONS = {
     "sharded": Application(2, 3, 10 * STEADY_RATE),
     "bookings": Application(2, 3, 3 * STEADY_RATE),
+    "accounts": Application(2, 3, 5 * STEADY_RATE),
     "remote": Application(2, 3, 10 * STEADY_RATE),
     "local": Application(1, 4, 10 * STEADY_RATE),
 }
@@ -127,12 +128,16 @@ class Copies:
         place = (copy + self.turn) % len(self.arms) * self.application.nodes + node
         return self.setup.cores[place * self.setup.cores_a_node :][: self.setup.cores_a_node]
 
-    def start(self, copy: int, node: int) -> Jvm:
+    def flags(self, copy: int, node: int) -> list[str]:
         flags = list(JVM_FLAGS)
         if self.arms[copy] not in WITHOUT_AGENT:
             jar, *more = self.setup.variants[self.arms[copy]]
             options = f"monitors=127.0.0.1:{self.sink_port(copy)},credentials={self.folder}/agent"
             flags += [*more, f"-javaagent:{jar}={options}"]
+        return flags
+
+    def start(self, copy: int, node: int) -> Jvm:
+        flags = self.flags(copy, node)
         port = self.setup.first_port + 3 * copy
         arguments = port + node, port + 1 - node, self.folder / f"{copy}-{node}"
         cores, chrt = self.cores(copy, node), self.arms[copy] != USUAL
@@ -185,6 +190,13 @@ class Copies:
         while self.age() < end:
             self.play(self.application.warm_up_rate, 1)
             self.play(STEADY_RATE, 1.5)
+
+    def compiles_little(self) -> bool:
+        """Runs both rates once more, and says whether the compilers had next to nothing to do."""
+        before = self.usage(self.jvms).compiler_threads
+        self.play(self.application.warm_up_rate, 1)
+        self.play(STEADY_RATE, 4)
+        return growth(before, self.usage(self.jvms).compiler_threads) < 0.2 * len(self.jvms)
 
     def tell_sinks(self, command: str) -> list[list[int]]:
         """Returns each copy's records, bytes and losses, once those under way have arrived."""

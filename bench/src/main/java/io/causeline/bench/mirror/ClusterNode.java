@@ -33,7 +33,11 @@ final class ClusterNode {
       pekko.actor.serialization-bindings {
         "io.causeline.bench.agent.app.Hop" = jackson-cbor
         "io.causeline.bench.mirror.Bookings$Sent" = jackson-cbor
+        "io.causeline.bench.mirror.Accounts$Command" = jackson-cbor
       }
+      pekko.persistence.journal.plugin = forgetful
+      pekko.persistence.snapshot-store.plugin = pekko.persistence.no-snapshot-store
+      forgetful.class = io.causeline.bench.mirror.ForgetfulJournal
       pekko.cluster {
         seed-nodes = ["pekko://freight@127.0.0.1:%d"]
         seed-node-timeout = 500ms

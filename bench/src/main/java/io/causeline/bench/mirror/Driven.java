@@ -45,6 +45,7 @@ final class Driven {
         switch (name) {
           case "sharded" -> new Stations(new ClusterNode(port, peerPort), this::arrived);
           case "bookings" -> new Bookings(new ClusterNode(port, peerPort), this::arrived);
+          case "accounts" -> new Accounts(new ClusterNode(port, peerPort), this::arrived);
           case "remote" -> new Freight(200, 2, Hop.PER_FLOW, 0, port, peerPort, this::arrived);
           case "local" -> new Freight(50_000, 3, Hop.PER_FLOW, 20_000, 0, 0, this::arrived);
           default -> throw new IllegalArgumentException("no application is named " + name);
