@@ -10,6 +10,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -21,15 +22,16 @@ from typing import NamedTuple
 from . import processes, rounds
 from .results import AGENT
 
-FLOWS = 4
+FLOWS = 2
 WARM_UP_TURNS = 12
-ROWS_MAX = 2_000_000
+ROWS_MAX = 4_000_000
 HEADER = struct.Struct("2Q")
 ROW = struct.Struct("18Q16s")
 REGISTERS = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp rip".split()
 RAX, RSI, RSP, RIP = map(REGISTERS.index, ("rax", "rsi", "rsp", "rip"))
 THREAD, CODE = len(REGISTERS), len(REGISTERS) + 1
 SYS_FUTEX, SYS_TGKILL = 202, 234
+STEP, HOLD = signal.SIGRTMIN + 4, signal.SIGRTMIN + 5
 FUTEX_WAITS = (0, 9)
 LINE_BITS = 6
 STACK_BYTES = 1 << 17
@@ -37,7 +39,10 @@ STACK_BYTES = 1 << 17
 # The compiler mixes a hook's instructions with its caller's. After this many others it has ended.
 CALL_ENDS_AFTER = 40
 
+NATIVE = "native"
 REST = "the application and the framework"
+# Before JDK 21 the compiler names a hook for some of its host's instructions, so this is too high.
+INLINED = "of which inlined into the framework"
 COLUMNS = ("calls", "instructions", "code lines", "data lines", "fences")
 
 
@@ -91,7 +96,7 @@ def decode(trace: Path, code: dict[int, bytes]) -> dict[int, Instruction]:
     texts = {int(at, 16): text for at, text in re.findall(r"^ *(\w+):\t(.*)$", output, re.M)}
     decoded = {}
     for number, address in enumerate(code):
-        own, text = frames.get(address, ["native"]), texts.get(32 * number, "")
+        own, text = frames.get(address, [NATIVE]), texts.get(32 * number, "")
         hook = next((short(f) for f in reversed(own) if is_agents(f)), "")
         decoded[address] = Instruction(text, own, hook, operand(text))
     return decoded
@@ -119,6 +124,13 @@ class Counts:
 
     def step(self, thread: Thread, instruction: Instruction, row: tuple[int, ...]) -> None:
         part = self.part(thread, instruction, row[RSP])
+        if instruction.text.startswith("syscall") and row[RAX] == SYS_FUTEX:
+            if row[RSI] & 0x7F in FUTEX_WAITS:
+                self.wakings += 1
+                self.sleep(thread)
+        # The slow steps make the JVM give up some compiled code, which would outweigh all else.
+        if instruction.frames[0] in (NATIVE, "Interpreter"):
+            return
         self.of["instructions"][part] += 1
         self.of["fences"][part] += instruction.text.startswith("lock")
         touched = [("code lines", row[RIP] >> LINE_BITS)]
@@ -129,10 +141,6 @@ class Counts:
             # A line that the framework touches anyway costs the agent nothing.
             if part[0] == REST or line not in thread.lines:
                 thread.lines[line] = part
-        if instruction.text.startswith("syscall") and row[RAX] == SYS_FUTEX:
-            if row[RSI] & 0x7F in FUTEX_WAITS:
-                self.wakings += 1
-                self.sleep(thread)
 
     def part(self, thread: Thread, instruction: Instruction, stack: int) -> tuple[str, str]:
         if stack >= thread.called_at:
@@ -143,7 +151,12 @@ class Counts:
             if instruction.hook != thread.hook or thread.since_hook > CALL_ENDS_AFTER:
                 self.of["calls"][instruction.hook, ""] += 1
             thread.hook, thread.since_hook = instruction.hook, 0
-            thread.called_at = stack if instruction.text.startswith("call") else 0
+            if is_agents(instruction.frames[-1]):
+                thread.called_at = stack + 1  # The interpreter has called it.
+            elif instruction.text.startswith("call"):
+                thread.called_at = stack
+            else:
+                return thread.hook, INLINED
         if instruction.hook:
             thread.caller = short(next(filter(is_agents, instruction.frames)))
             return thread.hook, thread.caller
@@ -159,7 +172,11 @@ class Counts:
         for column, counts in self.of.items():
             for (hook, method), count in counts.items():
                 names = [REST] if hook == REST else ["the agent", f"  {hook}"]
-                for name in names + [f"    {method}"] * (by_method and bool(method)):
+                if method == INLINED:
+                    names.append(INLINED)
+                elif method and by_method:
+                    names.append(f"    {method}")
+                for name in names:
                     table[name][column] += count
         yield f"For each message, with {self.wakings / messages:.1f} wakings:"
         yield "".join(f"{column:>13}" for column in COLUMNS)
@@ -178,12 +195,13 @@ def build_stepper(folder: Path) -> Path:
 
 
 def begin_stepping(pid: int) -> None:
-    """Of the thread that starts the flows, and of the actor system's own."""
+    """Of the actor system's threads. Its timers are held, or heartbeats would outnumber the flows."""
     for thread in processes.threads(pid):
         with suppress(FileNotFoundError, ProcessLookupError):
             name = processes.stat(Path(f"/proc/{pid}/task/{thread}"))[0]
-            if thread != pid and re.fullmatch("java|freight-(?!sched).*", name):
-                ctypes.CDLL(None).syscall(SYS_TGKILL, pid, thread, signal.SIGRTMIN + 4)
+            if name.startswith("freight-"):
+                order = HOLD if name.startswith("freight-sched") else STEP
+                ctypes.CDLL(None).syscall(SYS_TGKILL, pid, thread, order)
 
 
 class Stepped(rounds.Copies):
@@ -208,7 +226,7 @@ class Stepped(rounds.Copies):
         for jvm in self.jvms:
             begin_stepping(jvm.pid)
         for flow in range(FLOWS):
-            self.jvms[0].say(1, flow, 0, 1, 0)
+            self.jvms[0].say(1, flow, time.monotonic_ns(), 1, 0)
             self.jvms[0].answer()
         for header in self.traces.values():
             header[0] = 0

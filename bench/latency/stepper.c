@@ -1,4 +1,5 @@
-/* A JVM agent that single-steps the threads which are sent SIGRTMIN + 4. For Linux on x86-64.
+/* A JVM agent that single-steps the threads which are sent SIGRTMIN + 4, and holds those that are
+ * sent SIGRTMIN + 5. For Linux on x86-64.
  *
  * Its option is a file of 64-bit words that footprint.py has made: whether to go on, the number of
  * rows, and the rows. When the JVM ends, FILE.names gets the Java frames of each traced address. */
@@ -40,6 +41,12 @@ static size_t address_count;
 static void begin_stepping(int signal, siginfo_t *info, void *context) {
   thread_id = gettid();
   ((ucontext_t *)context)->uc_mcontext.gregs[REG_EFL] |= TRAP_FLAG;
+}
+
+static void hold(int signal) {
+  while (trace->on) {
+    usleep(10000);
+  }
 }
 
 static void step(int signal, siginfo_t *info, void *context) {
@@ -145,6 +152,7 @@ JNIEXPORT jint JNICALL Agent_OnLoad(JavaVM *vm, char *path, void *reserved) {
   int flags = SA_SIGINFO | SA_RESTART;
   sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step, .sa_flags = flags}, NULL);
   sigaction(SIGRTMIN + 4, &(struct sigaction){.sa_sigaction = begin_stepping, .sa_flags = flags}, NULL);
+  signal(SIGRTMIN + 5, hold);
 
   jvmtiEnv *jvm;
   (*vm)->GetEnv(vm, (void **)&jvm, JVMTI_VERSION_1_2);
