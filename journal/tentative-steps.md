@@ -38,7 +38,7 @@ The agent and the recorder lost 1,715 lines and gained 545. The thread that paus
 
 - A violation that rests on a handler which hangs before any send, and could stash, is a suspect until the handler goes on. That includes every typed actor, since it can make a stash in the step that fills it. In core-2, 6 verdicts of 6 are now unchecked.
 - The same holds for a verdict on the kind of an actor whose set-up hangs. The forecast decided it before, and could be wrong. An entity is exempt, since its type is its kind.
-- A continuation that records during a step which is then withdrawn shows that step's number in a chain.
+- A chain with a continuation that ran during such a step [waits for the step's number](hooks-6l-a-continuations-step.md).
 
 ## Options that lost
 
