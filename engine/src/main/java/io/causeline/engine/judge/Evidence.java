@@ -23,6 +23,7 @@ import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,6 +106,13 @@ final class Evidence {
     Crowd crowd = key.crowd(trial.check);
     if (crowd != null) {
       shown.addAll(nearestInCrowd(crowd, trial, ruling, false));
+      if (trial.check.relation.backward()
+          && shown.intStream().anyMatch(ruling.mayBeRelated::contains)) {
+        nearestInCrowd(crowd, trial, ruling, false, ruling.mayBeRelated)
+            .intStream()
+            .filter(cell -> !shown.contains(cell))
+            .forEach(shown::add);
+      }
       if (growsFully(crowd)) {
         nearestInCrowd(crowd, trial, ruling, true)
             .intStream()
@@ -122,6 +130,14 @@ final class Evidence {
           .intStream()
           .filter(cell -> row.clock(cell) <= ruling.settledAt)
           .limit(MATCHES_SHOWN)
+          .forEach(shown::add);
+      // One that may be related keeps no other out.
+      others
+          .intStream()
+          .filter(cell -> row.clock(cell) <= ruling.settledAt)
+          .filter(cell -> !ruling.related.contains(cell) && !ruling.mayBeRelated.contains(cell))
+          .limit(MATCHES_SHOWN)
+          .filter(cell -> trial.check.relation.backward() && !shown.contains(cell))
           .forEach(shown::add);
       others
           .intStream()
@@ -143,6 +159,11 @@ final class Evidence {
 
   /** For a missing later event, those are the first that came too late. */
   private IntArrayList nearestInCrowd(Crowd crowd, Trial trial, Ruling ruling, boolean onlyLate) {
+    return nearestInCrowd(crowd, trial, ruling, onlyLate, IntSet.of());
+  }
+
+  private IntArrayList nearestInCrowd(
+      Crowd crowd, Trial trial, Ruling ruling, boolean onlyLate, IntSet skipped) {
     long earliest =
         trial.check.relation.backward() && !onlyLate ? trial.from : ruling.settledAt + 1;
     return crowd.nearest(
@@ -151,7 +172,10 @@ final class Evidence {
         MATCHES_SHOWN,
         earliest,
         ruling.settledAt + Timing.REPORT_GROWS,
-        cell -> ruling.counted.contains(cell) || ruling.related.contains(cell));
+        cell ->
+            ruling.counted.contains(cell)
+                || ruling.related.contains(cell)
+                || skipped.contains(cell));
   }
 
   /** Null if a forbidden event is gone, or the path to it. */

@@ -33,7 +33,7 @@ final class RelationCounter {
   private @Nullable Doubt doubt;
   private boolean doubtsOnlyUnseen;
   private boolean anyValuePossible;
-  private boolean isRelated;
+  private Answer related = Answer.NO;
 
   /** The use that last came between an event and this trigger, or -1. */
   private int lastInterruption;
@@ -143,10 +143,12 @@ final class RelationCounter {
       int use = nearestFrom(at, trial);
       int valuesBefore = sureValues.size();
       int possibleBefore = possibleValues.size();
-      isRelated = false;
+      related = Answer.NO;
       surelyMatches = false;
       Answer answer = counts(trial, use, ruling);
-      if (isRelated
+      if (related == Answer.UNKNOWN && answer == Answer.NO) {
+        ruling.mayBeRelated.add(row.cellOf(use));
+      } else if (related == Answer.YES
           && trial.check.needsMatch
           && clause.relation().backward()
           && !trial.check.isHeldByOneEvent) {
@@ -169,7 +171,7 @@ final class RelationCounter {
       }
     }
     // A report must tell the related events from the others, so those are looked at again.
-    ruling.unmatched = possible == 0 && ruling.related.isEmpty();
+    ruling.unmatched = possible == 0 && ruling.related.isEmpty() && ruling.mayBeRelated.isEmpty();
     if ((distinct && !anyValuePossible ? possibleValues.size() : possible) >= clause.count()) {
       ruling.doubt(doubt);
       ruling.looksMatched = doubtsOnlyUnseen;
@@ -284,7 +286,7 @@ final class RelationCounter {
     Check check = trial.check;
     int cell = row.cellOf(use);
     Answer answer = inOrder(ordered(trial, cell, bindings));
-    isRelated |= answer == Answer.YES;
+    related = related.or(answer);
     if (answer != Answer.NO) {
       answer = answer.and(inTime(trial, cell));
     }

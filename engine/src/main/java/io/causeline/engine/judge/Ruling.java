@@ -46,6 +46,9 @@ final class Ruling {
   /** Those of them that may count, such as one within the clocks' error of the window's start. */
   final IntArrayList mayCount = new IntArrayList(0);
 
+  /** The cells of the events that do not count, although their order is unknown. */
+  final IntSet mayBeRelated = new IntOpenHashSet(0);
+
   /** The undecided events that will count if they are confirmed, and their values. */
   final IntArrayList undecided = new IntArrayList(0);
 
@@ -68,6 +71,7 @@ final class Ruling {
     closesAt = Rows.NEVER;
     counted.clear();
     related.clear();
+    mayBeRelated.clear();
     mayCount.clear();
     countedWith.clear();
     undecided.clear();
