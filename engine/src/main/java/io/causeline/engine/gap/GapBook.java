@@ -74,7 +74,7 @@ public final class GapBook {
   /** Takes an outline that a partition has taken. Taking one twice does no harm. */
   public void add(Outline outline) {
     long end = Slices.lastMicro(outline.extent().lastSlice());
-    progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockError());
+    progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockErrors().worst());
     for (Remark remark : outline.remarks()) {
       addOfNode(remark, outline);
       Slot slot = remark.kind() == Remark.Kind.UNREADABLE_KEY ? plan.named(remark.subject()) : null;

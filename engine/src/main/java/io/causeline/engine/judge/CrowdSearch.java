@@ -52,7 +52,8 @@ final class CrowdSearch {
   }
 
   private boolean settles(Vertex record) {
-    long skew = trial.skew;
+    long since = Math.min(record.clock, trial.clock);
+    long skew = key.coverage.nodeClocks.skewBetween(record.id, trial.record, since);
     work++;
     long apart = Math.abs(record.clock - trial.clock);
     long within = check.hasTime ? check.clause.withinMicros() : Long.MAX_VALUE / 2;

@@ -156,7 +156,7 @@ final class Judge {
     trial.to = closesAt(check, trial.clock, trial.skew, end);
     if (end != Row.NO_CELL
         && row.id(end) != trial.record
-        && row.clock(end) <= trial.clock + trial.skew
+        && !orders.isEarlierThanEnds(trial, trial.cell)
         && orders.before(trial, trial.cell, end, null) != Answer.YES) {
       trial.closingDoubt = Doubt.CLOCK;
     }

@@ -191,13 +191,38 @@ final class Orders {
     return false;
   }
 
-  private boolean isSurelyLater(Trial asker, int a, int b, long fall) {
+  private boolean isSurelyLater(Trial asker, int a, int b, long anyFall) {
+    long fall = anyFall == 0 ? 0 : Math.min(anyFall, skewBetween(a, b));
     if (!isLaterOnNode(a, b) && row.clock(a) <= row.clock(b) + fall) {
       return false;
     }
     long early =
         key.type(a).event() == EventKind.PERSIST ? key.readEarlyBy(asker.check, row.clock(a)) : 0;
-    return early == 0 || a == b || row.clock(a) - early > row.clock(b) + fall;
+    return early == 0 || a == b || row.clock(a) - early > row.clock(b) + anyFall;
+  }
+
+  /** How far apart the clocks of two cells could be if their events were simultaneous. */
+  long skewBetween(int a, int b) {
+    long since = Math.min(row.clock(a), row.clock(b));
+    return key.coverage.nodeClocks.skewBetween(row.id(a), row.id(b), since);
+  }
+
+  /** Whether the clocks show an event to be earlier than any end that may close a window. */
+  boolean isEarlierThanEnds(Trial trial, int cell) {
+    long first = row.clock(trial.closingCell);
+    if (row.clock(cell) < first - trial.skew) {
+      return true;
+    }
+    int until = Objects.requireNonNull(trial.check.historyUntil).id;
+    for (int use = 0; use < row.useCount; use++) {
+      int end = row.cellOf(use);
+      if (row.slot(use) == until
+          && row.clock(end) >= first
+          && row.clock(cell) >= row.clock(end) - skewBetween(cell, end)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isLaterOnNode(int a, int b) {

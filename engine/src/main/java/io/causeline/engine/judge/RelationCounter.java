@@ -325,8 +325,11 @@ final class RelationCounter {
     Check check = trial.check;
     long clock = row.clock(cell);
     if (check.hasTime) {
-      boolean sure = Math.abs(clock - trial.clock) <= check.clause.withinMicros() - trial.skew;
-      return sure ? Answer.YES : unsure(Answer.UNKNOWN, Doubt.CLOCK);
+      long excess = Math.abs(clock - trial.clock) - check.clause.withinMicros();
+      long skew = excess <= -trial.skew ? trial.skew : orders.skewBetween(cell, trial.cell);
+      return excess <= -skew || excess > skew
+          ? Answer.of(excess <= 0)
+          : unsure(Answer.UNKNOWN, Doubt.CLOCK);
     }
     if (!check.closesWithHistory || check.historyUntil == null) {
       return Answer.YES;
@@ -337,7 +340,7 @@ final class RelationCounter {
     Answer open = unlessUnseen(earlierEnd != null ? earlierEnd : trial.closingDoubt);
     int end = trial.closingCell;
     if (end == Row.NO_CELL
-        || clock < row.clock(end) - trial.skew
+        || orders.isEarlierThanEnds(trial, cell)
         || cell == end
         || orders.before(trial, cell, end, null) == Answer.YES) {
       return open;

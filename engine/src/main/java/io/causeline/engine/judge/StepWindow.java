@@ -75,7 +75,7 @@ final class StepWindow {
       orders.doubt = Doubt.ID;
       return Answer.UNKNOWN;
     }
-    long earliest = earliestAfter(trial);
+    long earliest = earliestAfter(trial, row.id(cell));
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     if (clock - Use.microsBack(row.use(use)) < earliest
         || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
@@ -104,6 +104,16 @@ final class StepWindow {
     return trial.clock - (key.fallSince(trial.clock) == 0 ? 0 : trial.skew);
   }
 
+  /** The same for the steps on the node of a record. */
+  private long earliestAfter(Trial trial, long record) {
+    long earliest = earliestAfter(trial);
+    if (earliest == trial.clock) {
+      return earliest;
+    }
+    long skew = key.coverage.nodeClocks.skewBetween(trial.record, record, earliest);
+    return Math.max(earliest, trial.clock - skew);
+  }
+
   private Order findWhetherInWindow(Trial trial, int cell) {
     long clock = row.clock(cell);
     boolean onStrand = row.is(cell, Cell.ON_STRAND);
@@ -121,7 +131,9 @@ final class StepWindow {
     }
     if (count.closes(trial.check)) {
       boolean sameNode = Stamp.node(count.last) == Stamp.node(row.id(cell));
-      if (!sameNode && Math.abs(count.through - clock) <= trial.skew) {
+      long since = Math.min(clock, count.through);
+      long skew = key.coverage.nodeClocks.skewBetween(count.last, row.id(cell), since);
+      if (!sameNode && Math.abs(count.through - clock) <= skew) {
         return Order.unknown(Doubt.CLOCK);
       }
       return (sameNode ? row.id(cell) < count.last : clock < count.through) ? Order.YES : Order.NO;

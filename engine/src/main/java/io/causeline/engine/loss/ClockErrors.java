@@ -26,15 +26,11 @@ public final class ClockErrors {
     return time > fallsThrough ? 0 : skewSince(time);
   }
 
-  /**
-   * Whether a clock at this time may differ by more than a bound from that of an earlier event at
-   * the same moment. An error that was stated long before is too small to reach that far.
-   */
-  public boolean mayDifferByMore(long bound, long time) {
+  /** Whether an error above a bound reaches this time, or was stated after it. */
+  public boolean exceeds(long bound, long time) {
     boolean may = bound < 0;
     for (int at = 0; at < times.size() && !may; at++) {
-      long skew = 2 * errors.getLong(at);
-      may = skew > bound && times.getLong(at) + skew >= time;
+      may = errors.getLong(at) > bound && times.getLong(at) + errors.getLong(at) >= time;
     }
     return may;
   }
@@ -77,10 +73,18 @@ public final class ClockErrors {
 
   /** How far apart the clocks of two simultaneous events since {@code time} can be. */
   public long skewSince(long time) {
+    return 2 * worstSince(time);
+  }
+
+  long lastTime() {
+    return times.topLong();
+  }
+
+  long worstSince(long time) {
     int at = times.size() - 1;
     while (at > 0 && times.getLong(at - 1) >= time) {
       at--;
     }
-    return at < 0 ? 0 : 2 * errors.getLong(at);
+    return at < 0 ? 0 : errors.getLong(at);
   }
 }

@@ -35,7 +35,11 @@ public final class Coverage {
   /** So long after a loss, what it hid of a node's ties has been said again. */
   static final long TIES_HEAL = Notice.Ties.REPEAT_MICROS + Slices.MICROS;
 
+  /** The error of a clock whose records are lost is not known. */
+  private static final long LOST_CLOCKS_REACH = 2 * Timing.CLOCK_ERROR_MAX + Slices.MICROS;
+
   public final ClockErrors clocks;
+  public final NodeClocks nodeClocks;
 
   private final KnownLosses known;
   private final int viewer;
@@ -48,6 +52,7 @@ public final class Coverage {
     this.known = known;
     this.viewer = viewer;
     clocks = known.clocks;
+    nodeClocks = known.nodeClocks;
   }
 
   /** Takes what a slice's outline says. */
@@ -461,10 +466,11 @@ public final class Coverage {
         || known.losses.hide(Hidden.STEPS, from, to, nodes.negate());
   }
 
-  /** As {@link ClockErrors#fallSince}, but a loss can be declared after the slices it lies in. */
+  /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */
   public long fallSince(ClockErrors errors, long clock) {
     long skew = errors.skewSince(clock);
-    return lacksLinks(clock - skew, Long.MAX_VALUE / 2) || mayCross(clock - skew, Long.MAX_VALUE)
+    return lacksLinks(clock - skew - LOST_CLOCKS_REACH, Long.MAX_VALUE / 2)
+            || mayCross(clock - skew, Long.MAX_VALUE)
         ? skew
         : errors.fallSince(clock);
   }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 final class KnownLosses {
   final LossStore losses = new LossStore();
   final ClockErrors clocks = new ClockErrors();
+  final NodeClocks nodeClocks = new NodeClocks(clocks);
   final Ties ties = new Ties();
   final Removals removals = new Removals(ties);
   final Clusters clusters = new Clusters();
@@ -46,6 +47,7 @@ final class KnownLosses {
 
   void write(ByteWriter out) {
     clocks.write(out.varint(latestLossStart));
+    nodeClocks.write(out);
     losses.write(out);
     ties.write(out);
     removals.write(out);
@@ -68,6 +70,7 @@ final class KnownLosses {
   void read(ByteReader in) {
     latestLossStart = in.varint();
     clocks.read(in);
+    nodeClocks.read(in);
     losses.read(in);
     ties.read(in);
     removals.read(in);

@@ -84,34 +84,29 @@ public final class HandOffs {
     if (!edge.type.boundsIncarnation() || !crossing.unsure) {
       return crossing;
     }
-    long skew = graph.skewSince(from);
     List<Vertex> others =
         edges(edge, from, to).stream()
-            .filter(
-                other -> surelyEndsBefore(edge, other, skew) || surelyEndsBefore(other, edge, skew))
+            .filter(other -> surelyEndsBefore(edge, other) || surelyEndsBefore(other, edge))
             .toList();
     return new Crossing(others, true, crossing.partial);
   }
 
-  private boolean surelyEndsBefore(Vertex stop, Vertex start, long skew) {
+  private boolean surelyEndsBefore(Vertex stop, Vertex start) {
     return stop.kind() == RecordKind.STOP
         && start.kind() == RecordKind.START
         && stop.clock < start.clock
-        && !clocksMislead(stop, start, skew)
+        && !clocksMislead(stop, start)
         && shareCluster(stop.node(), stop.actor, start);
   }
 
   private Crossing acrossJournal(Vertex mark, long from, long to) {
     List<Vertex> marks = records.around(mark.state(), from, to);
-    long skew = graph.skewSince(from);
     List<Vertex> others = new ArrayList<>();
     boolean unsure = mark.state() == Keys.UNREADABLE;
     for (Vertex other : marks) {
       if (other.type.handsOver() != mark.type.handsOver() && isWithin(other, from, to)) {
         Answer leads =
-            mark.type.handsOver()
-                ? leadsTo(mark, other, marks, skew)
-                : leadsTo(other, mark, marks, skew);
+            mark.type.handsOver() ? leadsTo(mark, other, marks) : leadsTo(other, mark, marks);
         unsure |= leads == Answer.UNKNOWN;
         if (leads == Answer.YES) {
           others.add(other);
@@ -121,12 +116,12 @@ public final class HandOffs {
     return new Crossing(others, unsure, records.isPartial(mark.state(), from, to));
   }
 
-  private Answer leadsTo(Vertex source, Vertex recovery, List<Vertex> marks, long skew) {
+  private Answer leadsTo(Vertex source, Vertex recovery, List<Vertex> marks) {
     boolean ofOneActor =
         source.sharesHomeWith(recovery)
             || (source.namesakes() == recovery.namesakes()
                 && shareCluster(source.node(), source.actor, recovery));
-    return Recoveries.leadsTo(source, recovery, marks, skew, ofOneActor);
+    return Recoveries.leadsTo(graph, source, recovery, marks, ofOneActor);
   }
 
   private Crossing acrossLives(Vertex edge, long from, long to) {
@@ -139,7 +134,7 @@ public final class HandOffs {
     Vertex nearest = null;
     for (Vertex other : known) {
       if (other.id != edge.id) {
-        unsure |= clocksMislead(other, edge, skew);
+        unsure |= clocksMislead(other, edge);
         boolean later = Vertex.BY_CLOCK.compare(other, edge) > 0;
         nearest = (forward ? later && nearest == null : !later) ? other : nearest;
       }
@@ -160,14 +155,12 @@ public final class HandOffs {
     }
     List<Vertex> lives = lives(start, from, to);
     List<Vertex> left = statesLeftAt(stop, lives);
-    long skew = graph.skewSince(from);
     return lives.stream()
         .filter(record -> isAtOrAfter(record, start) && record.id != start.id)
         .takeWhile(record -> record.type.mark() == Mark.RECOVERED)
         .anyMatch(
             recovery ->
-                left.stream()
-                    .anyMatch(state -> leadsTo(state, recovery, lives, skew) == Answer.YES));
+                left.stream().anyMatch(state -> leadsTo(state, recovery, lives) == Answer.YES));
   }
 
   /** Its last event, and any snapshot that it has saved since. */
@@ -275,20 +268,23 @@ public final class HandOffs {
     }
     long from = earlier.clock - skew;
     long to = later.clock + skew;
-    long ended = endedAt(earlier);
+    long stopped = Long.MAX_VALUE;
     long began = 0;
     List<Vertex> known = edges(later, from, to);
     boolean endSeen = false;
     for (Vertex edge : known) {
       if (edge.kind() == RecordKind.STOP && isAtOrAfter(edge, earlier)) {
-        ended = Math.min(ended, edge.clock);
+        stopped = Math.min(stopped, edge.clock);
       } else if (edge.kind() == RecordKind.START && isAtOrAfter(later, edge)) {
         began = edge.clock;
       }
       endSeen |= isAtOrAfter(edge, earlier) && edge.id != earlier.id;
     }
     boolean oneCluster = shareCluster(earlier.node(), earlier.actor, later);
-    if (ended < began - skew && (oneCluster || leadsByCrossings(earlier, later, from, to))) {
+    // A node's end may have been timed by any other's clock.
+    boolean ended =
+        stopped < began - skewBetween(earlier, later) || endedAt(earlier) < began - skew;
+    if (ended && (oneCluster || leadsByCrossings(earlier, later, from, to))) {
       return Answer.YES;
     }
     // The hand-off may have expired. Then it counts unless two incarnations ever overlapped.
@@ -360,11 +356,17 @@ public final class HandOffs {
    * Whether the clocks of two starts or stops may not show their order. Even on one node they can
    * fall, since a stamp may have pushed the earlier incarnation's clock ahead.
    */
-  private static boolean clocksMislead(Vertex one, Vertex other, long skew) {
+  private boolean clocksMislead(Vertex one, Vertex other) {
     if (one.node() != other.node()) {
-      return Math.abs(one.clock - other.clock) <= skew;
+      return Math.abs(one.clock - other.clock) <= skewBetween(one, other);
     }
     return one.id < other.id ? one.clock > other.clock : one.clock < other.clock;
+  }
+
+  /** How far apart the clocks of two records could be if they were simultaneous. */
+  long skewBetween(Vertex one, Vertex other) {
+    return graph.coverage.nodeClocks.skewBetween(
+        one.id, other.id, Math.min(one.clock, other.clock));
   }
 
   private static boolean isWithin(Vertex record, long from, long to) {

@@ -21,8 +21,8 @@ public final class Recoveries {
    * @param ofOneActor whether more than their names shows the two to be of one actor
    */
   static Answer leadsTo(
-      Vertex source, Vertex recovery, List<Vertex> marks, long skew, boolean ofOneActor) {
-    Answer direct = fits(source, recovery, skew);
+      Graph graph, Vertex source, Vertex recovery, List<Vertex> marks, boolean ofOneActor) {
+    Answer direct = fits(graph, source, recovery);
     if (direct != Answer.YES) {
       return direct;
     }
@@ -33,7 +33,7 @@ public final class Recoveries {
             .filter(
                 mark ->
                     mark.type.mark().hasJournalState() && mark.type.handsOver() && hasWriter(mark))
-            .filter(mark -> fits(mark, recovery, skew) != Answer.NO)
+            .filter(mark -> fits(graph, mark, recovery) != Answer.NO)
             .toList();
     boolean sure =
         named
@@ -93,7 +93,8 @@ public final class Recoveries {
     return JournalAge.writtenBy(recovery.clock, recovery.values()[3] instanceof Long age ? age : 0);
   }
 
-  private static Answer fits(Vertex source, Vertex recovery, long skew) {
+  private static Answer fits(Graph graph, Vertex source, Vertex recovery) {
+    long skew = graph.handOffs.skewBetween(source, recovery);
     boolean named = hasWriter(source) && hasWriter(recovery);
     if (source.state() != recovery.state() || (named && writer(source) != writer(recovery))) {
       return Answer.NO;

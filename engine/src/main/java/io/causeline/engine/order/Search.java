@@ -123,7 +123,12 @@ public final class Search {
     old = graph.isOld(since);
     forward =
         new Cone(
-            graph, from, Walk.ORDER, to.clock + fall, 2, record -> admitsForward(record, false));
+            graph,
+            from,
+            Walk.ORDER,
+            to.clock + fall,
+            2,
+            record -> !isSurelyEarlier(graph, to, record) && admitsForward(record, false));
     crossings =
         new SearchCrossings(
             graph,
@@ -161,11 +166,21 @@ public final class Search {
           ? Order.unknown(graph.isOld(a.clock) ? Doubt.EXPIRED : Doubt.ORDER)
           : Order.NO;
     }
-    if (begins > later.clock + graph.fallSince(later.clock)) {
+    if (begins > later.clock + graph.fallSince(later.clock) || isBeforeFirst(graph, a, later)) {
       return Order.NO;
     }
     return ThroughCrossings.decide(
         graph, a, later, through, false, way -> prove(graph, a, later, way));
+  }
+
+  /** Whether their own nodes' clocks show that a record cannot follow the first event. */
+  private static boolean isBeforeFirst(Graph graph, Vertex first, Vertex record) {
+    return isSurelyEarlier(graph, record, first) && !Persisted.of(graph, first).mayLeadBack();
+  }
+
+  private static boolean isSurelyEarlier(Graph graph, Vertex one, Vertex other) {
+    return one.clock < other.clock
+        && one.clock + graph.handOffs.skewBetween(one, other) < other.clock;
   }
 
   private static Order prove(Graph graph, Vertex a, Vertex later, @Nullable Through through) {
@@ -227,7 +242,7 @@ public final class Search {
         pastIsWhole &= place == Graph.Place.EARLIER;
         lostLink |= place == Graph.Place.LOST && graph.isAnswerMissing(link.record);
         elements.noteEarlyCauseOf(link.from.record);
-      } else if (record.clock < earliest) {
+      } else if (record.clock < earliest || isBeforeFirst(graph, from, record)) {
         elements.noteEarlyCauseOf(link.from.record);
       } else if (passage.admits(record) && elements.admitsBackward(record, link.from)) {
         reachBack(record, link.from);
@@ -314,6 +329,7 @@ public final class Search {
   private void reachForward(Vertex start, Reached.Visit stop) {
     if (start.clock <= to.clock + fall
         && forward.reached.of(start.id) == null
+        && !isSurelyEarlier(graph, to, start)
         && admitsForward(start, CrossingRecord.isRead(start.type))) {
       forward.add(start, stop);
     }

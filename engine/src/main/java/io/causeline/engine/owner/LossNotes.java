@@ -1,8 +1,8 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Unjudged;
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Scope;
+import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Roster;
@@ -75,25 +75,23 @@ final class LossNotes {
     beginsBlind = lackedLastSlice;
   }
 
-  /** A loss may hide the stop or the start at which a clock fell. */
+  /** The falls that a loss may hide are left to {@link Coverage#fallSince}. */
   private void noteFalls(Delivery delivery) {
     Extent extent = delivery.outline.extent();
-    long from = Slices.firstMicro(extent.slice()) - 2 * Timing.CLOCK_ERROR_MAX;
-    long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
-    Coverage coverage = scope.coverage;
-    if (!extent.whole()
-        || coverage.clocks.mayDifferByMore(delivery.noFallWithin, Slices.firstMicro(extent.slice()))
-        || coverage.lacksLinks(from, end)) {
-      coverage.clocks.noteFall(Math.max(end, extent.latestEarlier()));
+    long earliest = Slices.firstMicro(extent.slice()) - delivery.outline.clockErrors().worst();
+    ClockErrors clocks = scope.coverage.clocks;
+    if (clocks.exceeds(delivery.noFallWithin, earliest)) {
+      long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
+      clocks.noteFall(Math.max(end, extent.latestEarlier()));
     }
   }
 
   private void noteLosses(Outline outline) {
     Coverage coverage = scope.coverage;
     long start = Slices.firstMicro(outline.extent().slice());
-    coverage.clocks.add(
+    coverage.nodeClocks.add(
         Math.max(Slices.lastMicro(outline.extent().lastSlice()), outline.extent().latest()),
-        outline.clockError());
+        outline.clockErrors());
     // A piece that was not read may have held records that are later than its slice.
     long latestEarlier = outline.extent().latestEarlier();
     if (latestEarlier >= start) {

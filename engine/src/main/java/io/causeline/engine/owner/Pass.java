@@ -313,6 +313,8 @@ final class Pass {
         edgeWords,
         end,
         skew,
+        (node, other) ->
+            scope.coverage.nodeClocks.skewOfNodes(node, other, moment.previousFrontier()),
         node -> Math.min(roster.endedAt(node), scope.coverage.cutOffAt(node)));
     sweep(worker, woken);
     visitAll(worker, woken.toLongArray(), Visit.STEPS, false);

@@ -8,7 +8,6 @@ import java.util.List;
  * What every key's owner is told of a slice, beside its own cells.
  *
  * @param rulesVersion the version that its events were matched against
- * @param clockError the worst that any of its pieces states
  * @param retentionMicros how long its owner expects to keep it
  * @param stepped a {@link #print} of the address of each actor that took a step which a window
  *     could count, two to a word
@@ -17,7 +16,7 @@ import java.util.List;
 public record Outline(
     Extent extent,
     int rulesVersion,
-    int clockError,
+    StatedErrors clockErrors,
     long retentionMicros,
     List<Remark> remarks,
     long[] stepped,
@@ -29,12 +28,13 @@ public record Outline(
   }
 
   public Outline withRemarks(List<Remark> others) {
-    return new Outline(extent, rulesVersion, clockError, retentionMicros, others, stepped, fates);
+    return new Outline(extent, rulesVersion, clockErrors, retentionMicros, others, stepped, fates);
   }
 
   public void write(ByteWriter out) {
     extent.write(out);
-    out.varint(rulesVersion).varint(clockError).varint(retentionMicros).varint(remarks.size());
+    clockErrors.write(out.varint(rulesVersion));
+    out.varint(retentionMicros).varint(remarks.size());
     remarks.forEach(remark -> remark.write(out));
     out.varint(stepped.length).words(stepped, 0, stepped.length);
     Fate.writeAll(fates, out);
@@ -44,7 +44,7 @@ public record Outline(
     return new Outline(
         Extent.read(in),
         in.count(),
-        in.count(),
+        StatedErrors.read(in),
         in.varint(),
         in.list(Remark::read),
         Messages.words(in),

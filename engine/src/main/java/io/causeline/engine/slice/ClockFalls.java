@@ -8,7 +8,12 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
+import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -21,41 +26,52 @@ import org.jspecify.annotations.Nullable;
  * path. Where there is none, an event with a lower clock cannot come after another, and no search
  * need be widened by the clocks' error.
  *
- * <p>A slice answers for the pairs that lie in it, or in it and an earlier one.
+ * <p>A slice answers for the pairs that lie in it, or in it and an earlier one, each with the
+ * errors of its own two nodes. It says nothing of the nodes that it lacks, which are losses.
  */
 final class ClockFalls {
-  /** An earlier slice's answer. */
-  enum Finding {
-    POSSIBLE,
-    NONE_HERE,
-    NONE_HERE_OR_EARLIER
-  }
-
-  /** The slices' own errors vary, so the search allows for half as much again. */
-  private static final int ERRORS_ALLOWED = 3;
-
   /** Small errors vary manyfold. This much reaches no further back than the slice before. */
-  private static final long SKEW_ALLOWED_MIN = Slices.MICROS / 2;
+  private static final long ERROR_ALLOWED_MIN = Slices.MICROS / 4;
 
   private static final int SLICES_WITH_ERRORS = 8;
+
+  /** An edge is put to other slices with its node's error behind it. */
+  private static final int WORDS_ASKED = Edges.WORDS + 1;
+
+  /** In a reply, in place of the latest clock of the slices before. */
+  private static final long POSSIBLE = -1;
 
   /** All the slice's starts and stops of entities, and its journal marks, as {@link Edges}. */
   private final long[] edges;
 
   private final RecordIndex byActor;
+  private final Int2IntMap errorByNode;
 
-  /** Those that may pair with one of an earlier slice. */
-  private final LongArrayList early = new LongArrayList();
+  /** Those that may pair with one of the slices that have yet to be asked. */
+  private final LongArrayList open = new LongArrayList();
 
   private final Extent extent;
+  private final IntList lacking;
   private final boolean showsAllStops;
-  private final long skewAllowed;
-  private final long from;
-  private Finding finding;
+
+  /** The largest error that it allows for in an earlier slice. */
+  private final long errorAllowed;
+
+  /** The latest clock in the slices that have yet to be asked. */
+  private long latestUnasked;
+
+  private boolean possible;
 
   ClockFalls(
-      Sealed sealed, boolean whole, int clockError, long[][] byPartition, LongArrayList marks) {
+      Sealed sealed,
+      IntList lacking,
+      Int2IntMap errorByNode,
+      PieceIndex index,
+      long[][] byPartition,
+      LongArrayList marks) {
     extent = sealed.extent();
+    this.lacking = lacking;
+    this.errorByNode = errorByNode;
     LongArrayList all = new LongArrayList(marks);
     Stream.of(byPartition).forEach(own -> all.addElements(all.size(), own));
     edges = all.toLongArray();
@@ -64,23 +80,29 @@ final class ClockFalls {
     byActor =
         new RecordIndex(
             actors, IntStream.range(0, actors.length).toArray(), actors.length, actors.length);
+
     // The entities of a node that exits may end with no record of it.
-    showsAllStops = whole && sealed.pieces().stream().noneMatch(piece -> piece.header().last());
-    skewAllowed = Math.max(SKEW_ALLOWED_MIN, ERRORS_ALLOWED * (long) clockError);
-    from = Slices.firstMicro(extent.slice()) - skewAllowed;
-    for (int at = 0; at < edges.length && extent.latestEarlier() >= from; at += Edges.WORDS) {
-      if (Edges.clock(edges, at) <= extent.latestEarlier() + skewAllowed) {
-        early.addElements(early.size(), edges, at, Edges.WORDS);
+    showsAllStops = sealed.pieces().stream().noneMatch(piece -> piece.header().last());
+    // The slices' own errors vary, so the search allows for half as much again.
+    long worst =
+        Math.max(errorByNode.values().intStream().max().orElse(0), errorBefore(sealed, index));
+    errorAllowed = Math.max(ERROR_ALLOWED_MIN, Math.min(Timing.CLOCK_ERROR_MAX, worst * 3 / 2));
+    latestUnasked = extent.latestEarlier();
+
+    possible = !showsAllStops;
+    IntArrayList found = new IntArrayList();
+    for (int at = 0; at < edges.length && !possible; at += Edges.WORDS) {
+      int error = errorOf(at);
+      possible = pairsWith(edges, at, error, found);
+      if (errorToPair(edges, at, error) <= errorAllowed) {
+        open.addElements(open.size(), edges, at, Edges.WORDS);
+        open.add(error);
       }
     }
-    finding =
-        !showsAllStops || pairsWithAny(edges)
-            ? Finding.POSSIBLE
-            : early.isEmpty() ? Finding.NONE_HERE_OR_EARLIER : Finding.NONE_HERE;
   }
 
   /** An error that has just shrunk still counts against the slices that it reaches. */
-  static int errorBefore(Sealed sealed, PieceIndex index) {
+  private static int errorBefore(Sealed sealed, PieceIndex index) {
     int worst = 0;
     for (int back = 1; back <= SLICES_WITH_ERRORS; back++) {
       int error = index.clockError(sealed.extent().slice() - back, Timing.CLOCK_ERROR_MAX);
@@ -91,20 +113,33 @@ final class ClockFalls {
     return worst;
   }
 
-  long heapBytes() {
-    return byActor.heapBytes() + (long) Long.BYTES * (edges.length + early.size());
+  private int errorOf(int edge) {
+    return errorByNode.get(Stamp.node(edges[edge + 1]));
   }
 
-  private boolean pairsWithAny(long[] others) {
-    IntArrayList found = new IntArrayList();
-    for (int other = 0; other + Edges.WORDS <= others.length; other += Edges.WORDS) {
-      found.clear();
-      byActor.find(others[other], found);
-      for (int at = 0; at < found.size(); at++) {
-        int own = Edges.WORDS * found.getInt(at);
-        if (Edges.falls(edges, own, others, other) || Edges.falls(others, other, edges, own)) {
-          return true;
-        }
+  /** The least error with which a record of the unasked slices can pair with an edge. */
+  private long errorToPair(long[] words, int edge, long ownError) {
+    long clock = Edges.clock(words, edge);
+    if (Edges.isStop(words, edge)) {
+      return Math.max(0, clock - ownError - latestUnasked);
+    }
+    return clock < latestUnasked ? 0 : Long.MAX_VALUE;
+  }
+
+  long heapBytes() {
+    return byActor.heapBytes()
+        + (long) Long.BYTES * (edges.length + open.elements().length + 2 * errorByNode.size());
+  }
+
+  private boolean pairsWith(long[] others, int other, long error, IntArrayList found) {
+    found.clear();
+    byActor.find(others[other], found);
+    for (int at = 0; at < found.size(); at++) {
+      int own = Edges.WORDS * found.getInt(at);
+      if ((Edges.falls(edges, own, others, other) || Edges.falls(others, other, edges, own))
+          && Math.abs(Edges.clock(edges, own) - Edges.clock(others, other))
+              <= error + errorOf(own)) {
+        return true;
       }
     }
     return false;
@@ -112,47 +147,66 @@ final class ClockFalls {
 
   /** How many starts and stops must still be put to an earlier slice. */
   int size() {
-    return finding == Finding.NONE_HERE ? early.size() / Edges.WORDS : 0;
+    return possible ? 0 : open.size() / WORDS_ASKED;
   }
 
-  /**
-   * No clock falls, unless two clocks can be further apart than this. It is negative if one may.
-   */
+  /** Whether a fall that is only feared would widen searches so far that it is always ruled out. */
+  boolean isCostlyToFear() {
+    return size() > 0 && errorAllowed > ERROR_ALLOWED_MIN;
+  }
+
+  /** No clock falls, unless an earlier record's error is above this. It is negative if one may. */
   long noneWithin() {
-    long within = finding == Finding.POSSIBLE ? -1 : skewAllowed;
-    // With no word from the earlier slices, each start or stop may pair with their latest record.
-    for (int at = 0; at < size() * Edges.WORDS; at += Edges.WORDS) {
-      within = Math.min(within, Edges.clock(early.elements(), at) - extent.latestEarlier() - 1);
+    long within = possible ? -1 : errorAllowed;
+    long[] words = open.elements();
+    for (int at = 0; at < size() * WORDS_ASKED; at += WORDS_ASKED) {
+      within = Math.min(within, errorToPair(words, at, words[at + Edges.WORDS]) - 1);
     }
     return within;
   }
 
   void writeRequest(ByteWriter out) {
-    int words = size() * Edges.WORDS;
-    out.signed(from).varint(words).words(early.elements(), 0, words);
+    int words = size() * WORDS_ASKED;
+    Messages.writeNodes(out, lacking);
+    out.varint(words).words(open.elements(), 0, words);
   }
 
-  void take(Finding earlier) {
-    finding = finding == Finding.NONE_HERE ? earlier : finding;
+  void takeReply(ByteReader in) {
+    latestUnasked = in.signed();
+    possible |= latestUnasked == POSSIBLE && size() > 0;
+    long[] words = open.elements();
+    int kept = 0;
+    for (int at = 0; at < size() * WORDS_ASKED; at += WORDS_ASKED) {
+      if (errorToPair(words, at, words[at + Edges.WORDS]) <= errorAllowed) {
+        System.arraycopy(words, at, words, kept, WORDS_ASKED);
+        kept += WORDS_ASKED;
+      }
+    }
+    open.size(kept);
   }
 
   /** What a later slice's owner has asked. */
   static final class Asked {
-    private final long from;
+    private final IntSet lacking;
     private final long[] edges;
 
     Asked(ByteReader in) {
-      from = in.signed();
+      lacking = new IntOpenHashSet(Messages.nodes(in));
       edges = Messages.words(in);
     }
 
-    Finding answer(@Nullable ClockFalls earlier) {
-      if (earlier == null || !earlier.showsAllStops || earlier.pairsWithAny(edges)) {
-        return Finding.POSSIBLE;
+    void reply(@Nullable ClockFalls earlier, ByteWriter out) {
+      out.signed(earlier == null || mayPair(earlier) ? POSSIBLE : earlier.extent.latestEarlier());
+    }
+
+    private boolean mayPair(ClockFalls earlier) {
+      // The missing pieces may yet come. Only a slice that lacks them too is then linked again.
+      boolean may = !earlier.showsAllStops || !lacking.containsAll(earlier.lacking);
+      IntArrayList found = new IntArrayList();
+      for (int at = 0; at + WORDS_ASKED <= edges.length && !may; at += WORDS_ASKED) {
+        may = earlier.pairsWith(edges, at, edges[at + Edges.WORDS], found);
       }
-      return earlier.extent.latestEarlier() < from
-          ? Finding.NONE_HERE_OR_EARLIER
-          : Finding.NONE_HERE;
+      return may;
     }
   }
 }

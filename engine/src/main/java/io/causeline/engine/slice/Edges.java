@@ -24,10 +24,14 @@ final class Edges {
     return Stamp.clock(edges[edge + 2]);
   }
 
+  static boolean isStop(long[] edges, int edge) {
+    return Stamp.index(edges[edge + 2]) == RecordKind.STOP.ordinal();
+  }
+
   /** Whether a start may follow a stop of the same entity, although its clock is lower. */
   static boolean falls(long[] stops, int stop, long[] starts, int start) {
     return stops[stop] == starts[start]
-        && Stamp.index(stops[stop + 2]) == RecordKind.STOP.ordinal()
+        && isStop(stops, stop)
         && Stamp.index(starts[start + 2]) == RecordKind.START.ordinal()
         && clock(starts, start) < clock(stops, stop)
         && (Stamp.node(stops[stop + 1]) != Stamp.node(starts[start + 1])

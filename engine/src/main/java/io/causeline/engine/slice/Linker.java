@@ -14,6 +14,7 @@ import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.NameRecord;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
@@ -143,8 +144,7 @@ final class Linker {
     RecordIndex index = index(table);
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
-    int error = Math.max(remarks.clockError(), ClockFalls.errorBefore(sealed, source.index()));
-    var falls = new ClockFalls(sealed, lacking.isEmpty(), error, edges, marks);
+    var falls = new ClockFalls(sealed, lacking, remarks.clockErrors, source.index(), edges, marks);
     return new Linked(
         records,
         index,
@@ -396,7 +396,7 @@ final class Linker {
     new Outline(
             extent,
             plan.edition().version(),
-            remarks.clockError(),
+            StatedErrors.of(remarks.clockErrors),
             retentionMicros,
             remarks.all(),
             prints,

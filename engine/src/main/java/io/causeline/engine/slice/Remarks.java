@@ -5,6 +5,8 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -37,6 +39,9 @@ final class Remarks {
     long count;
   }
 
+  /** By node: the worst that its pieces state. */
+  final Int2IntMap clockErrors = new Int2IntOpenHashMap();
+
   final JournalRemarks journals = new JournalRemarks();
   final CrossingRemarks crossings = new CrossingRemarks(this);
 
@@ -46,11 +51,6 @@ final class Remarks {
   private final IntSet missing = new IntOpenHashSet();
   private final Groups groups = new Groups();
   private long tiedAt = Long.MAX_VALUE;
-  private int clockError;
-
-  int clockError() {
-    return clockError;
-  }
 
   /** A slice's holes are added before its headers. */
   void add(Remark remark) {
@@ -106,7 +106,7 @@ final class Remarks {
               Math.max(header.since(), end),
               LossCause.of(LossCause.Kind.CLOCK_WRONG, reason)));
     } else {
-      clockError = Math.max(clockError, error);
+      clockErrors.mergeInt(node, error, Math::max);
     }
     for (Notice notice : header.notices()) {
       if (notice instanceof Notice.Loss loss) {

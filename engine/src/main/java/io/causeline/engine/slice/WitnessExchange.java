@@ -7,6 +7,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,6 +29,9 @@ final class WitnessExchange {
   private static final long LINKING_MICROS = Timing.AGENT_RESENDS;
 
   private static final int SLICES_BACK_MAX = 6;
+
+  /** Two clocks' errors reach this far, with a record that lies ahead of its slice. */
+  private static final long SLICES_BACK_FOR_FALLS = 3 * Timing.CLOCK_ERROR_MAX / Slices.MICROS + 1;
 
   /** A slice whose cells are held back. */
   private static final class Held {
@@ -85,7 +89,8 @@ final class WitnessExchange {
 
   /** Holds back the cells of a slice that has just been linked, if enough of them would gain. */
   void begin(KeptSlice slice, Linked linked, Situation situation) {
-    if (linked.open().size() + linked.falls().size() >= worthAsking) {
+    if (linked.open().size() + linked.falls().size() >= worthAsking
+        || linked.falls().isCostlyToFear()) {
       Held more = new Held(slice, linked, situation.now());
       slice.awaitsWitnesses = true;
       held.add(more);
@@ -128,11 +133,12 @@ final class WitnessExchange {
       return;
     }
     int found = asking.open.takeReply(in, asking.slice.cells);
-    asking.falls.take(in.oneOf(ClockFalls.Finding.values()));
+    asking.falls.takeReply(in);
     // Some causes are timers of long ago, and they alone are no reason to go on.
     boolean gains =
         asking.open.size() >= worthAsking && found >= Math.max(worthAsking, asking.open.size() / 8);
-    if ((gains || asking.falls.size() > 0) && asking.slicesBack < SLICES_BACK_MAX) {
+    if ((gains && asking.slicesBack < SLICES_BACK_MAX)
+        || (asking.falls.size() > 0 && asking.slicesBack < SLICES_BACK_FOR_FALLS)) {
       askNext(asking, situation);
     } else {
       held.remove(asking);
@@ -173,7 +179,7 @@ final class WitnessExchange {
     out.int64(request.code);
     request.witnesses.reply(
         records, slice == null ? Long2LongMaps.EMPTY_MAP : slice.keysOfUnreceived, out);
-    out.int8(request.falls.answer(slice == null ? null : slice.falls).ordinal());
+    request.falls.reply(slice == null ? null : slice.falls, out);
     post.toSliceOwner(request.by, out.toArray());
     return true;
   }

@@ -44,8 +44,14 @@ public final class Residences {
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
 
+  /** Says how far apart two nodes' clocks can be. */
+  public interface Skews {
+    long between(int node, int other);
+  }
+
   /** Takes a slice's starts and stops: for each an actor, its record and its tick. */
-  public void add(long[] edges, int end, long sliceEnd, long skew, IntToLongFunction endedAt) {
+  public void add(
+      long[] edges, int end, long sliceEnd, long skew, Skews skews, IntToLongFunction endedAt) {
     if (hasForgotten()) {
       return;
     }
@@ -65,7 +71,9 @@ public final class Residences {
       if (known == OVERLAPPED
           || (known != 0
               && (nodeOf(known) != node || (starts && !isLeft(known)))
-              && mayLiveAt(known, clock - skew, endedAt))) {
+              && (isLeft(known)
+                  ? sinceStop(known, clock) <= skews.between(node, nodeOf(known))
+                  : endedAt.applyAsLong(nodeOf(known)) > clock - skew))) {
         homes.put(actor, OVERLAPPED);
       }
       if (tracksChanges) {
@@ -74,10 +82,6 @@ public final class Residences {
     }
     justLeft.removeIf((long actor) -> dropIfPassed(actor, sliceEnd - skew));
     tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
-  }
-
-  private static boolean mayLiveAt(long home, long clock, IntToLongFunction endedAt) {
-    return isLeft(home) ? sinceStop(home, clock) <= 0 : endedAt.applyAsLong(nodeOf(home)) > clock;
   }
 
   /** Returns false while a stop must be kept. A checkpoint's is dropped again after a restore. */

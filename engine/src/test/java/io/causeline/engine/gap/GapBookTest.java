@@ -9,6 +9,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.rules.Rule;
@@ -44,6 +45,7 @@ class GapBookTest {
 
   private static Outline outline(long slice, List<Remark> remarks) {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
-    return new Outline(extent, 1, 0, Long.MAX_VALUE, remarks, new long[0], List.of());
+    return new Outline(
+        extent, 1, StatedErrors.NONE, Long.MAX_VALUE, remarks, new long[0], List.of());
   }
 }

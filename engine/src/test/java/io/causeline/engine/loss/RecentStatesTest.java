@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -141,11 +142,13 @@ class RecentStatesTest {
     long time = Slices.firstMicro(slice);
     var reached = new Remark(Remark.Kind.STATES_REACHED, 0, time, time, "", "", WRITES, states);
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
-    return new Outline(extent, 0, 0, KEPT_MICROS, List.of(reached), new long[0], List.of());
+    return new Outline(
+        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(reached), new long[0], List.of());
   }
 
   private static Outline lackingANode(long slice) {
     var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
-    return new Outline(extent, 0, 0, KEPT_MICROS, List.of(), new long[0], List.of());
+    return new Outline(
+        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], List.of());
   }
 }

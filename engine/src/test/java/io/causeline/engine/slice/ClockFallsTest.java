@@ -89,7 +89,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     ask(FIRST + 1);
     linkAll();
 
-    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThan(40_000);
+    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThan(20_000);
   }
 
   @Test
@@ -101,7 +101,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     ask(FIRST + 1);
     linkAll();
 
-    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThanOrEqualTo(2L * errorOfFirstSlice);
+    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThanOrEqualTo(errorOfFirstSlice);
   }
 
   @Test
@@ -118,7 +118,7 @@ class ClockFallsTest implements PieceSource, Post, Owners {
     slow.run();
     linkAll();
 
-    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThan(40_000);
+    assertThat(noFallWithin.get(FIRST + 1)).isGreaterThan(20_000);
   }
 
   private void recordTwoSlices() {

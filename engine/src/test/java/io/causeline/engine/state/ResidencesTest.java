@@ -43,6 +43,7 @@ class ResidencesTest {
         edges.size(),
         Slices.lastMicro(slice++),
         SKEW,
+        (node, other) -> SKEW,
         node -> node == EAST ? eastEndedAt : Long.MAX_VALUE);
     edges.clear();
   }

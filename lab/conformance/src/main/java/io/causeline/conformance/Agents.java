@@ -59,6 +59,7 @@ final class Agents {
   private final long tickMicros;
   private final Disguise disguise;
   private final Removal removal;
+  private final Skews skews;
 
   /** By node, from 1: until when it reads events under an older plan, which names none of them. */
   private final long[] oldPlanUntil;
@@ -82,7 +83,9 @@ final class Agents {
     this.twists = twists;
     this.dice = dice;
     this.tickMicros = tickMicros;
-    clockError = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
+    int common = twists.contains(Twist.SKEWED_CLOCKS) ? (int) tickMicros * dice.pick(1, 3) : 0;
+    skews = new Skews(recording, common, seed);
+    clockError = skews.worst;
     List<Entry> all = recording.nodes.stream().flatMap(List::stream).toList();
     // A deadline can fall in a long pause that only a send with no record follows.
     long[] clocks =
@@ -107,7 +110,7 @@ final class Agents {
     }
     if (clockError > 0) {
       all.forEach(entry -> tieBoundToRecord(entry, all));
-      skewClocks();
+      skews.apply(dice);
     }
     if (twists.contains(Twist.UNREADABLE_FIELDS)) {
       all.stream()
@@ -197,29 +200,6 @@ final class Agents {
     return entry.shape != null && entry.shape.mark() == mark;
   }
 
-  /** The clock is hybrid: never behind the actor's last record or the message's stamp. */
-  private void skewClocks() {
-    record Timed(Entry entry, long trueClock, long skew) {}
-    List<Timed> all = new ArrayList<>();
-    for (List<Entry> entries : recording.nodes) {
-      long skew =
-          dice.percent(50)
-              ? dice.pick(-1, 1) * (long) clockError
-              : dice.between(-clockError, clockError);
-      entries.forEach(entry -> all.add(new Timed(entry, entry.clock, skew)));
-    }
-    all.sort(Comparator.comparingLong(Timed::trueClock));
-    for (Timed timed : all) {
-      Entry entry = timed.entry;
-      entry.clock += timed.skew;
-      for (long earlier : new long[] {entry.previous, entry.cause}) {
-        if (Stamp.isRecord(earlier)) {
-          entry.clock = Math.max(entry.clock, recording.entry(earlier).clock);
-        }
-      }
-    }
-  }
-
   private void dropRecords(int node) {
     long seq = 0;
     int burst = 0;
@@ -265,13 +245,15 @@ final class Agents {
       watermark =
           Math.min(
               end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
+      int error = skews.errorOf(node);
       for (; earliestFrom[next] <= watermark; next++) {
+        error = Math.max(error, skews.errorOf(entries.get(next)));
         write(writer, node, entries.get(next), systems);
       }
       if (twists.contains(Twist.TIES)) {
         associations.tellIfDue(writer, watermark);
       }
-      byte[] batch = writer.finish(watermark, clockError, version, watermark == end);
+      byte[] batch = writer.finish(watermark, error, version, watermark == end);
       batches.add(new Arrival(watermark + clockError, node, batch));
     }
     return batches;

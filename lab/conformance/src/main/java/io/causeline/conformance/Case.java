@@ -60,6 +60,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addTasksAndErrors(seed, twists);
     Twist.addActorsFoundGone(seed, twists);
     Twist.addCrossings(seed, twists);
+    Twist.addUnequalClocks(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }

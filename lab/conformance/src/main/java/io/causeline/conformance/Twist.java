@@ -312,6 +312,18 @@ enum Twist {
     }
   }
 
+  /** In every tenth billion of seeds, each node's clock has an error of its own. */
+  static boolean hasUnequalClocks(long seed) {
+    return seed / 1_000_000_000 % 10 == 7;
+  }
+
+  static void addUnequalClocks(long seed, Set<Twist> twists) {
+    if (hasUnequalClocks(seed)) {
+      twists.add(SKEWED_CLOCKS);
+      twists.remove(TIED_CLOCKS);
+    }
+  }
+
   static void addSlowSteps(long seed, Set<Twist> twists) {
     var dice = new Dice(seed, "slow");
     if (seed >= FIRST_SLOW && dice.percent(50)) {

@@ -59,6 +59,17 @@ class EngineAgreesWithVerifierTest {
   }
 
   @Test
+  void onUnequalClocks() {
+    Campaign campaign =
+        Campaign.run(
+            LongStream.of(0, Twist.FIRST_UNTIDY, Twist.FIRST_CROSSING)
+                .flatMap(first -> LongStream.range(0, 40).map(at -> first + 7_000_000_000L + at)));
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run seed SEED'").isEmpty();
+    assertThat(campaign.reported).isGreaterThan(campaign.cases);
+  }
+
+  @Test
   void onCrossings() {
     Campaign campaign = Campaign.run(LongStream.range(0, 150).map(at -> Twist.FIRST_CROSSING + at));
 
