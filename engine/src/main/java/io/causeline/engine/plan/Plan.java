@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,10 @@ public final class Plan {
   @SuppressWarnings("VolatileArray")
   private volatile Route[] @Nullable [] routes = new Route[0][];
 
+  private final Map<RecordType, RouteTable> routeTables = new ConcurrentHashMap<>();
+
   public void install(RuleEdition rules) {
+    routeTables.clear();
     edition = rules;
     checks = new ArrayList<>();
     steppedKinds = new HashSet<>();
@@ -156,6 +160,10 @@ public final class Plan {
       routes = known;
     }
     return found;
+  }
+
+  public RouteTable routeTable(RecordType type) {
+    return routeTables.computeIfAbsent(type, it -> new RouteTable(routes(it)));
   }
 
   private Route[] fit(RecordType type) {

@@ -2,6 +2,7 @@ package io.causeline.engine.plan;
 
 import io.causeline.rules.ActorPattern;
 import io.causeline.rules.Condition;
+import io.causeline.rules.Expression;
 import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Term;
@@ -16,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One pattern, fitted to the records of one type. */
@@ -43,13 +43,7 @@ public final class Route {
   private final int[] conditionNeeds;
   private final @Nullable Condition where;
 
-  /** For each term: the place of the first term with its variable, or -1 for a literal. */
-  private final int[] firstPlaces;
-
   private final int[] keyPlaces;
-
-  /** Whether its terms are only variables, all of which the type has, so that codes decide. */
-  public final boolean isPlain;
 
   Route(Slot slot, Pattern pattern, RecordType type) {
     this.slot = slot;
@@ -91,18 +85,13 @@ public final class Route {
         where == null
             ? new int[0]
             : where.variables().stream().mapToInt(Integer::intValue).toArray();
-    firstPlaces = IntStream.of(variables).map(this::firstPlaceOf).toArray();
-    keyPlaces = IntStream.of(key).map(this::firstPlaceOf).toArray();
-    isPlain =
-        where == null
-            && Stream.of(places, firstPlaces, keyPlaces)
-                .flatMapToInt(IntStream::of)
-                .allMatch(place -> place >= 0 && place < Long.SIZE);
+    keyPlaces = IntStream.of(key).map(this::placeOf).toArray();
   }
 
-  private int firstPlaceOf(int variable) {
-    int term = IntArrayList.wrap(variables).indexOf(variable);
-    return variable == LITERAL || term < 0 ? -1 : places[term];
+  /** The place of a variable's last term, or -1. */
+  public int placeOf(int variable) {
+    int term = IntArrayList.wrap(variables).lastIndexOf(variable);
+    return term < 0 ? -1 : places[term];
   }
 
   static boolean fits(Slot slot, Pattern pattern, RecordType type) {
@@ -192,25 +181,40 @@ public final class Route {
     };
   }
 
-  /** The places that a plain route reads, as bits. */
-  public long placesRead() {
-    return IntStream.of(places).mapToLong(place -> 1L << place).reduce(0, (a, b) -> a | b);
+  IntStream placesRead() {
+    return IntStream.of(places).filter(place -> place >= 0);
   }
 
-  /** As {@link #bind} for a plain route, given each value's {@link Keys#code}. */
-  public boolean matches(long[] codes) {
+  /** Adds what it demands of readable values, and returns whether that is all that it asks. */
+  boolean addDemands(List<Demand> demands) {
+    if (IntStream.concat(IntStream.of(places), IntStream.of(keyPlaces)).anyMatch(at -> at < 0)) {
+      return false;
+    }
     for (int term = 0; term < places.length; term++) {
-      if (codes[places[term]] != codes[firstPlaces[term]]) {
-        return false;
+      if (variables[term] == LITERAL) {
+        demands.add(Demand.ofLiteral(places[term], literals[term]));
+      } else if (places[term] != placeOf(variables[term])) {
+        demands.add(Demand.ofEqual(places[term], placeOf(variables[term])));
       }
     }
-    return true;
+    boolean isForLater = IntStream.of(conditionNeeds).anyMatch(variable -> placeOf(variable) < 0);
+    return where == null || isForLater || addDemands(where.expression(), demands);
   }
 
-  public long keyHash(long[] codes) {
+  private boolean addDemands(Expression condition, List<Demand> demands) {
+    if (condition instanceof Expression.Binary both && both.operator() == Expression.Operator.AND) {
+      boolean left = addDemands(both.left(), demands);
+      return addDemands(both.right(), demands) && left;
+    }
+    Demand demand = Demand.of(condition, this::placeOf);
+    return demand != null && demands.add(demand);
+  }
+
+  /** For a record that its {@link RouteTable} has found to match. */
+  public long keyHash(RecordValues values) {
     long hash = keyPlaces.length == 0 ? slot.emptyKeyHash : 0;
     for (int place : keyPlaces) {
-      hash = Keys.combine(hash, codes[place]);
+      hash = Keys.combine(hash, values.code(place));
     }
     return hash;
   }

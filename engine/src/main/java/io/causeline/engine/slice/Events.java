@@ -2,11 +2,13 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
-import io.causeline.wire.Keys;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +20,12 @@ final class Events {
   private static final int MARK_MASK = (1 << 11) - 1;
 
   private final CellWriter cells;
-  private final long[] codes = new long[Long.SIZE];
+  private final AtHand atHand = new AtHand();
+  private long[] possible = new long[0];
+  private long[] undecided = new long[0];
+
+  /** The last slot for which the record's key could not be read. */
+  private int unreadableSlot;
 
   /** For each route that the record has matched. */
   private long[] keys = new long[0];
@@ -26,6 +33,27 @@ final class Events {
   private long[] uses = new long[0];
   private int count;
   private long[] usesOfKey = new long[0];
+
+  /** The values of the record that is being matched. */
+  private static final class AtHand implements RecordValues {
+    Records records = new Records(new RecordTypes());
+    int position;
+
+    @Override
+    public long whole(int place) {
+      return get(place) instanceof Long whole ? whole : NOT_WHOLE;
+    }
+
+    @Override
+    public long code(int place) {
+      return place == 0 ? records.idCode(position) : records.fieldCode(position, place - 1);
+    }
+
+    @Override
+    public @Nullable Object get(int place) {
+      return place == 0 ? records.actorId(position) : records.field(position, place - 1);
+    }
+  }
 
   Events(CellWriter cells) {
     this.cells = cells;
@@ -50,47 +78,22 @@ final class Events {
       keys = new long[routes.length];
       uses = new long[routes.length];
       usesOfKey = new long[routes.length];
+      possible = new long[handling.table.words];
+      undecided = new long[handling.table.words];
     }
     count = 0;
-    boolean readable = readCodes(records, position, handling.placesRead);
-    @Nullable Object[] values = null;
-    int unreadableSlot = 0;
-    for (int at = 0; at < routes.length; at++) {
-      Route route = routes[at];
-      if (readable && route.isPlain) {
-        if (route.matches(codes)) {
+    unreadableSlot = 0;
+    atHand.records = records;
+    atHand.position = position;
+    handling.table.match(atHand, possible, undecided);
+    for (int word = 0; word < handling.table.words; word++) {
+      for (long left = possible[word]; left != 0; left &= left - 1) {
+        int at = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        if ((undecided[word] & Long.lowestOneBit(left)) == 0) {
           handling.matched[at] = true;
-          note(route.keyHash(codes), route.slot.id);
-        }
-        continue;
-      }
-      values = values != null ? values : readValues(records, position, handling.type);
-      @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-      Answer answer = route.bind(values, bindings);
-      if (answer == Answer.YES) {
-        handling.matched[at] = true;
-        note(route.keyHash(bindings), route.slot.id);
-      } else if (answer == Answer.UNKNOWN) {
-        // A history's events are used by their time alone, so one in doubt is of no use.
-        String problem = route.problem(values);
-        List<@Nullable Object> meant = route.ownClassMeant();
-        if (!meant.isEmpty()) {
-          remarks.unrecordedUnlessOwn(route.slot.name, problem, meant, records.clock(position));
-        } else if (route.hasKey(bindings) && route.slot.needsOrder()) {
-          remarks.widen(
-              Remark.Kind.UNREADABLE_VALUE, route.slot.name, problem, 0, records.clock(position));
-          note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
+          note(routes[at].keyHash(atHand), routes[at].slot.id);
         } else {
-          remarks.unreadableKey(
-              route.slot.name,
-              problem,
-              route.keyValues(bindings),
-              records.clock(position),
-              route.slot.id != unreadableSlot);
-          unreadableSlot = route.slot.id;
-          if (route.unrecorded) {
-            remarks.widen(Remark.Kind.UNRECORDED, route.slot.name, "", 0, records.clock(position));
-          }
+          handling.matched[at] |= bind(routes[at], handling.type, remarks);
         }
       }
     }
@@ -99,24 +102,39 @@ final class Events {
     }
   }
 
-  /** Returns false if one of the values at these places is unreadable. */
-  private boolean readCodes(Records records, int position, long places) {
-    boolean readable = true;
-    for (long left = places; left != 0; left &= left - 1) {
-      int place = Long.numberOfTrailingZeros(left);
-      codes[place] = place == 0 ? records.idCode(position) : records.fieldCode(position, place - 1);
-      readable &= codes[place] != Keys.UNREADABLE;
+  /** Returns whether the record is sure to match. */
+  private boolean bind(Route route, RecordType type, Remarks remarks) {
+    @Nullable Object[] values = new Object[1 + type.fields().size()];
+    Arrays.setAll(values, atHand::get);
+    @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+    Answer answer = route.bind(values, bindings);
+    if (answer == Answer.YES) {
+      note(route.keyHash(bindings), route.slot.id);
+    } else if (answer == Answer.UNKNOWN) {
+      noteDoubt(route, route.problem(values), bindings, remarks);
     }
-    return readable;
+    return answer == Answer.YES;
   }
 
-  private @Nullable Object[] readValues(Records records, int position, RecordType type) {
-    @Nullable Object[] values = new Object[1 + type.fields().size()];
-    values[0] = records.actorId(position);
-    for (int field = 1; field < values.length; field++) {
-      values[field] = records.field(position, field - 1);
+  private void noteDoubt(
+      Route route, String problem, @Nullable Object[] bindings, Remarks remarks) {
+    long clock = atHand.records.clock(atHand.position);
+    String slot = route.slot.name;
+    List<@Nullable Object> meant = route.ownClassMeant();
+    if (!meant.isEmpty()) {
+      remarks.unrecordedUnlessOwn(slot, problem, meant, clock);
+    } else if (route.hasKey(bindings) && route.slot.needsOrder()) {
+      // A history's events are used by their time alone, so one in doubt is of no use.
+      remarks.widen(Remark.Kind.UNREADABLE_VALUE, slot, problem, 0, clock);
+      note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
+    } else {
+      boolean isFirst = route.slot.id != unreadableSlot;
+      remarks.unreadableKey(slot, problem, route.keyValues(bindings), clock, isFirst);
+      unreadableSlot = route.slot.id;
+      if (route.unrecorded) {
+        remarks.widen(Remark.Kind.UNRECORDED, slot, "", 0, clock);
+      }
     }
-    return values;
   }
 
   /** An event that matches two alternatives is still one event. A slot's routes come together. */

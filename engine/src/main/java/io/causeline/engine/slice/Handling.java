@@ -3,11 +3,11 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.RouteTable;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
-import java.util.stream.Stream;
 
 /** What is done with the records of one type in one slice, and what has been seen of them. */
 final class Handling {
@@ -17,9 +17,7 @@ final class Handling {
   /** For each route, whether a record has matched it. */
   final boolean[] matched;
 
-  /** The places among a record's values that its plain routes read, as bits. */
-  final long placesRead;
-
+  final RouteTable table;
   final String[] steppedKinds;
   final boolean boundsIncarnation;
   final boolean isOfName;
@@ -41,11 +39,7 @@ final class Handling {
     this.type = type;
     routes = plan.routes(type);
     matched = new boolean[routes.length];
-    placesRead =
-        Stream.of(routes)
-            .filter(route -> route.isPlain)
-            .mapToLong(Route::placesRead)
-            .reduce(0, (one, other) -> one | other);
+    table = plan.routeTable(type);
     tellsFate = type.isUndecided() || type.kind.isOutcome();
     isOfName = type.isOfName();
     boundsIncarnation = type.boundsIncarnation();

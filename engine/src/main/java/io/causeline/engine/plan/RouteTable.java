@@ -1,0 +1,81 @@
+package io.causeline.engine.plan;
+
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Matches a record against all routes of its type at once, with one look-up for each subject that
+ * they compare. What that cannot decide is left to {@link Route#bind}. See journal/many-rules.md.
+ */
+public final class RouteTable {
+  public final Route[] routes;
+
+  /** How many words a set of its routes takes, with a bit for each. */
+  public final int words;
+
+  private final int[] placesRead;
+  private final Ranges[] subjects;
+  private final long[] all;
+
+  /** The routes that ask for more than their demands. */
+  private final long[] neverDecided;
+
+  RouteTable(Route[] routes) {
+    this.routes = routes;
+    words = (routes.length + Long.SIZE - 1) / Long.SIZE;
+    placesRead = Stream.of(routes).flatMapToInt(Route::placesRead).distinct().toArray();
+    all = Ranges.bits(IntStream.range(0, routes.length), words);
+    Map<Subject, Map<Integer, List<Demand>>> bySubject = new LinkedHashMap<>();
+    IntStream.Builder undecided = IntStream.builder();
+    for (int route = 0; route < routes.length; route++) {
+      List<Demand> demands = new ArrayList<>();
+      if (!routes[route].addDemands(demands)) {
+        undecided.add(route);
+      }
+      for (Demand demand : demands) {
+        bySubject
+            .computeIfAbsent(demand.subject(), none -> new LinkedHashMap<>())
+            .computeIfAbsent(route, none -> new ArrayList<>())
+            .add(demand);
+      }
+    }
+    neverDecided = Ranges.bits(undecided.build(), words);
+    subjects =
+        bySubject.entrySet().stream()
+            .map(own -> new Ranges(own.getKey(), own.getValue(), words))
+            .toArray(Ranges[]::new);
+  }
+
+  /** Fills two sets of routes. The record matches those that are possible and not undecided. */
+  public void match(RecordValues values, long[] possible, long[] undecided) {
+    boolean readable = isReadable(values);
+    for (int word = 0; word < words; word++) {
+      possible[word] = all[word];
+      undecided[word] = readable ? neverDecided[word] : all[word];
+    }
+    for (int at = 0; readable && at < subjects.length; at++) {
+      long[] ruledOut = subjects[at].ruledOutBy(values);
+      for (int word = 0; word < words; word++) {
+        if (ruledOut == null) {
+          undecided[word] |= subjects[at].demanding[word];
+        } else {
+          possible[word] &= ~ruledOut[word];
+        }
+      }
+    }
+  }
+
+  private boolean isReadable(RecordValues values) {
+    for (int place : placesRead) {
+      if (values.whole(place) == RecordValues.NOT_WHOLE && values.code(place) == Keys.UNREADABLE) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
