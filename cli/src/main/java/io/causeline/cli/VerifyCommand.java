@@ -158,7 +158,7 @@ final class VerifyCommand implements Callable<Integer> {
             %,d messages, %,d triggers, %,d violations
             %,d reported, %,d under a gap, %,d missed
             %,d false, %,d false links, %,d short chains, %,d late, %,d changed or lost
-            %,d gaps; %.4f%% of triggers are unchecked; %,d reports are too close to call
+            %,d gaps; %.4f%% of triggers are unchecked (%.4f%% never checked); %,d reports are too close to call
             Delay until %s: p99 %,d ms, at most %,d ms
             %s\
             """,
@@ -175,6 +175,7 @@ final class VerifyCommand implements Callable<Integer> {
             outcome.changed(),
             outcome.gaps(),
             100 * outcome.uncheckedShare(),
+            100 * outcome.neverCheckedShare(),
             outcome.doubtful(),
             outcome.watched() ? "a client saw it" : "acknowledged (no watcher ran)",
             outcome.delayP99Ms(),

@@ -80,14 +80,27 @@ final class Coverage {
 
   /** When a gap that covers the trigger was first seen, or {@link Window#NEVER} if none does. */
   long seenAt(Clause clause, Trigger trigger, long tolerance) {
-    return seenAt(clause, trigger, tolerance, false);
+    return seenAt(clause, trigger, tolerance, false, any -> true);
+  }
+
+  /** Whether the trigger lies under a gap whose count of late checking, or its lack, passes. */
+  boolean covers(
+      Clause clause, Trigger trigger, long tolerance, Predicate<@Nullable Long> checkedLate) {
+    // A gap for one trigger is only an instant long, so the log's time can miss it.
+    return seenAt(clause, trigger, 0, false, checkedLate) != Window.NEVER
+        || seenAt(clause, trigger, tolerance, true, checkedLate) != Window.NEVER;
   }
 
   boolean listsKeyOf(Clause clause, Trigger trigger, long tolerance) {
-    return seenAt(clause, trigger, tolerance, true) != Window.NEVER;
+    return seenAt(clause, trigger, tolerance, true, any -> true) != Window.NEVER;
   }
 
-  private long seenAt(Clause clause, Trigger trigger, long tolerance, boolean byKeyOnly) {
+  private long seenAt(
+      Clause clause,
+      Trigger trigger,
+      long tolerance,
+      boolean byKeyOnly,
+      Predicate<@Nullable Long> checkedLate) {
     long from = run.time(trigger.event()) - tolerance;
     long to = from + 2 * tolerance;
     if (!all.overlaps(from, to)) {
@@ -99,11 +112,12 @@ final class Coverage {
         .indexKey()
         .forEach(variable -> key.add(hashes.sent(rule, variable, trigger.bindings()[variable])));
     Integer range = Keys.partition(rule.name(), key);
-    Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range);
+    Predicate<Span> wanted = span -> checkedLate.test(span.gap.checkedLate().get(range));
+    Predicate<Span> inRange = span -> allows(span.gap.keyRanges(), range) && wanted.test(span);
     Predicate<Span> fits = span -> inRange.test(span) && allows(span.gap.nodes(), node);
     long seenAt = Window.NEVER;
     if (!byKeyOnly) {
-      seenAt = filed(byRange, range).firstSeen(from, to, span -> true, seenAt);
+      seenAt = filed(byRange, range).firstSeen(from, to, wanted, seenAt);
       seenAt = filed(byNode, node).firstSeen(from, to, inRange, seenAt);
     }
     for (var group : byKey.entrySet()) {

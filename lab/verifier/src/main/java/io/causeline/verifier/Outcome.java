@@ -11,6 +11,7 @@ import java.util.List;
  * @param violations each is reported, under a gap or missed
  * @param reportedInTime those whose report itself, and not only a gap, was seen within 10 s
  * @param underGapBesidesStreams see {@code uncheckedBesidesStreams}
+ * @param suspected violations that have a suspect and no report
  * @param doubtful reports that the log can neither confirm nor refute
  * @param unjudged triggers under a timely gap that were too costly to judge; violations among them
  *     are not counted
@@ -21,6 +22,7 @@ import java.util.List;
  * @param uncheckedBesidesStreams the same, without those of {@code caused by} and {@code cause}
  *     whose causes reach a stream
  * @param uncheckedShare of all triggers
+ * @param neverCheckedShare the same, without those that all their gaps show to be checked late
  * @param watched false if no watcher ran, so that delays end when reports were acknowledged
  * @param details the first few failures of each kind, in words
  */
@@ -32,6 +34,7 @@ public record Outcome(
     long reportedInTime,
     long underGap,
     long underGapBesidesStreams,
+    long suspected,
     long missed,
     @JsonProperty("false") long falseReports,
     long falseLinks,
@@ -45,6 +48,7 @@ public record Outcome(
     long unchecked,
     long uncheckedBesidesStreams,
     double uncheckedShare,
+    double neverCheckedShare,
     long delayP99Ms,
     long delayMaxMs,
     boolean watched,

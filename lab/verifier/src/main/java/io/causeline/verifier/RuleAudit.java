@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ final class RuleAudit {
   private final Coverage standingGaps;
   private final Coverage gapsEverSeen;
   private @Nullable HistoryEvents beginnings;
+
+  /** The violations of the clause at hand that have a suspect. */
+  private Set<Violation> suspected = Set.of();
 
   private record Found(Trigger trigger, Breach breach) {
     Violation violation() {
@@ -96,6 +101,7 @@ final class RuleAudit {
             : new HistoryEvents(kinds, history.until(), history.key(), rule.variables().size());
     for (Clause clause : rule.clauses()) {
       ClausePlan plan = ClausePlan.of(kinds, rule, clause, ends);
+      suspected = findSuspected(plan);
       checkTriggers(plan, checkReports(plan));
     }
     return new RuleOutcome(
@@ -111,6 +117,7 @@ final class RuleAudit {
     Map<Violation, List<Found>> pairs = new LinkedHashMap<>();
     var reported = new IntOpenHashSet();
     reports.keySet().forEach(violation -> reported.add(violation.event()));
+    suspected.forEach(violation -> reported.add(violation.event()));
     for (Sweep sweep :
         spread(
             "triggers",
@@ -183,6 +190,13 @@ final class RuleAudit {
       return false;
     }
     into.unchecked++;
+    if (timeline.isBeyondChecking(trigger.event())
+        || standingGaps.covers(clause, trigger, desk.tolerance(), left -> left == null)) {
+      into.neverChecked++;
+    } else if (standingGaps.covers(
+        clause, trigger, desk.tolerance(), left -> left != null && left > 0)) {
+      into.perhapsLeftByLateChecking++;
+    }
     into.uncheckedByStreams += desk.strands().causesReachStream(clause, trigger.event()) ? 1 : 0;
     if (verdicts != null) {
       long time = desk.run().time(trigger.event());
@@ -238,22 +252,34 @@ final class RuleAudit {
     return beginnings;
   }
 
-  private Map<Violation, Report> checkReports(ClausePlan plan) {
+  private List<ReportAudit> audit(String what, ClausePlan plan, Stream<Report> ofAllRules) {
     List<Report> reports =
-        timeline.reports.stream()
+        ofAllRules
             .filter(report -> report.rule().equals(rule.name()))
             .filter(report -> Editions.clauseOf(report, rule) == plan.clause().number())
             .toList();
-    List<ReportAudit> audits =
-        spread(
-                "reports",
-                plan,
-                reports,
-                each -> new ReportAudit(each, triggers, plan, desk.forAnotherThread(), timeline))
-            .stream()
-            // A report that fits either of two twins must leave one to a report that fits no other.
-            .sorted(Comparator.comparingInt(ReportAudit::readingCount))
-            .toList();
+    return spread(
+            what,
+            plan,
+            reports,
+            each -> new ReportAudit(each, triggers, plan, desk.forAnotherThread(), timeline))
+        .stream()
+        // A report that fits either of two twins must leave one to a report that fits no other.
+        .sorted(Comparator.comparingInt(ReportAudit::readingCount))
+        .toList();
+  }
+
+  /** A suspect may be of a correct flow, which is no fault. */
+  private Set<Violation> findSuspected(ClausePlan plan) {
+    Map<String, Report> byId = new LinkedHashMap<>();
+    timeline.gaps.forEach(span -> span.gap().suspects().forEach(it -> byId.put(it.id(), it)));
+    Map<Violation, Report> claimed = new HashMap<>();
+    audit("suspects", plan, byId.values().stream()).forEach(it -> it.claim(claimed, new Tally()));
+    return claimed.keySet();
+  }
+
+  private Map<Violation, Report> checkReports(ClausePlan plan) {
+    List<ReportAudit> audits = audit("reports", plan, timeline.reports.stream());
     Map<Violation, Report> claimed = new HashMap<>();
     List<ReportAudit> checkable = new ArrayList<>();
     for (ReportAudit audit : audits) {
@@ -303,6 +329,7 @@ final class RuleAudit {
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
+    boolean hasSuspect = report == null && suspected.contains(first.violation());
     boolean inTime = report != null && timeline.seenAt(report) - settledAt <= PROMISED_MICROS;
     if (verdicts != null) {
       verdicts.accept(
@@ -313,7 +340,8 @@ final class RuleAudit {
               desk.run().nodeName(first.trigger.event()),
               desk.run().time(first.trigger.event()),
               report != null,
-              inTime));
+              inTime,
+              hasSuspect));
     }
     if (report != null) {
       into.reported++;
@@ -322,6 +350,7 @@ final class RuleAudit {
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
       into.underGap++;
+      into.suspected += hasSuspect ? 1 : 0;
       into.underGapByStreams +=
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {

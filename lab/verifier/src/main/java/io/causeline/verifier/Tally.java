@@ -19,6 +19,13 @@ final class Tally {
   long triggers;
   long unchecked;
   long uncheckedByStreams;
+  long neverChecked;
+
+  /** A gap says how many triggers late checking has left, and not which. */
+  long perhapsLeftByLateChecking;
+
+  long leftByLateChecking;
+  long suspected;
   long violated;
   long violations;
   long reported;
@@ -54,6 +61,10 @@ final class Tally {
   void add(Tally later) {
     triggers += later.triggers;
     unchecked += later.unchecked;
+    neverChecked += later.neverChecked;
+    perhapsLeftByLateChecking += later.perhapsLeftByLateChecking;
+    leftByLateChecking += later.leftByLateChecking;
+    suspected += later.suspected;
     uncheckedByStreams += later.uncheckedByStreams;
     violated += later.violated;
     violations += later.violations;
@@ -77,6 +88,7 @@ final class Tally {
 
   Outcome outcome(long messages, long gaps, boolean watched) {
     delays.sort(null);
+    long never = neverChecked + Math.min(perhapsLeftByLateChecking, leftByLateChecking);
     return new Outcome(
         messages,
         triggers,
@@ -85,6 +97,7 @@ final class Tally {
         reportedInTime,
         underGap,
         underGap - underGapByStreams,
+        suspected,
         count(Failure.MISSED),
         count(Failure.FALSE_REPORT),
         count(Failure.FALSE_LINK),
@@ -98,6 +111,7 @@ final class Tally {
         unchecked,
         unchecked - uncheckedByStreams,
         triggers == 0 ? 0 : (double) unchecked / triggers,
+        triggers == 0 ? 0 : (double) never / triggers,
         delayMillis(0.99),
         delayMillis(1),
         watched,

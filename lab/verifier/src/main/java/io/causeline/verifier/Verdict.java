@@ -27,7 +27,8 @@ public sealed interface Verdict {
       String node,
       long micros,
       boolean reported,
-      boolean inTime)
+      boolean inTime,
+      boolean suspected)
       implements Verdict {}
 
   /**

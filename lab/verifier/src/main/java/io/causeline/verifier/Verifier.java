@@ -61,6 +61,11 @@ public final class Verifier {
     Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key), rules.shown());
     var tally = new Tally();
     var timeline = new Timeline(desk.run(), claims);
+    tally.leftByLateChecking =
+        timeline.gaps.stream()
+            .flatMap(span -> span.gap().checkedLate().values().stream())
+            .mapToLong(Long::longValue)
+            .sum();
     checkStillServed(claims, tally);
     checkClausesExist(rules, timeline.reports, tally);
     for (Rule rule : rules.rules()) {

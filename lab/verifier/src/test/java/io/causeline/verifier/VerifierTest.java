@@ -234,6 +234,28 @@ class VerifierTest {
   }
 
   @Test
+  void aTriggerIsCheckedLateOnlyIfItsOwnRangeWasWithNoneLeft() throws RuleException {
+    int partition = Keys.partition("paid", List.of(1L));
+    Gap gap = gap("paid", 0, "east", 1, partition);
+    Outcome late = checkGap(gap.checkedLateIn(partition, 0), START);
+    assertThat(late.uncheckedShare()).isEqualTo(0.5);
+    assertThat(late.neverCheckedShare()).isZero();
+    for (Gap open :
+        List.of(gap, gap.checkedLateIn(partition + 1, 0), gap.checkedLateIn(partition, 3))) {
+      assertThat(checkGap(open, START).neverCheckedShare()).isEqualTo(0.5);
+    }
+  }
+
+  @Test
+  void countsOnlyTheSuspectsThatAreViolations() throws RuleException {
+    Gap gap = gap("paid", 0, "east", 1, Keys.partition("paid", List.of(1L)));
+    assertThat(checkGap(gap.withSuspects(List.of(report("a", 1))), START).suspected()).isOne();
+    Outcome wrong = checkGap(gap.withSuspects(List.of(report("a", 2))), START);
+    assertThat(wrong.suspected()).isZero();
+    assertThat(wrong.passed()).isTrue();
+  }
+
+  @Test
   void acceptsOnlyAGapThatNamesTheTrigger() throws RuleException {
     int partition = Keys.partition("paid", List.of(1L));
     Outcome covered = checkGap(gap("paid", 0, "east", 1, partition), START);
