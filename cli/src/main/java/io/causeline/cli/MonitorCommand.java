@@ -102,7 +102,7 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads for checking. Default: one a core, at most 8.")
+      description = "Threads for checking. Default: one a core, at most 16.")
   int threads = MonitorConfig.defaultThreads();
 
   @Option(

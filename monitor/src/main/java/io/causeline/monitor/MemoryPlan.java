@@ -88,6 +88,11 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return Math.max(0, Math.min(ofHeap(0.25), spareBytes()));
   }
 
+  /** In a file, and taken only once the heap has no more room for indexes, as in a burst. */
+  long indexFileBytes() {
+    return Math.max(SMALL_HEAP_BYTES, ofHeap(0.5));
+  }
+
   void warnIfTooLarge() {
     if (spareBytes() < 0) {
       LOG.warn(

@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.ledger.DiskRoom;
 import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.checkpoint.DiskChains;
@@ -32,6 +33,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final DiskSegments segments;
   private final DiskChains chains;
   private final SpillingState state;
+  private final SpillingState indexes;
   private final BusyTime linking = new BusyTime();
   private @Nullable DiskArchive archive;
 
@@ -59,6 +61,8 @@ final class RealMachine implements Machine, AutoCloseable {
     state =
         new SpillingState(
             config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters);
+    indexes =
+        new SpillingState(config.dir().resolve("indexes"), 0, memory.indexFileBytes(), counters);
   }
 
   static long monotonicMicros() {
@@ -133,6 +137,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.stopwatch = this::monotonic;
     settings.judgingMicros = workers::judgingMicros;
     settings.executor = forKeys ? judges : this::link;
+    settings.indexMemory = longs -> hasDiskToSpare() ? indexes.allocate(longs) : null;
     if (forKeys) {
       settings.stateMemory = state.emptied();
       settings.keysMax = memory.keys();
@@ -154,9 +159,15 @@ final class RealMachine implements Machine, AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     state.close();
+    indexes.close();
     if (archive != null) {
       archive.close();
     }
+  }
+
+  /** An index can be made again, so it leaves room for what cannot. */
+  private boolean hasDiskToSpare() {
+    return config.dir().toFile().getUsableSpace() > 2 * DiskRoom.bytesToLeave(config.dir());
   }
 
   private void link(Runnable task) {

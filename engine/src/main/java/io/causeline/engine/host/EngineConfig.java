@@ -63,6 +63,11 @@ public final class EngineConfig {
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /**
+   * For the indexes that {@link #sliceBytes} has no room for. Without one a slice is linked again.
+   */
+  public StateMemory indexMemory = longs -> null;
+
+  /**
    * The most keys that one monitor holds. Each takes heap, wherever its row is kept. Living
    * entities and ended histories take their heap from the same allowance.
    */

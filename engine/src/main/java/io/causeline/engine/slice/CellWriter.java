@@ -175,11 +175,8 @@ final class CellWriter {
     return cell;
   }
 
-  /** By partition: each key with its cell. */
-  long[][] cells() {
-    long[][] copies = new long[Keys.PARTITIONS][];
-    Arrays.setAll(copies, partition -> Arrays.copyOf(cells[partition], ends[partition]));
-    return copies;
+  SliceCells cells() {
+    return new SliceCells(cells, ends);
   }
 
   /** By partition: its entities' {@link Edges}. */

@@ -15,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * stays in memory for as long as it is worth its room, and can be made again.
  */
 final class KeptSlice {
-  private static final long[] NONE = new long[0];
+  /** A partition has first receives, cells and edges. */
+  private static final int ARRAYS = 3;
 
   final Sealed sealed;
   final PieceTable table;
@@ -41,7 +41,7 @@ final class KeptSlice {
 
   long sealedAt;
   long usedAt;
-  @Nullable RecordIndex index;
+  @Nullable RecordFinder index;
 
   /** All records, while the slice is new. */
   @Nullable Records records;
@@ -50,7 +50,7 @@ final class KeptSlice {
   final Int2ObjectMap<Records> decodedPieces = new Int2ObjectOpenHashMap<>();
 
   byte @Nullable [] outline;
-  long[][] cells = new long[0][];
+  SliceCells cells = SliceCells.NONE;
   long[][] edges = new long[0][];
   long cellBytes;
 
@@ -82,13 +82,7 @@ final class KeptSlice {
     return sealed.extent().slice();
   }
 
-  void takeIndex(Linked linked) {
-    lacking = linked.lacking();
-    index = linked.index();
-  }
-
   void take(Linked linked, long now) {
-    takeIndex(linked);
     records = linked.records();
     outline = linked.outline();
     cells = linked.cells();
@@ -101,7 +95,7 @@ final class KeptSlice {
 
   void dropCells() {
     outline = null;
-    cells = new long[0][];
+    cells = SliceCells.NONE;
     edges = new long[0][];
     lateReceives = new LongArrayList[0];
     falls = null;
@@ -125,7 +119,7 @@ final class KeptSlice {
       return null;
     }
     int[] wanted =
-        IntStream.range(0, cells.length)
+        IntStream.range(0, edges.length)
             .filter(at -> (request.partitions() & 1L << at) != 0)
             .toArray();
     ByteWriter head = Messages.begin(new ByteWriter(outline.length + 32), Messages.Part.CELLS);
@@ -134,18 +128,21 @@ final class KeptSlice {
     // The message is large, so it is made in its exact size and never copied.
     int size = head.size();
     for (int partition : wanted) {
-      size += arraysOf(partition).mapToInt(words -> (1 + words.length) * Long.BYTES).sum();
+      int words =
+          receivesOf(partition).size() + cells.wordCount(partition) + edges[partition].length;
+      size += (ARRAYS + words) * Long.BYTES;
     }
     ByteWriter out = new ByteWriter(size).raw(head);
     for (int partition : wanted) {
-      arraysOf(partition).forEach(words -> out.int64(words.length).words(words, 0, words.length));
+      LongArrayList receives = receivesOf(partition);
+      out.int64(receives.size()).words(receives.elements(), 0, receives.size());
+      cells.write(partition, out);
+      out.int64(edges[partition].length).words(edges[partition], 0, edges[partition].length);
     }
     return out.bytes();
   }
 
-  private Stream<long[]> arraysOf(int partition) {
-    long[] receives =
-        partition < lateReceives.length ? lateReceives[partition].toLongArray() : NONE;
-    return Stream.of(receives, cells[partition], edges[partition]);
+  private LongArrayList receivesOf(int partition) {
+    return partition < lateReceives.length ? lateReceives[partition] : new LongArrayList();
   }
 }

@@ -7,7 +7,9 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The slices that this monitor answers for, within its memory. Decoded records are the largest part
  * and the least missed, so they go first; then cells, which a takeover asks for again; then
- * indexes.
+ * indexes, but only if there is no room for them off the heap either.
  */
 final class KeptSlices {
   /** A takeover's replay, and checking that is behind, ask about this much of the past. */
   private static final long DECODED_MICROS = Timing.OVERLOADED;
 
-  private static final long CELLS_MICROS = Timing.PROMISE;
+  /** A takeover replays from a checkpoint, which overload can put off for twice the promise. */
+  private static final long CELLS_MICROS = 3 * Timing.PROMISE;
+
   private static final long TIDY_EVERY_MICROS = Slices.MICROS;
   private static final long FEW_BYTES = 1 << 16;
   private static final int SPARE_RECORDS_MAX = 2;
@@ -29,11 +33,15 @@ final class KeptSlices {
   private final NavigableMap<Long, KeptSlice> slices = new TreeMap<>();
   private final ArrayDeque<Records> spare = new ArrayDeque<>();
   private final EngineConfig config;
+  private final Map<IndexPages.Paged, KeptSlice> offHeap = new LinkedHashMap<>();
+  final IndexPages pages;
+  private long heapIndexBytes;
   private long tidiedAt;
   private long decodedSinceTidied;
 
   KeptSlices(EngineConfig config) {
     this.config = config;
+    pages = new IndexPages(config.indexMemory);
   }
 
   @Nullable KeptSlice get(long slice) {
@@ -54,9 +62,30 @@ final class KeptSlices {
   }
 
   void giveBack(Records records) {
-    if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 16) {
+    if (spare.size() < SPARE_RECORDS_MAX && records.heapBytes() < config.sliceBytes / 8) {
       spare.push(records);
     }
+  }
+
+  /** The rest of the indexes' room is for the slices that are being linked. */
+  boolean hasHeapForIndex() {
+    return heapIndexBytes < config.sliceBytes / 6;
+  }
+
+  void setIndex(KeptSlice slice, RecordFinder index) {
+    slice.index = index;
+    heapIndexBytes += index.heapBytes();
+    if (index instanceof IndexPages.Paged paged) {
+      offHeap.put(paged, slice);
+    }
+  }
+
+  private boolean releaseIfUnused(IndexPages.Paged index, KeptSlice slice) {
+    boolean unused = !index.equals(slice.index) || !slice.equals(slices.get(slice.number()));
+    if (unused) {
+      pages.release(index);
+    }
+    return unused;
   }
 
   void noteDecoded(long bytes) {
@@ -74,6 +103,7 @@ final class KeptSlices {
     long decodedRoom =
         config.sliceBytes * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
     long cellRoom = config.sliceBytes / 4;
+    heapIndexBytes = 0;
     long indexRoom = config.sliceBytes / 4;
     for (Iterator<KeptSlice> all = slices.descendingMap().values().iterator(); all.hasNext(); ) {
       KeptSlice slice = all.next();
@@ -100,12 +130,15 @@ final class KeptSlices {
           && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
         slice.dropCells();
       }
-      indexRoom -= slice.index == null ? 0 : slice.index.heapBytes();
+      long indexBytes = slice.index == null ? 0 : slice.index.heapBytes();
+      indexRoom -= indexBytes;
       boolean idle =
           now - Math.max(slice.usedAt, slice.linkedAt) > Timing.RETRY && !slice.beingLinked;
       // Searches can keep any number of slices in use, so past twice the room those go too.
-      if (indexRoom < (idle ? 0 : -config.sliceBytes / 4) && age > Timing.RETRY) {
+      if (indexRoom < (idle ? 0 : -config.sliceBytes / 4) && age > Timing.RETRY && indexBytes > 0) {
         slice.index = null;
+      } else {
+        heapIndexBytes += indexBytes;
       }
       if (idle
           && now - Math.max(slice.usedAt, Slices.lastMicro(slice.number()))
@@ -113,5 +146,6 @@ final class KeptSlices {
         all.remove();
       }
     }
+    offHeap.entrySet().removeIf(entry -> releaseIfUnused(entry.getKey(), entry.getValue()));
   }
 }

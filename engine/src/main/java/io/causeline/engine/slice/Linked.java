@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forArchives null if no rule needs old slices
  * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
- * @param cells by partition, as are {@code edges}
+ * @param edges by partition
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
  * @param lacking the nodes of which a piece was missing, or could not be read
  */
@@ -22,7 +22,7 @@ record Linked(
     RecordIndex index,
     @Nullable Unstored forArchives,
     byte[] outline,
-    long[][] cells,
+    SliceCells cells,
     long[][] edges,
     OpenWitnesses open,
     ClockFalls falls,
@@ -33,7 +33,7 @@ record Linked(
   long cellBytes() {
     return outline.length
         + falls.heapBytes()
-        + Stream.of(cells, edges).flatMap(Stream::of).mapToLong(words -> words.length).sum()
+        + (cells.words.length + Stream.of(edges).mapToLong(words -> words.length).sum())
             * Long.BYTES;
   }
 }

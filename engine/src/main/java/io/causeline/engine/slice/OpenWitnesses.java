@@ -119,12 +119,12 @@ final class OpenWitnesses {
   }
 
   /** Writes what a reply has found into the cells, and returns how many entries it had. */
-  int takeReply(ByteReader in, long[][] cells) {
+  int takeReply(ByteReader in, SliceCells cells) {
     int found = 0;
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long place = places.getLong(number - 1);
       int partition = (int) (place >>> Integer.SIZE);
-      takeWalk(in, (number - 1) * WALK_WORDS, cells[partition], (int) place);
+      takeWalk(in, (number - 1) * WALK_WORDS, cells.words, cells.start(partition) + (int) place);
     }
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long key = in.int64();

@@ -6,4 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 interface RecordFinder {
   /** Adds the positions that have a key, and now and then one that has not. */
   void find(long key, IntArrayList positions);
+
+  default long heapBytes() {
+    return 0;
+  }
 }

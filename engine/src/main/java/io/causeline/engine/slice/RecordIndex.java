@@ -33,7 +33,8 @@ final class RecordIndex implements RecordFinder {
     return ~address;
   }
 
-  long heapBytes() {
+  @Override
+  public long heapBytes() {
     return (long) Integer.BYTES * entries.length;
   }
 

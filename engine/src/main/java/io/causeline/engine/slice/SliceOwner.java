@@ -62,6 +62,7 @@ public final class SliceOwner {
       RecordTypes types,
       boolean withCells,
       @Nullable Linked linked,
+      @Nullable RecordFinder index,
       @Nullable Throwable failure) {}
 
   private final EngineConfig config;
@@ -349,14 +350,19 @@ public final class SliceOwner {
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords(types);
     Plan rules = plan;
     RecordTypes numbering = types;
+    boolean onHeap = kept.hasHeapForIndex();
     Runnable task =
         () -> {
           try {
             Linked linked =
                 linker.link(slice.sealed, slice.table, records, rules, source, withCells);
-            finished.add(new Finished(slice, linker, numbering, withCells, linked, null));
+            RecordFinder index =
+                linked == null
+                    ? null
+                    : onHeap ? linked.index() : kept.pages.move(linked.index(), slice.table.size());
+            finished.add(new Finished(slice, linker, numbering, withCells, linked, index, null));
           } catch (RuntimeException | Error failure) {
-            finished.add(new Finished(slice, linker, numbering, withCells, null, failure));
+            finished.add(new Finished(slice, linker, numbering, withCells, null, null, failure));
           }
           wake.run();
         };
@@ -377,15 +383,16 @@ public final class SliceOwner {
       idleLinkers.push(done.linker);
     }
     slice.beingLinked = false;
-    if (done.linked == null) {
+    if (done.linked == null || done.index == null) {
       slice.notBefore = now + Slices.MICROS;
       if (source.index().changes(slice.number()) != slice.sealed.changes()) {
         kept.remove(slice);
       }
       return;
     }
+    slice.lacking = done.linked.lacking();
+    kept.setIndex(slice, done.index);
     if (!done.withCells) {
-      slice.takeIndex(done.linked);
       kept.giveBack(done.linked.records());
       return;
     }

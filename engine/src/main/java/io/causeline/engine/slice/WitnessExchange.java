@@ -25,8 +25,8 @@ import java.util.zip.CRC32C;
 final class WitnessExchange {
   private static final long WAIT_MICROS = Timing.RETRY / 2;
 
-  /** A monitor that has just started may take this long over a slice. */
-  private static final long LINKING_MICROS = Timing.AGENT_RESENDS;
+  /** A slice may wait this long for its turn to be linked. After that it is put aside. */
+  private static final long LINKING_MICROS = Timing.OVERLOADED;
 
   private static final int SLICES_BACK_MAX = 6;
 
