@@ -20,6 +20,8 @@ record Descriptions(Desk desk, long clusterAhead) {
   /** A report shows this for an id that the monitors could not read, or no longer have. */
   private static final String UNKNOWN_ID = "?";
 
+  private static final String JOURNAL_EVENT = "(journal event)";
+
   long time(Event described) {
     return Times.micros(described.time()) - clusterAhead;
   }
@@ -96,10 +98,15 @@ record Descriptions(Desk desk, long clusterAhead) {
         && desk.run().nodeName(event).equals(described.node());
   }
 
+  /** Whether this is the start of a journal's write, which its {@code persists} follows. */
+  static boolean beginsWrite(Event described) {
+    return described.kind() == Event.Kind.SEND && JOURNAL_EVENT.equals(described.message());
+  }
+
   /** The records of a journal's write, and of a query's read, do not have the event's class. */
   private boolean isQueriedEvent(Event described, int event) {
     int send = desk.run().message(event);
-    return "(journal event)".equals(described.message())
+    return JOURNAL_EVENT.equals(described.message())
         && send != Run.NONE
         && desk.run().isSend(send)
         && desk.fields().typeOf(send).isPersisted()

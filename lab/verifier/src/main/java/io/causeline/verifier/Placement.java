@@ -183,6 +183,7 @@ final class Placement {
     }
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
+    var placedWrites = new IntOpenHashSet();
     // Most sends carry the time of their step, so the other events are the better guide.
     Comparator<String> sendsLast =
         Comparator.comparing(id -> slot(id).described.kind() == Event.Kind.SEND);
@@ -200,7 +201,7 @@ final class Placement {
       int event = options[0];
       choose(id, event);
       events.put(id, event);
-      if (!placed.add(event)) {
+      if (!(Descriptions.beginsWrite(slot(id).described) ? placedWrites : placed).add(event)) {
         falsehoods.add("the chain has two ids for " + descriptions.desk().fields().describe(event));
       }
     }
@@ -328,12 +329,18 @@ final class Placement {
     if (link.kind() == Link.Kind.MESSAGE) {
       return run.received(to) == from;
     } else if (link.kind() == Link.Kind.SAME_ACTOR) {
-      return isInOwnOrder(from, to);
+      return from == to ? joinsWriteToItsPersists(link) : isInOwnOrder(from, to);
     }
     var findings = new IntArrayList();
     run.forEachLinkedFrom(from, findings::add);
     return run.kind(from) == EventKind.STOP
         && findings.intStream().anyMatch(finding -> finding == to || isInOwnOrder(finding, to));
+  }
+
+  /** The log has one event for both. A chain has two if the record that pairs them was lost. */
+  private boolean joinsWriteToItsPersists(Link link) {
+    return Descriptions.beginsWrite(slot(link.from()).described)
+        && slot(link.to()).described.kind() == Event.Kind.PERSIST;
   }
 
   private boolean isInOwnOrder(int from, int to) {
