@@ -359,6 +359,11 @@ public final class Engine {
     return monitors.stream().mapToLong(monitor -> monitor.keys.questions()).sum();
   }
 
+  /** How often a trigger has taken the short path, on the monitors that now run. */
+  public long judgedQuickly() {
+    return monitors.stream().mapToLong(monitor -> monitor.keys.judgedQuickly()).sum();
+  }
+
   /** The bytes that open matches and look-back events take up. */
   public long stateBytes() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.stateBytes()).sum();

@@ -108,7 +108,7 @@ class RoomTest {
   void aCheckpointAndItsCopyForLateCheckingLieInSmallPagesThatBothShare() throws RuleException {
     Scene scene = new Scene(config, CONFIRMED);
     Entity dock = scene.east.start("Dock", 1);
-    for (long shipment : keysOf(0).limit(10_000).toArray()) {
+    for (long shipment : keysOf(0).limit(20_000).toArray()) {
       dock.wakes().sends(new Release(shipment));
       scene.pass(ofMillis(shipment % 100 == 0 ? 100 : 0));
     }

@@ -33,6 +33,9 @@ public final class EngineConfig {
   /** With so many of a clause's events in one key, triggers are no longer held against each. */
   public int crowd = 64;
 
+  /** Whether usual triggers take the short path. Tests turn it off, and demand equal findings. */
+  public boolean judgesQuickly = true;
+
   /** How many slices a key owner asks for ahead of the one that it needs. */
   public int slicesAhead = 20;
 

@@ -99,6 +99,12 @@ final class Effort {
     earned += WORK_PER_TRIGGER;
   }
 
+  /** For triggers that took the short path, which costs next to nothing. */
+  void addQuickTriggers(int count) {
+    earned += count * WORK_PER_TRIGGER;
+    work += count;
+  }
+
   void addChain() {
     earned += WORK_PER_CHAIN;
     chains++;

@@ -67,6 +67,14 @@ final class Judge {
       ruling.closed = true;
       return;
     }
+    judgeWithTooFew(trial, ruling);
+  }
+
+  /** For a trigger that has its {@link #frame}, and too few events that surely count. */
+  void judgeWithTooFew(Trial trial, Ruling ruling) {
+    Check check = trial.check;
+    boolean negated = check.clause.negated();
+    ruling.closesAt = trial.to;
     ruling.closed = key.moment.frontier() >= trial.to;
     if (ruling.closed && check.closesWithHistory && trial.closingCell == Row.NO_CELL) {
       trial.closingDoubt = Doubt.HISTORY;
@@ -110,6 +118,24 @@ final class Judge {
     ruling.verdict = ruling.doubt == null ? Ruling.Verdict.OPEN : Ruling.Verdict.IN_DOUBT;
   }
 
+  /** When a trial must be judged again, or {@link TriggerLifecycle#DONE}. */
+  long dueAt(Trial trial, Ruling ruling) {
+    if (ruling.closed || !trial.check.hasSteps) {
+      return ruling.closed ? TriggerLifecycle.DONE : ruling.closesAt;
+    } else if (ruling.steps == null) {
+      return Math.min(ruling.closesAt, trial.clock + key.scope.stepWait.micros());
+    }
+    // With no count and no deadline nothing could ever close the window.
+    return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER
+        ? TriggerLifecycle.DONE
+        : ruling.closesAt;
+  }
+
+  /** Most events come at once, and then no count of steps is needed. */
+  boolean waitsBeforeCounting(Trial trial) {
+    return key.moment.frontier() < trial.clock + key.scope.stepWait.micros();
+  }
+
   /** Why a match that is open could have been settled by something unseen, or null if it cannot. */
   @Nullable Doubt exposure(Check check, int cell) {
     long clock = row.clock(cell);
@@ -118,6 +144,8 @@ final class Judge {
     Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check, clock, to) : null;
     if (uncountable != null) {
       return uncountable;
+    } else if (check.hasSteps && mayStepOnLostNode(check, clock)) {
+      return Doubt.LOSS;
     } else if (check.relation == Relation.CAUSED_BY) {
       // Its causes may decide it, and its verdict is due within the clocks' error.
       return null;
@@ -144,7 +172,8 @@ final class Judge {
     return key.skewSince(Math.max(since, Math.min(clock, started)));
   }
 
-  private void frame(Trial trial) {
+  /** Gives a trial its window. */
+  void frame(Trial trial) {
     Check check = trial.check;
     trial.skew = skew(check, trial.clock);
     trial.from =
@@ -164,8 +193,7 @@ final class Judge {
 
   /** Closes the window if step N+1 has begun, and returns why it may have done so unseen. */
   private @Nullable Doubt countSteps(Trial trial, long until, Ruling ruling) {
-    // Most events come at once, and then no count is needed.
-    if (!ruling.closed && until < trial.clock + key.scope.stepWait.micros()) {
+    if (!ruling.closed && waitsBeforeCounting(trial)) {
       return null;
     }
     StepWindow.Count known = stepWindow.noted(trial);
@@ -183,7 +211,20 @@ final class Judge {
     if (mayClose != null && !trial.check.clause.negated()) {
       ruling.settledAt = count.through();
     }
+    if (count.doubt() == null && !ruling.closed && mayStepOnLostNode(trial.check, trial.clock)) {
+      return Doubt.LOSS;
+    }
     return Doubt.first(count.doubt(), mayClose);
+  }
+
+  /**
+   * Whether a crossing may lead to steps on a lost node, which would close the window unseen. A
+   * short window can wait for its deadline, when {@link Absence#beyondCrossing} looks closer.
+   */
+  private boolean mayStepOnLostNode(Check check, long clock) {
+    return check.clause.reachMicros() > Timing.NODE_SILENT
+        && key.coverage.anyNodeLacksRecords(clock, key.moment.frontier())
+        && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
   }
 
   private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {

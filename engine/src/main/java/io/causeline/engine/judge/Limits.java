@@ -32,6 +32,9 @@ public final class Limits {
   /** As {@link EngineConfig#crowd}. */
   final int crowd;
 
+  /** As {@link EngineConfig#judgesQuickly}. */
+  final boolean judgesQuickly;
+
   /** A trigger that a flood has put off is kept so long. Its records must still be at hand. */
   final long postponedMicrosMax;
 
@@ -114,6 +117,7 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
+    judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;

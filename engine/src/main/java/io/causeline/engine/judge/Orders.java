@@ -40,6 +40,9 @@ final class Orders {
   private static final long NOTED_YES = -1;
   private static final long NOTED_NO = -2;
 
+  /** If false, whatever clocks and witnesses do not show is unknown, and nothing is noted. */
+  final boolean asks;
+
   private final Key key;
   private final Row row;
   private final Witnesses witnesses;
@@ -47,7 +50,8 @@ final class Orders {
   /** Why the last answer that was unknown is so. */
   Doubt doubt = Doubt.ORDER;
 
-  Orders(Key key) {
+  Orders(Key key, boolean asks) {
+    this.asks = asks;
     this.key = key;
     row = key.row;
     witnesses = new Witnesses(key);
@@ -55,7 +59,8 @@ final class Orders {
 
   /** Whether the event of cell {@code a} happened before that of {@code b}. */
   Answer before(Trial asker, int a, int b, @Nullable Through through) {
-    if (isSurelyLater(asker, a, b, key.fallSince(row.clock(b)))) {
+    boolean mayBeLater = row.clock(a) > row.clock(b) || isLaterOnNode(a, b);
+    if (mayBeLater && isSurelyLater(asker, a, b, key.fallSince(row.clock(b)))) {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);
@@ -96,6 +101,9 @@ final class Orders {
   }
 
   Answer noted(Trial asker, long code, Supplier<Order> find) {
+    if (!asks) {
+      return Answer.UNKNOWN;
+    }
     long noted = row.notes.get(code);
     if (noted == Notes.ABSENT) {
       Order order = find.get();

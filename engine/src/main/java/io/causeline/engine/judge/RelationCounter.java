@@ -282,7 +282,8 @@ final class RelationCounter {
     return best;
   }
 
-  private Answer relates(Trial trial, int use, @Nullable Object[] bindings) {
+  /** Whether an event that matches is in the clause's order and window. */
+  Answer relates(Trial trial, int use, @Nullable Object[] bindings) {
     Check check = trial.check;
     int cell = row.cellOf(use);
     Answer answer = inOrder(ordered(trial, cell, bindings));

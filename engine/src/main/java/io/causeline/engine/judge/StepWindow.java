@@ -84,6 +84,8 @@ final class StepWindow {
             && !trial.check.asksAgainLater
             && key.allUpToAreBefore(lastOlderStep, earliest))) {
       return Answer.YES;
+    } else if (!orders.asks) {
+      return Answer.UNKNOWN;
     }
     long code =
         trial.code(Trial.NoteKind.IN_STEP_WINDOW, Keys.combine(trial.address(), row.id(cell)));

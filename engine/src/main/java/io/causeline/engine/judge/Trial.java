@@ -55,6 +55,8 @@ final class Trial {
     read.from = from;
     read.to = to;
     read.skew = skew;
+    read.closingCell = closingCell;
+    read.closingDoubt = closingDoubt;
     return read;
   }
 

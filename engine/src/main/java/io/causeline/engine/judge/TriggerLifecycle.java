@@ -12,7 +12,6 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.KeptSuspects;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
-import io.causeline.engine.state.Rows;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
@@ -60,7 +59,7 @@ final class TriggerLifecycle {
     row = key.row;
     postponements = new Postponements(key, limits);
     outcomes = new OutcomeWait(key);
-    Orders orders = new Orders(key);
+    Orders orders = new Orders(key, true);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
     Absence absence = new Absence(key, orders, trials, limits);
@@ -130,9 +129,9 @@ final class TriggerLifecycle {
       return abandon(check, use, Doubt.BUDGET);
     } else if (!check.earlier.isEmpty()
         && TriggerState.of(row.use(use)) == TriggerState.NEW
-        && frontier < clock + key.skewSince(clock)) {
+        && frontier < sequenceIsKnownAt(clock)) {
       // Only a new one may wait. The error can grow later, and an open one would miss the news.
-      return clock + key.skewSince(clock);
+      return sequenceIsKnownAt(clock);
     }
     long workBefore = trials.work + counter.work;
     outcomes.begin(check, use);
@@ -199,6 +198,11 @@ final class TriggerLifecycle {
     return due;
   }
 
+  /** When all events that can come before a trigger of this time are in its row. */
+  long sequenceIsKnownAt(long clock) {
+    return clock + key.skewSince(clock);
+  }
+
   /** Gives up on a trigger, under a gap. */
   long abandon(Check check, int use, Doubt doubt) {
     outcomes.letGo(check, use);
@@ -255,13 +259,7 @@ final class TriggerLifecycle {
         && !outcomes.putsOff(doubt)) {
       flagInDoubt(trial, doubt);
     }
-    if (ruling.closed || !check.hasSteps) {
-      return ruling.closed ? DONE : ruling.closesAt;
-    } else if (ruling.steps == null) {
-      return Math.min(ruling.closesAt, trial.clock + key.scope.stepWait.micros());
-    }
-    // With no count and no deadline nothing could ever close the window.
-    return ruling.steps.doubt() != null && ruling.closesAt == Rows.NEVER ? DONE : ruling.closesAt;
+    return judge.dueAt(trial, ruling);
   }
 
   private void flagInDoubt(Trial trial, Doubt doubt) {
@@ -350,7 +348,15 @@ final class TriggerLifecycle {
     }
   }
 
+  boolean mayHaveSuspect(long trigger, long clock) {
+    ShownSuspects suspects = key.scope.suspects;
+    return suspects.mayHave(trigger, clock) || suspects.isUnread(key.moment.previousFrontier());
+  }
+
   private void clearSuspect(Trial trial, int partner) {
+    if (!mayHaveSuspect(trial.record, trial.clock)) {
+      return;
+    }
     ShownSuspects suspects = key.scope.suspects;
     if (suspects.remove(suspectCode(trial), trial.record)) {
       key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), partner));
@@ -364,7 +370,7 @@ final class TriggerLifecycle {
   }
 
   /** Returns whether this is the trigger's first report. */
-  private boolean change(Check check, int use, TriggerState.Change change) {
+  boolean change(Check check, int use, TriggerState.Change change) {
     TriggerState before = TriggerState.of(row.use(use));
     TriggerState after = before.after(change);
     row.setUse(use, Use.withState(row.use(use), after.ordinal()));
@@ -539,7 +545,7 @@ final class TriggerLifecycle {
     boolean proved = ruling.verdict == Ruling.Verdict.VIOLATED && outcomes.ofHistory == null;
     outcomes.keepSuspect(
         trial, suspect, proved ? KeptSuspects.ONLY_ITS_TRIGGER : grounds(matches, at));
-    key.scope.suspects.add(suspectCode(bare));
+    key.scope.suspects.add(suspectCode(bare), bare.clock);
     return suspect;
   }
 

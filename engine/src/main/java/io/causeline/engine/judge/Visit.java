@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +45,17 @@ public final class Visit {
   private final int crowd;
   private final int endedHistoriesMax;
   private final TriggerLifecycle lifecycle;
+  private final UseIndex index = new UseIndex();
+  private final @Nullable QuickJudge quick;
 
   /** By check, each good only where the entry of {@link #visitOf} is this visit. */
   private long[] oldestTrigger = new long[0];
 
-  private boolean[] hasNews = new boolean[0];
   private long[] visitOf = new long[0];
   private long visit;
+
+  /** Whether the row has the end of any history. */
+  private boolean hasEnd;
 
   /** The earliest time to which a trigger of this row holds its partition back. */
   private long heldBackTo;
@@ -72,6 +77,12 @@ public final class Visit {
     crowd = limits.crowd;
     endedHistoriesMax = limits.endedHistoriesMax;
     lifecycle = new TriggerLifecycle(key, limits);
+    quick = limits.judgesQuickly ? new QuickJudge(key, index, limits, lifecycle) : null;
+  }
+
+  /** How often a trigger has taken the short path. */
+  public long judgedQuickly() {
+    return quick == null ? 0 : quick.judged;
   }
 
   /**
@@ -86,7 +97,8 @@ public final class Visit {
       thinOut();
     }
     due = UndecidedCells.settle(key, clearsSuspects);
-    if (noteNews() || row.useCount >= crowd) {
+    noteNews();
+    if (index.isThinned || row.useCount >= crowd) {
       key.noteCrowds(crowd);
     }
     hasTrigger = false;
@@ -119,7 +131,8 @@ public final class Visit {
   /** Judges either the triggers that have asked, or the others. Returns whether any must wait. */
   private boolean judgeAll(LongSet asked, boolean thoseThatAsked, int reasons) {
     boolean waits = false;
-    for (int use = 0; use < row.useCount; use++) {
+    for (int at = 0; at < index.triggerCount; at++) {
+      int use = index.triggers[at];
       Check check = triggerOf(use);
       if (check != null && (!asked.isEmpty() && asked.contains(code(use))) == thoseThatAsked) {
         long next = Rows.NEVER;
@@ -251,45 +264,39 @@ public final class Visit {
     }
   }
 
-  /** Returns whether a crowd has been thinned out. */
-  private boolean noteNews() {
+  private void noteNews() {
     visit++;
-    boolean thinned = false;
     if (visitOf.length < key.plan.checksEver().size()) {
       visitOf = Arrays.copyOf(visitOf, key.plan.checksEver().size());
-      hasNews = new boolean[visitOf.length];
       oldestTrigger = new long[visitOf.length];
     }
-    for (int use = 0; use < row.useCount; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      if (slot == null) {
-        continue;
-      }
-      int cell = row.cellOf(use);
-      long clock = row.clock(cell);
-      boolean news = row.is(cell, Cell.NEW) && clock <= key.moment.frontier();
-      if (slot.check != null) {
-        hasNews[touch(slot.check)] |= news && slot.part != Slot.Part.TRIGGER;
-        thinned |= isThinned(slot, use);
-      } else if (slot.historyFrom != null) {
-        Key.Lifetime history = key.lifetime(slot.historyFrom);
-        history.hasNews |= news;
-        history.isUndecided |= key.undecided(cell, slot) != null;
-        if (slot.part == Slot.Part.HISTORY_FROM) {
-          history.starts++;
-          history.startedAt = Math.min(history.startedAt, clock);
-          history.lastStartedAt = Math.max(history.lastStartedAt, clock);
-          if (row.is(cell, Cell.NEW) && key.scope.ended.mayHave(key.historyCode(slot), clock)) {
-            row.setUseFlag(use, Use.FOLLOWS_END, true);
-          }
-          history.followsEnd |= row.useIs(use, Use.FOLLOWS_END);
-        } else {
-          history.endedAt = Math.min(history.endedAt, clock);
-          history.lastEndedAt = Math.max(history.lastEndedAt, clock);
-        }
-      }
+    index.read(row, key.plan, key.moment.frontier());
+    hasEnd = false;
+    for (int at = 0; at < index.historyCount; at++) {
+      noteHistory(index.ofHistories[at]);
     }
-    return thinned;
+  }
+
+  private void noteHistory(int use) {
+    Slot slot = key.slot(use);
+    int cell = row.cellOf(use);
+    long clock = row.clock(cell);
+    Key.Lifetime history = key.lifetime(Objects.requireNonNull(slot.historyFrom));
+    history.hasNews |= row.is(cell, Cell.NEW) && clock <= key.moment.frontier();
+    history.isUndecided |= key.undecided(cell, slot) != null;
+    if (slot.part == Slot.Part.HISTORY_FROM) {
+      history.starts++;
+      history.startedAt = Math.min(history.startedAt, clock);
+      history.lastStartedAt = Math.max(history.lastStartedAt, clock);
+      if (row.is(cell, Cell.NEW) && key.scope.ended.mayHave(key.historyCode(slot), clock)) {
+        row.setUseFlag(use, Use.FOLLOWS_END, true);
+      }
+      history.followsEnd |= row.useIs(use, Use.FOLLOWS_END);
+    } else {
+      hasEnd = true;
+      history.endedAt = Math.min(history.endedAt, clock);
+      history.lastEndedAt = Math.max(history.lastEndedAt, clock);
+    }
   }
 
   private boolean isThinned(Slot slot, int use) {
@@ -299,7 +306,6 @@ public final class Visit {
   private int touch(Check check) {
     if (visitOf[check.index] != visit) {
       visitOf[check.index] = visit;
-      hasNews[check.index] = false;
       oldestTrigger[check.index] = Rows.NEVER;
     }
     return check.index;
@@ -319,7 +325,7 @@ public final class Visit {
     boolean unchanged =
         (state == TriggerState.OPEN || state == TriggerState.UNCHECKED)
             && !row.is(row.cellOf(use), Cell.NEW)
-            && !hasNews[touch(check)]
+            && !index.hasNews(check)
             && !lifecycle.outcomes.waits(check, use)
             && (check.historyFrom == null || !key.lifetime(check.historyFrom).hasNews)
             && (!check.hasSteps || (row.useIs(use, Use.WATCHING) && !woken));
@@ -328,7 +334,8 @@ public final class Visit {
       due = Math.min(due, key.doubtsEndAt(check, clock));
     }
     if (due <= frontier) {
-      due = lifecycle.advance(check, use, woken);
+      due = quick == null ? QuickJudge.UNSURE : quick.advance(check, use);
+      due = due == QuickJudge.UNSURE ? lifecycle.advance(check, use, woken) : due;
     }
     if (due != TriggerLifecycle.DONE
         && (reasons & LOSSES) != 0
@@ -435,7 +442,8 @@ public final class Visit {
       long expires = clock + slot.lookBack + skew;
       unneededAt = expires < oldestTrigger[touch(slot.check)] ? expires : unneededAt;
     }
-    Key.Lifetime history = slot.historyFrom == null ? null : key.lifetime(slot.historyFrom);
+    Key.Lifetime history =
+        !hasEnd || slot.historyFrom == null ? null : key.lifetime(slot.historyFrom);
     if (history != null
         && history.endedAt != Long.MAX_VALUE
         && history.starts <= 1

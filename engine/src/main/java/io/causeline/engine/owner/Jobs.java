@@ -1,10 +1,12 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
 import io.causeline.engine.judge.Visit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,17 @@ final class Jobs {
 
   List<SlotShares> eventSamples() {
     return Arrays.stream(workers).map(worker -> worker.events).toList();
+  }
+
+  long judgedQuickly() {
+    return Arrays.stream(workers).mapToLong(worker -> worker.visit.judgedQuickly()).sum();
+  }
+
+  /** Makes one checkpoint for each partition, side by side. */
+  List<Checkpoint> checkpoints(List<Integer> partitions, IntFunction<Checkpoint> make) {
+    Checkpoint[] made = new Checkpoint[partitions.size()];
+    team.forEach(made.length, (thread, item) -> made[item] = make.apply(partitions.get(item)));
+    return List.of(made);
   }
 
   void run(List<Job> jobs) {

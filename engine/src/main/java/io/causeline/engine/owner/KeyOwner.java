@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -180,6 +181,15 @@ public final class KeyOwner {
    */
   public Checkpoint checkpoint(int number, boolean whole) {
     return passes.checkpoint(Objects.requireNonNull(partitions.get(number)), whole);
+  }
+
+  /** The same for several partitions, on as many threads. */
+  public List<Checkpoint> checkpoints(List<Integer> numbers, IntPredicate whole) {
+    return jobs.checkpoints(numbers, number -> checkpoint(number, whole.test(number)));
+  }
+
+  public int threads() {
+    return config.threads;
   }
 
   /** While the findings cannot be stored as fast as they come, no further slice is taken. */
@@ -404,6 +414,11 @@ public final class KeyOwner {
   /** For each rule that is on: its time and questions since the last call, and its state now. */
   public Map<String, RuleCost> takeCosts(long now) {
     return costs.take(partitions.values(), jobs.eventSamples(), now);
+  }
+
+  /** How often a trigger has taken the short path. */
+  public long judgedQuickly() {
+    return jobs.judgedQuickly();
   }
 
   /** How often it has put time aside. */

@@ -12,6 +12,9 @@ import java.util.stream.Collectors;
 
 /** The memory that late checking may take, beside what the present needs. */
 final class LateRoom {
+  /** Rows are packed to about half, and their blocks have room to spare. */
+  private static final int RESTORED_PER_PACKED_BYTE = 3;
+
   private final EngineConfig config;
   private final Chunks memory;
   private final List<Stash> stashes = new ArrayList<>();
@@ -60,12 +63,12 @@ final class LateRoom {
     List<Pass> late = latePasses(all);
     long bytes = late.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
     double keys = HeapUse.inAll(firstPasses(all)) + HeapUse.inAll(late);
-    long needed = copy.snapshot.length() * 3L / 2;
+    long needed = (long) copy.snapshot.length() * RESTORED_PER_PACKED_BYTE;
     if (late.isEmpty()) {
       return makeRoom(needed, copy.snapshot);
     }
     return memory.canSpare(needed)
-        && bytes + copy.snapshot.length() <= config.sliceBytes / 2
+        && bytes + needed * 2 / 3 <= config.sliceBytes / 2
         && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875;
   }
 

@@ -8,6 +8,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
+import io.causeline.engine.state.UsedNumbers;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Definitions;
@@ -17,13 +18,12 @@ import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 8;
+  private static final int FORMAT_VERSION = 9;
 
   private final Plan plan;
   private final RecordTypes types;
@@ -55,7 +55,10 @@ final class Snapshots {
     typeReader = types.newReader();
   }
 
-  /** {@code saves} is false for a copy that later changes will not be added to. */
+  /**
+   * Threads may write different passes at once. {@code saves} is false for a copy that later
+   * changes will not be added to.
+   */
   ByteWriter write(Pass pass, boolean whole, boolean saves) {
     ByteWriter out = ByteWriter.paged();
     out.varint(FORMAT_VERSION).varint(pass.scope.partition);
@@ -67,12 +70,12 @@ final class Snapshots {
     pass.writePosition(out);
     pass.scope.coverage.write(out);
     // Each version of the rules brings types of its own, so only those in use are named.
-    BitSet usedTypes = new BitSet();
-    BitSet usedSlots = new BitSet();
-    pass.rows.forEachToWrite(whole, scratch, row -> row.markNumbers(usedTypes, usedSlots));
-    Legend.write(out, usedTypes.stream().mapToObj(types::get).toList(), plan, usedSlots::get);
+    var used = new UsedNumbers(plan.slots().size());
+    ByteWriter rows = ByteWriter.paged();
+    pass.rows.write(rows, whole, saves, used::add);
+    Legend.write(out, used.types().mapToObj(types::get).toList(), plan, used::hasSlot);
     pass.scope.output.counts.write(out, plan);
-    pass.rows.write(out, whole, saves, scratch);
+    out.blob(rows.toPages());
     pass.residences.write(out, whole, saves);
     pass.scope.ended.write(out, whole, saves);
     pass.scope.suspects.write(out);
@@ -104,6 +107,7 @@ final class Snapshots {
     for (ByteReader in : readers) {
       Legend legend = Legend.read(in, typeReader, plan);
       pass.scope.output.counts.read(in, plan);
+      in.count(); // The length of the rows, which say themselves where they end.
       pass.rows.read(in, scratch, row -> row.translate(legend, removed), lost);
       pass.residences.read(in);
       pass.scope.ended.read(in);

@@ -8,7 +8,6 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,6 @@ public final class Row {
   private int[] cells = new int[32];
   private int[] useWords = new int[64];
   private int[] useCells = new int[64];
-  private long[] packed = new long[256];
   private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
   private boolean mapped;
   private final ByteReader in = new ByteReader(new byte[0]);
@@ -44,7 +42,9 @@ public final class Row {
     key = ofKey;
     block = inBlock;
     length = wordCount;
-    words = words.length < length ? new long[2 * length] : words;
+    if (words.length < length) {
+      words = new long[2 * length];
+    }
   }
 
   /** Adds a cell that has just come, and returns it. */
@@ -89,44 +89,50 @@ public final class Row {
 
   /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
   public void compact() {
-    if (notes.words() == 0 && isEveryUseKept()) {
+    // Notes may lie between the cells. With none, all before the first dropped use stays in place.
+    int use = notes.isEmpty() ? firstDropped() : 0;
+    if (use == useCount && notes.isEmpty()) {
       return;
     }
-    int room = length + notes.words();
-    packed = packed.length < room ? new long[2 * room] : packed;
-    int end = 0;
-    for (int number = 0; number < cellCount; number++) {
-      int cell = cells[number];
-      long head = words[cell];
-      int kept = 0;
-      for (int at = cell + Cell.USES; at < cell + Cell.firstReceiveAt(head); at++) {
-        packed[end + Cell.USES + kept] = words[at];
-        kept += Use.slot(words[at]) == 0 ? 0 : 1;
-      }
-      if (kept > 0) {
-        packed[end] = Cell.withUses(head, kept);
-        for (int word = 1; word < Cell.USES; word++) {
-          packed[end + word] = words[cell + word];
-        }
-        end += Cell.USES + kept;
-        for (int at = cell + Cell.firstReceiveAt(head); at < cell + Cell.length(head); at++) {
-          packed[end++] = words[at];
-        }
-      }
+    int end = notes.isEmpty() ? useCells[use] : 0;
+    for (int number = 0, first = end; number < cellCount; number++) {
+      end = cells[number] < first ? end : moveKept(cells[number], end);
     }
-    length = notes.write(packed, end);
-    long[] old = words;
-    words = packed;
-    packed = old;
+    if (end + notes.words() > words.length) {
+      words = Arrays.copyOf(words, 2 * (end + notes.words()));
+    }
+    length = notes.write(words, end);
   }
 
-  private boolean isEveryUseKept() {
-    for (int use = 0; use < useCount; use++) {
-      if (slot(use) == 0) {
-        return false;
-      }
+  private int firstDropped() {
+    int use = 0;
+    while (use < useCount && slot(use) != 0) {
+      use++;
     }
-    return true;
+    return use;
+  }
+
+  /** Moves a cell towards the row's start, without its dropped uses. Returns where it ends. */
+  private int moveKept(int cell, int to) {
+    long[] all = words;
+    long head = all[cell];
+    for (int word = 1; word < Cell.USES; word++) {
+      all[to + word] = all[cell + word];
+    }
+    int end = to + Cell.USES;
+    int rest = cell + Cell.firstReceiveAt(head);
+    for (int at = cell + Cell.USES; at != rest; at++) {
+      long use = all[at];
+      all[end] = use;
+      end += Math.min(1, Use.slot(use));
+    }
+    if (end == to + Cell.USES) {
+      return to;
+    }
+    all[to] = Cell.withUses(head, end - to - Cell.USES);
+    int restWords = cell + Cell.length(head) - rest;
+    System.arraycopy(all, rest, all, end, restWords);
+    return end + restWords;
   }
 
   public int cellAt(int number) {
@@ -223,17 +229,6 @@ public final class Row {
     byte[] bytes = new byte[Cell.valueWords(words[cell]) * Long.BYTES];
     Cell.unpack(words, cell + Cell.valuesAt(words[cell]), Cell.valueWords(words[cell]), bytes);
     return bytes;
-  }
-
-  /** Sets the numbers of the types and slots that it uses. */
-  public void markNumbers(BitSet types, BitSet slots) {
-    parse();
-    for (int number = 0; number < cellCount; number++) {
-      types.set(Cell.type(words[cells[number]]));
-    }
-    for (int use = 0; use < useCount; use++) {
-      slots.set(slot(use));
-    }
   }
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */

@@ -275,39 +275,34 @@ public final class Rows {
    * Writes all rows, or those that have changed since they were last saved.
    *
    * @param saves false for a copy that is no checkpoint
+   * @param written is shown each row that is written
    */
-  public void write(ByteWriter out, boolean whole, boolean saves, Row scratch) {
+  public void write(ByteWriter out, boolean whole, boolean saves, Consumer<Row> written) {
     out.varint(blocks.size());
     out.varint(whole ? 0 : removed.size()).words(removed.elements(), 0, whole ? 0 : removed.size());
-    forEachToWrite(
-        whole,
-        scratch,
-        row -> {
-          out.varint(row.length).int64(row.key).words(row.words, 0, row.length);
-          if (saves) {
-            arena.put(row.block, arena.get(row.block) & ~FLAGS | SAVED);
-          }
-        });
+    Row row = new Row();
+    WordPacker packer = new WordPacker();
+    long[] keys = whole ? keys() : changed.elements();
+    int count = whole ? keys.length : changed.size();
+    for (int at = 0; at < count; at++) {
+      readAhead(keys, at, count);
+      int block = ahead[at % READ_AHEAD];
+      long header = block == Arena.NONE ? 0 : arena.get(block);
+      if (whole || (header & CHANGED) != 0) {
+        row.reset(keys[at], block, length(header));
+        arena.read(block + 1, row.words, row.length);
+        packer.write(out.varint(row.length).int64(row.key), row.words, row.length);
+        written.accept(row);
+        if (saves) {
+          arena.put(block, header & ~FLAGS | SAVED);
+        }
+      }
+    }
     out.varint(0);
     if (saves) {
       changed.clear();
       removed.clear();
       tracksChanges = true;
-    }
-  }
-
-  /** Loads each row that {@link #write} would write. */
-  public void forEachToWrite(boolean whole, Row scratch, Consumer<Row> visitor) {
-    long[] keys = whole ? keys() : changed.toLongArray();
-    for (int at = 0; at < keys.length; at++) {
-      readAhead(keys, at, keys.length);
-      int block = blocks.get(keys[at]);
-      long header = block == Arena.NONE ? 0 : arena.get(block);
-      if (whole || (header & CHANGED) != 0) {
-        scratch.reset(keys[at], block, length(header));
-        arena.read(block + 1, scratch.words, scratch.length);
-        visitor.accept(scratch);
-      }
     }
   }
 
@@ -326,10 +321,11 @@ public final class Rows {
       store(scratch, false, NEVER);
       lost.remove(key);
     }
+    WordPacker packer = new WordPacker();
     for (int length = in.count(); length > 0; length = in.count()) {
       long key = in.int64();
       scratch.reset(key, blocks.get(key), Math.min(length, in.remaining()));
-      in.words(scratch.words, 0, length);
+      packer.read(in, scratch.words, length);
       translate.accept(scratch);
       if (store(scratch, true, NEVER)) {
         lost.remove(key);

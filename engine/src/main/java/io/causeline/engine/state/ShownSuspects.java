@@ -23,12 +23,29 @@ public final class ShownSuspects {
 
   private List<Held> heldWhileUnread = new ArrayList<>();
 
+  /** The latest clock of a trigger whose suspect has a code. */
+  private long latestShown;
+
+  private volatile boolean hasHadAny;
+
   private record Held(long trigger, String suspect) {}
 
-  public synchronized void add(long code) {
+  public synchronized void add(long code, long triggersClock) {
+    latestShown = Math.max(latestShown, triggersClock);
+    hasHadAny = true;
     codes.add(code);
     if (codes.size() > KEPT_MAX) {
       codes.removeFirstLong();
+    }
+  }
+
+  /** Whether {@link #remove} may say yes for some code of this trigger. */
+  public boolean mayHave(long trigger, long clock) {
+    if (!hasHadAny) {
+      return false;
+    }
+    synchronized (this) {
+      return clock <= latestShown || codes.contains(trigger) || stored.contains(trigger);
     }
   }
 
@@ -58,6 +75,9 @@ public final class ShownSuspects {
     heldWhileUnread = new ArrayList<>();
     unreadThrough = Long.MIN_VALUE;
     stored = triggers;
+    if (triggers.newest(1).findAny().isPresent()) {
+      hasHadAny = true;
+    }
     return held.stream().filter(it -> triggers.contains(it.trigger)).map(Held::suspect).toList();
   }
 
@@ -66,11 +86,14 @@ public final class ShownSuspects {
     long[] all =
         LongStream.concat(stored.newest((KEPT_MAX - codes.size()) / 2), codes.longStream())
             .toArray();
-    out.varint(all.length).words(all, 0, all.length);
+    out.varint(latestShown).varint(all.length).words(all, 0, all.length);
   }
 
   /** It keeps those that it has. */
   public void read(ByteReader in) {
-    LongStream.of(Messages.words(in)).filter(code -> !stored.contains(code)).forEach(this::add);
+    long latest = in.varint();
+    LongStream.of(Messages.words(in))
+        .filter(code -> !stored.contains(code))
+        .forEach(code -> add(code, latest));
   }
 }

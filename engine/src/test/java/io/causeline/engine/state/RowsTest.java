@@ -64,9 +64,9 @@ class RowsTest {
     for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
       changeAtRandom(rows);
       // A copy for late checking must take no change away from the next checkpoint.
-      rows.write(new ByteWriter(), true, false, row);
+      rows.write(new ByteWriter(), true, false, written -> {});
       ByteWriter out = new ByteWriter();
-      rows.write(out, checkpoint == 0, true, row);
+      rows.write(out, checkpoint == 0, true, written -> {});
 
       var lost = new Long2ObjectOpenHashMap<long[]>();
       restored.read(new ByteReader(out.toArray()), row, unchanged -> {}, lost);

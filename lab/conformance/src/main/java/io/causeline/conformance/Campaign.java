@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.report.Json;
 import io.causeline.verifier.Outcome;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,12 +13,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to
- * explain some.
+ * explain some. After {@code compare}, the cases go to {@link BothPaths}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
@@ -34,7 +36,9 @@ public final class Campaign {
 
   private Campaign() {}
 
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] all) throws IOException {
+    boolean compares = all.length > 0 && all[0].equals("compare");
+    String[] args = Arrays.copyOfRange(all, compares ? 1 : 0, all.length);
     if (args.length > 1 && args[0].equals("seed")) {
       boolean allPass = true;
       for (int i = 1; i < args.length; i++) {
@@ -49,12 +53,17 @@ public final class Campaign {
             LongStream.iterate(firstSeed, seed -> seed + 1)
                 .filter(
                     seed -> args.length < 3 || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
-                .limit(count));
+                .limit(count),
+            compares ? new BothPaths()::run : Case::run);
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);
   }
 
   static Campaign run(LongStream chosen) {
+    return run(chosen, Case::run);
+  }
+
+  static Campaign run(LongStream chosen, Function<Case, Case.Result> test) {
     var campaign = new Campaign();
     long[] seeds = chosen.toArray();
     var next = new AtomicInteger();
@@ -65,7 +74,7 @@ public final class Campaign {
                 CompletableFuture.runAsync(
                     () -> {
                       for (int at; (at = next.getAndIncrement()) < seeds.length; ) {
-                        campaign.runWithLimit(Case.of(seeds[at]), runners);
+                        campaign.runWithLimit(Case.of(seeds[at]), test, runners);
                       }
                     },
                     runners))
@@ -76,11 +85,11 @@ public final class Campaign {
   }
 
   /** A case takes milliseconds, so one that reaches the limit is in an endless loop. */
-  private void runWithLimit(Case drawn, ExecutorService runners) {
+  private void runWithLimit(Case drawn, Function<Case, Case.Result> test, ExecutorService runners) {
     var hung = Case.Result.broken("hang: no end in " + CASE_SECONDS_MAX + " s");
     add(
         drawn,
-        CompletableFuture.supplyAsync(drawn::run, runners)
+        CompletableFuture.supplyAsync(() -> test.apply(drawn), runners)
             .completeOnTimeout(hung, CASE_SECONDS_MAX, TimeUnit.SECONDS)
             .join());
   }

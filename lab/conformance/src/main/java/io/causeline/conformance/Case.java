@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
   }
 
   Result run() {
+    return run(true, monitors -> {});
+  }
+
+  /** {@code finished} is shown the monitors once they have run. */
+  Result run(boolean judgesQuickly, Consumer<Monitors> finished) {
     RuleSet ruleSet;
     Edits edits;
     try {
@@ -108,7 +114,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Crossings.addTo(recording, twists, seed, tickMicros);
     SlowSteps.addTo(recording, twists, seed);
     var agents = new Agents(recording, twists, dice, tickMicros, seed, edits);
-    var monitors = new Monitors(ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros);
+    var monitors =
+        new Monitors(
+            ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros, judgesQuickly);
     Claims claims;
     try {
       claims = twists.contains(Twist.ODD_VALUES) ? readBack(monitors.run()) : monitors.run();
@@ -116,6 +124,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       List<StackTraceElement> top = Stream.of(crash.getStackTrace()).limit(4).toList();
       return Result.broken("crash: " + crash + " at " + top);
     }
+    finished.accept(monitors);
     if (meetsHashedId()) {
       claims =
           new Claims(

@@ -34,7 +34,7 @@ final class Ledger {
   final CountBook counts = new CountBook();
 
   private final Set<String> suspects = new TreeSet<>();
-  private final Set<String> cleared = new HashSet<>();
+  final Set<String> cleared = new HashSet<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
 
   /** Tells the engine what has been stored. */

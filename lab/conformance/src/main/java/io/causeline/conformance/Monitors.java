@@ -57,7 +57,7 @@ final class Monitors {
   private final Set<Twist> twists;
   private final Dice dice;
   private final int monitors;
-  private final Engine engine;
+  final Engine engine;
   private final Network network;
   private final Crashes crashes;
   private final List<InstalledRule> rules = new ArrayList<>();
@@ -83,7 +83,13 @@ final class Monitors {
   private long reachedAt;
 
   Monitors(
-      RuleSet ruleSet, Agents agents, int nodes, Set<Twist> twists, Dice dice, long tickMicros) {
+      RuleSet ruleSet,
+      Agents agents,
+      int nodes,
+      Set<Twist> twists,
+      Dice dice,
+      long tickMicros,
+      boolean judgesQuickly) {
     this.agents = agents;
     this.twists = twists;
     this.dice = dice;
@@ -96,7 +102,9 @@ final class Monitors {
             .max()
             .orElse(0);
     monitors = dice.pick(1, 2, 3, 3, 5);
-    engine = new Engine(config(tickMicros), monitors);
+    EngineConfig config = config(tickMicros);
+    config.judgesQuickly = judgesQuickly;
+    engine = new Engine(config, monitors);
     network = new Network(twists, dice, agents.end);
     engine.useNetwork(network);
     crashes = new Crashes(engine, monitors, ledger, twists, dice, agents.end);

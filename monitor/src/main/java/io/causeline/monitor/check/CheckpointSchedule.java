@@ -2,9 +2,10 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.wire.Keys;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Says when each partition's checkpoint is due. */
 final class CheckpointSchedule {
@@ -38,27 +39,51 @@ final class CheckpointSchedule {
     dueAt[partition] = time;
   }
 
-  /** {@code take} returns false if that checkpoint cannot be taken now. */
-  void takeDue(long now, Pace pace, IntPredicate isLarge, IntPredicate take) {
-    // There may be too few turns for all large ones, so the one that has waited longest goes first.
-    for (int partition :
-        IntStream.range(0, Keys.PARTITIONS)
-            .boxed()
-            .sorted(Comparator.comparingLong(number -> dueAt[number]))
-            .toList()) {
-      boolean large = isLarge.test(partition);
-      long busy = large ? LARGE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
-      long period = pace.idle ? IDLE_CHECKPOINT_MICROS : busy;
-      // Each partition has its own moment in the period, so that they do not all come at once.
-      long phase = period * partition / Keys.PARTITIONS;
-      long next = now + period - Math.floorMod(now - phase, period);
-      if (now >= dueAt[partition] + (large ? pace.putOff : 0)
-          && (!large || now >= nextLargeAt)
-          && take.test(partition)) {
-        dueAt[partition] = next;
-        nextLargeAt = large ? now + LARGE_CHECKPOINT_MICROS / Keys.PARTITIONS : nextLargeAt;
+  /**
+   * The partitions whose checkpoints must be taken now. Checking waits for them, so large ones come
+   * in groups that threads can share.
+   *
+   * @param together the most large ones at once
+   * @param admit returns false if that checkpoint cannot be taken now
+   */
+  List<Integer> takeDue(
+      long now, Pace pace, int together, IntPredicate isLarge, IntPredicate admit) {
+    List<Integer> due = new ArrayList<>();
+    List<Integer> large = new ArrayList<>();
+    long largePeriod = pace.idle ? IDLE_CHECKPOINT_MICROS : LARGE_CHECKPOINT_MICROS;
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      if (isLarge.test(partition)) {
+        large.add(partition);
+        dueAt[partition] = Math.min(dueAt[partition], now + largePeriod);
+      } else if (takeSmall(partition, now, pace, admit)) {
+        due.add(partition);
       }
-      dueAt[partition] = Math.min(dueAt[partition], next);
     }
+    if (now < nextLargeAt) {
+      return due;
+    }
+    // There may be too few turns for all large ones, so the one that has waited longest goes first.
+    large.sort(Comparator.comparingLong(number -> dueAt[number]));
+    int taken = 0;
+    for (int partition : large) {
+      long wait = taken == 0 ? pace.putOff : pace.putOff - largePeriod * 3 / 4;
+      if (taken < together && now >= dueAt[partition] + wait && admit.test(partition)) {
+        due.add(partition);
+        dueAt[partition] = now + largePeriod;
+        taken++;
+        nextLargeAt = now + taken * LARGE_CHECKPOINT_MICROS / Keys.PARTITIONS;
+      }
+    }
+    return due;
+  }
+
+  private boolean takeSmall(int partition, long now, Pace pace, IntPredicate admit) {
+    long period = pace.idle ? IDLE_CHECKPOINT_MICROS : CHECKPOINT_MICROS;
+    // Each partition has its own moment in the period, so that they do not all come at once.
+    long phase = period * partition / Keys.PARTITIONS;
+    long next = now + period - Math.floorMod(now - phase, period);
+    boolean takes = now >= dueAt[partition] && admit.test(partition);
+    dueAt[partition] = takes ? next : Math.min(dueAt[partition], next);
+    return takes;
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the engine holding the partitions that are this monitor's, and takes their checkpoints. */
 final class Partitions {
-  private static final long LARGE_BYTES = 256 << 10;
+  private static final long LARGE_BYTES = 128 << 10;
 
   /** Changes smaller than this in all are not worth a new chain, whose file must be synced. */
   private static final long CHANGE_BYTES_MIN = 64 << 10;
@@ -33,6 +33,9 @@ final class Partitions {
       IntStream.range(0, Keys.PARTITIONS).mapToObj(Partition::new).toList();
   private final CheckpointSchedule schedule = new CheckpointSchedule();
   private long unwrittenBytes;
+
+  /** An estimate of the checkpoints that this turn has chosen so far. */
+  private long expectedBytes;
 
   private static final class Partition {
     final int number;
@@ -77,7 +80,7 @@ final class Partitions {
       } else if (!owned && engine.holds(partition.number)) {
         // With a last checkpoint, the next owner has next to nothing to take again.
         if (unwrittenBytes < bytesMax) {
-          take(engine, partition);
+          take(engine, List.of(partition.number));
           outbox.hurry();
         }
         engine.release(partition.number);
@@ -99,19 +102,23 @@ final class Partitions {
   /** Takes the checkpoints that are due. */
   void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
     boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
-    schedule.takeDue(
-        now,
-        CheckpointSchedule.Pace.of(idle, late, overloaded),
-        number -> all.get(number).wholeBytes > LARGE_BYTES,
-        number -> {
-          Partition partition = all.get(number);
-          boolean may =
-              partition.unwritten.isEmpty() && unwrittenBytes < bytesMax && engine.holds(number);
-          if (may) {
-            take(engine, partition);
-          }
-          return may;
-        });
+    expectedBytes = 0;
+    List<Integer> due =
+        schedule.takeDue(
+            now,
+            CheckpointSchedule.Pace.of(idle, late, overloaded),
+            engine.threads(),
+            number -> all.get(number).wholeBytes > LARGE_BYTES,
+            number -> engine.holds(number) && admit(all.get(number)));
+    if (!due.isEmpty()) {
+      take(engine, due);
+    }
+  }
+
+  private boolean admit(Partition partition) {
+    boolean may = partition.unwritten.isEmpty() && unwrittenBytes + expectedBytes < bytesMax;
+    expectedBytes += may ? Math.max(partition.wholeBytes, partition.changeBytes) : 0;
+    return may;
   }
 
   /** Hands on the checkpoints whose findings are stored. */
@@ -173,11 +180,17 @@ final class Partitions {
     }
   }
 
-  private void take(KeyOwner engine, Partition partition) {
-    boolean whole =
-        partition.needsWhole
-            || partition.changeBytes > Math.max(CHANGE_BYTES_MIN, 2 * partition.wholeBytes);
-    Checkpoint checkpoint = engine.checkpoint(partition.number, whole);
+  private void take(KeyOwner engine, List<Integer> numbers) {
+    engine.checkpoints(numbers, number -> needsWhole(all.get(number))).forEach(this::queue);
+  }
+
+  private static boolean needsWhole(Partition partition) {
+    return partition.needsWhole
+        || partition.changeBytes > Math.max(CHANGE_BYTES_MIN, 2 * partition.wholeBytes);
+  }
+
+  private void queue(Checkpoint checkpoint) {
+    Partition partition = all.get(checkpoint.partition());
     int bytes = checkpoint.pages().length();
     partition.needsWhole = false;
     partition.wholeBytes = checkpoint.whole() ? bytes : partition.wholeBytes;

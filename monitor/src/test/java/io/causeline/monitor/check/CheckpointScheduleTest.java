@@ -3,11 +3,39 @@ package io.causeline.monitor.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.wire.Keys;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
+
+  private static final CheckpointSchedule.Pace USUAL =
+      CheckpointSchedule.Pace.of(false, false, false);
+
+  @Test
+  void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {
+    var schedule = new CheckpointSchedule();
+    IntPredicate own = partition -> partition % 5 == 0;
+    long[] takenAt = new long[Keys.PARTITIONS];
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      schedule.setDue(partition, partition * SECOND / 20);
+    }
+    List<Integer> sizes = new ArrayList<>();
+    for (long now = 0; now < 30 * SECOND; now += SECOND / 20) {
+      List<Integer> due = schedule.takeDue(now, USUAL, 8, own, own);
+      for (int partition : due) {
+        assertThat(now - takenAt[partition]).isLessThanOrEqualTo(3 * SECOND);
+        takenAt[partition] = now;
+      }
+      if (now >= 24 * SECOND && !due.isEmpty()) {
+        sizes.add(due.size());
+      }
+    }
+    assertThat(sizes).containsExactly(8, 4, 8, 4);
+  }
 
   @Test
   void everyLargePartitionGetsItsTurnThoughTurnsAreTooFewForAll() {
@@ -15,14 +43,7 @@ class CheckpointScheduleTest {
     long[] takenAt = new long[Keys.PARTITIONS];
     for (int turn = 0; turn <= 600; turn++) {
       long now = turn * SECOND / 10;
-      schedule.takeDue(
-          now,
-          CheckpointSchedule.Pace.of(false, false, false),
-          partition -> true,
-          partition -> {
-            takenAt[partition] = now;
-            return true;
-          });
+      schedule.takeDue(now, USUAL, 1, any -> true, any -> true).forEach(it -> takenAt[it] = now);
     }
 
     assertThat(Arrays.stream(takenAt).min().orElseThrow()).isGreaterThan(50 * SECOND);

@@ -1,0 +1,39 @@
+package io.causeline.conformance;
+
+import io.causeline.report.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs cases with and without the short path for usual triggers, which must change no finding. */
+final class BothPaths {
+  /** How often a trigger took the short path where that was allowed, and where it was not. */
+  final AtomicLong taken = new AtomicLong();
+
+  final AtomicLong takenThoughOff = new AtomicLong();
+
+  /** Its only faults are differences. */
+  Case.Result run(Case drawn) {
+    List<Object> quick = new ArrayList<>();
+    List<Object> general = new ArrayList<>();
+    Case.Result result = drawn.run(true, monitors -> note(monitors, quick, taken));
+    drawn.run(false, monitors -> note(monitors, general, takenThoughOff));
+    List<String> faults = new ArrayList<>();
+    List<String> parts = List.of("reports", "gaps", "counts", "suspects");
+    for (int at = 0; at < parts.size(); at++) {
+      if (quick.isEmpty() || general.isEmpty() || !quick.get(at).equals(general.get(at))) {
+        faults.add("the short path changes the " + parts.get(at));
+      }
+    }
+    return new Case.Result(result.outcome(), faults, result.claims());
+  }
+
+  private static void note(Monitors monitors, List<Object> findings, AtomicLong judgedQuickly) {
+    judgedQuickly.addAndGet(monitors.engine.judgedQuickly());
+    Ledger ledger = monitors.ledger;
+    findings.add(Json.MAPPER.valueToTree(ledger.reports));
+    findings.add(Json.MAPPER.valueToTree(ledger.gaps));
+    findings.add(ledger.counts.byRule());
+    findings.add(ledger.cleared);
+  }
+}
