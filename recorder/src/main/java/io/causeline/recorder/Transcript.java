@@ -2,13 +2,10 @@ package io.causeline.recorder;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
-import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,34 +42,30 @@ public final class Transcript {
   }
 
   public synchronized void add(byte[] batch) {
-    headers.add(reader.open(batch));
-    while (reader.next()) {
-      Entry last = reader.sameActorAs() == Stamp.NONE ? null : entries.get(reader.sameActorAs());
-      ByteReader in = new ByteReader(batch);
-      String actorId =
-          last != null
-              ? last.actorId()
-              : String.valueOf(Values.read(in.reset(batch, reader.idOffset())));
-      Shape shape = reader.shape();
+    BatchHeader header = reader.open(batch);
+    headers.add(header);
+    for (int at = 0; at < header.records(); at++) {
+      int actor = reader.actor(at);
+      Shape shape = reader.shape(at);
       Map<String, @Nullable Object> fields = new HashMap<>();
-      in.seek(reader.valuesOffset());
+      int place = reader.fieldsPlace(at);
       for (String field : shape == null ? List.<String>of() : shape.fields()) {
-        fields.put(field, Values.read(in));
+        fields.put(field, reader.values().get(place++));
       }
       entries.put(
-          reader.record(),
+          reader.record(at),
           new Entry(
-              reader.record(),
-              reader.kind(),
-              reader.clock(),
-              last != null ? last.role() : reader.role(),
-              actorId,
-              last != null ? last.identity() : reader.identity(),
-              reader.step(last != null ? last.step() : 0),
-              reader.onStrand(),
-              reader.previous(),
-              reader.cause(),
-              reader.causeIndex(),
+              reader.record(at),
+              reader.kind(at),
+              reader.clock(at),
+              reader.role(at),
+              String.valueOf(reader.values().get(reader.idPlace(actor))),
+              reader.role(at).nature() == Role.Nature.PERSISTENT ? reader.identity(actor) : 0,
+              reader.step(at),
+              reader.onStrand(at),
+              reader.previous(at),
+              reader.cause(at),
+              reader.causeIndex(at),
               shape,
               fields));
     }

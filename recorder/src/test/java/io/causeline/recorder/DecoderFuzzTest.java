@@ -3,14 +3,10 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.causeline.wire.BatchReader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
@@ -155,19 +151,6 @@ class DecoderFuzzTest {
   }
 
   private static void readBatch(byte[] batch) {
-    BatchReader reader = new BatchReader();
-    ByteReader in = new ByteReader(batch);
-    reader.open(batch);
-    while (reader.next()) {
-      reader.kind();
-      if (reader.sameActorAs() == Stamp.NONE) {
-        Values.read(in.reset(batch, reader.idOffset()));
-      }
-      Shape shape = reader.shape();
-      in.seek(reader.valuesOffset());
-      for (int left = shape == null ? 0 : shape.fields().size(); left > 0; left--) {
-        Values.read(in);
-      }
-    }
+    new Transcript().add(batch);
   }
 }

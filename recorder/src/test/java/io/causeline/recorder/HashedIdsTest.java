@@ -117,8 +117,8 @@ class HashedIdsTest {
     BatchReader reader = new BatchReader();
     long identity = 0;
     for (byte[] batch : batches) {
-      for (reader.open(batch); reader.next(); ) {
-        identity = reader.identity();
+      if (reader.open(batch).records() > 0) {
+        identity = reader.identity(reader.actorCount() - 1);
       }
     }
     return identity;

@@ -135,19 +135,20 @@ class SenderTest {
 
   @Test
   void aFullSpoolDropsItsOldestBatchesAndSaysHowFarTheyWent() throws IOException {
-    Recorder recorder = started(config().withSizes(1 << 18, 1 << 18));
+    Recorder recorder = started(config().withSizes(1 << 19, 1 << 18));
     Await.until("the first batch", () -> !cluster.batchesOf(1).isEmpty());
     monitors.forEach(monitor -> monitor.fault = Fault.ISOLATED);
     long before = recorder.now();
     recorder.unmonitoredPeer("old:2552", true);
     recorder.unmonitoredPeer("old:2552", false);
     Await.until("that is in a batch", () -> recorder.now() > before + 200_000);
-    steps(recorder, 150_000);
+    // A batch has at least a byte for each record.
+    steps(recorder, 300_000);
     long after = recorder.now();
     Await.until("the ring is drained", () -> recorder.now() > after + 500_000);
     monitors.forEach(monitor -> monitor.fault = Fault.NONE);
     monitors.get(1).close();
-    Await.until("the last step", () -> lastStep(1) == 150_000);
+    Await.until("the last step", () -> lastStep(1) == 300_000);
 
     List<BatchHeader> headers = cluster.transcriptOf(1).headers();
     BatchHeader resumed =

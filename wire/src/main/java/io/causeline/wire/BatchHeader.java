@@ -35,9 +35,11 @@ public record BatchHeader(
     int planVersion,
     List<Notice> notices) {
 
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
-  /** Archives hold batches of this format too. Later ones only add to it. */
+  /**
+   * Archives hold batches of this format too. Only their records differ: see {@link RowBatches}.
+   */
   private static final int FORMAT_VERSION_MIN = 2;
 
   /** A writer finishes a batch well before this; a reader refuses a larger one. */
@@ -82,6 +84,10 @@ public record BatchHeader(
 
   public static BatchHeader read(byte[] batch) {
     return read(new ByteReader(batch));
+  }
+
+  static boolean isInRows(byte[] batch) {
+    return batch.length > 0 && batch[0] >= FORMAT_VERSION_MIN && batch[0] < FORMAT_VERSION;
   }
 
   static BatchHeader read(ByteReader in) {

@@ -1,243 +1,403 @@
 package io.causeline.wire;
 
+import static io.causeline.wire.Form.bit;
+import static io.causeline.wire.Form.mask;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over the records of a batch. Every batch can be read alone. It allocates nothing for a
- * record, and the caller remembers who each record's actor is, and at which step it was.
+ * Decodes a whole batch at once, and then gives its records by their place in it, from 0. Every
+ * batch can be read alone.
+ *
+ * <p>Which columns a record uses follows no pattern that a processor could predict. So each loop
+ * reads the next number of all its columns, and a mask decides whether that counts. A loop gathers
+ * its checks in one word, which is negative if any has failed.
  */
 public final class BatchReader {
-  private static final long IMPLIED = Long.MIN_VALUE;
+  /** Legends are kept by the low bits of their node's id. */
+  private static final int LEGENDS = 2048;
+
+  private static final int LEGEND_BYTES_MAX = 8 << 20;
 
   private final ByteReader in = new ByteReader(new byte[0]);
   private final Definitions<Role> roles = new Definitions<>(Role::read);
   private final Definitions<Shape> shapes = new Definitions<>(Shape::read);
-
-  /** By a role's or shape's number in the batch, from 1: its number in this reader. */
-  private int[] rolesInBatch = new int[16];
-
-  private int[] shapesInBatch = {-1};
-  private int[] fieldCounts = new int[1];
-  private int roleCount;
-  private int shapeCount;
+  private final Columns columns = new Columns();
+  private final ValueReader valueReader = new ValueReader(columns);
+  private final @Nullable BatchLegend[] legends = new BatchLegend[LEGENDS];
+  private final long[] lastCauses = new long[Columns.PEERS];
+  private int legendBytes;
+  private @Nullable RowBatches converter;
+  private BatchValues values = BatchValues.NONE;
   private long first;
-  private long end;
-  private long record;
-  private int flags;
-  private long clock;
-  private long sameActorAs;
-  private int roleIndex;
-  private int idOffset;
-  private int idLength;
-  private long firstRecord;
-  private long identity;
-  private long step;
-  private long previous;
-  private long cause;
-  private int causeIndex;
-  private int shapeIndex;
-  private int valuesOffset;
+  private int count;
+  private int actorCount;
 
+  // By record.
+  private long[] forms = new long[0];
+  private long[] clocks = new long[0];
+  private long[] steps = new long[0];
+  private long[] previous = new long[0];
+  private long[] causes = new long[0];
+  private int[] causeIndexes = new int[0];
+  private int[] backToActor = new int[0];
+  private int[] actors = new int[0];
+  private int[] fieldPlaces = new int[0];
+
+  // By actor.
+  private int[] definedAt = new int[0];
+  private long[] identities = new long[0];
+
+  /** Throws {@link WireException} if anything is wrong with the batch. */
   public BatchHeader open(byte[] batch) {
-    BatchHeader header = BatchHeader.read(in.reset(batch, 0));
-    record = Stamp.record(header.node(), header.firstSeq()) - 1;
-    end = record + header.records();
-    clock = 0;
-    first = record + 1;
-    roleCount = 0;
-    shapeCount = 0;
+    BatchHeader header = BatchHeader.read(in.reset(inColumns(batch), 0));
+    first = Stamp.record(header.node(), header.firstSeq());
+    count = header.records();
+    actorCount = 0;
+    values = BatchValues.NONE;
+    if (count > 0) {
+      makeRoom();
+      BatchLegend legend = readLegend(header.node());
+      long clock = header.since() + in.signed();
+      int valueCount = in.count();
+      if (readForms(legend) != valueCount || valueCount > in.bytes().length) {
+        throw new WireException("a batch has another number of values than its records need");
+      }
+      readClocks(clock, header.latest());
+      readActors();
+      readIdentities();
+      readSteps();
+      readPrevious();
+      readCauses();
+      values = valueReader.read(in, valueCount);
+    }
     return header;
   }
 
-  /** Moves to the batch's next record, if it has one. */
-  public boolean next() {
-    if (record == end) {
-      return false;
+  private byte[] inColumns(byte[] batch) {
+    if (!BatchHeader.isInRows(batch)) {
+      return batch;
     }
-    record++;
-    flags = in.int8();
-    clock += in.signed();
-    readActor();
-    step = (flags & RecordLayout.STEP_FOLLOWS) != 0 ? in.varint() : IMPLIED;
-    previous =
-        switch (flags & RecordLayout.PREVIOUS_MASK) {
-          case RecordLayout.PREVIOUS_IS_ACTORS_LAST -> sameActorAs;
-          case RecordLayout.PREVIOUS_NONE -> Stamp.NONE;
-          case RecordLayout.PREVIOUS_UNKNOWN -> Stamp.UNKNOWN;
-          default -> back(in.varint(), 1);
-        };
-    readCause();
-    int shape = readShape();
-    shapeIndex = shapesInBatch[shape];
-    valuesOffset = in.position();
-    for (int left = fieldCounts[shape]; left > 0; left--) {
-      Values.skip(in);
-    }
-    return true;
+    RowBatches rows = converter != null ? converter : new RowBatches(roles, shapes);
+    converter = null;
+    byte[] converted = rows.toColumns(batch);
+    converter = rows;
+    return converted;
   }
 
-  private int readShape() {
-    int number = in.count();
-    if (number > shapeCount) {
-      requireNext(number, shapeCount++);
-      if (number == shapesInBatch.length) {
-        shapesInBatch = Arrays.copyOf(shapesInBatch, 2 * number);
-        fieldCounts = Arrays.copyOf(fieldCounts, 2 * number);
+  private void makeRoom() {
+    if (clocks.length < count) {
+      int room = count + count / 4;
+      clocks = new long[room];
+      steps = new long[room];
+      previous = new long[room];
+      causes = new long[room];
+      causeIndexes = new int[room];
+      backToActor = new int[room];
+      actors = new int[room];
+      fieldPlaces = new int[room];
+      definedAt = new int[room];
+      identities = new long[room];
+    }
+  }
+
+  private BatchLegend readLegend(int node) {
+    int length = in.count();
+    int from = in.position();
+    in.skip(length);
+    BatchLegend old = legends[node % LEGENDS];
+    if (old != null && old.isAt(in.bytes(), from, from + length)) {
+      return old;
+    }
+    var legend =
+        new BatchLegend(Arrays.copyOfRange(in.bytes(), from, from + length), roles, shapes);
+    legendBytes += legend.heapBytes() - (old == null ? 0 : old.heapBytes());
+    legends[node % LEGENDS] = legend;
+    if (legendBytes > LEGEND_BYTES_MAX) {
+      Arrays.fill(legends, null);
+      legendBytes = 0;
+    }
+    return legend;
+  }
+
+  /** Returns how many values the records have. */
+  private long readForms(BatchLegend legend) {
+    long[] all = columns.forms.unpack(in, count);
+    columns.forms.requireUsed(count);
+    forms = all;
+    long[] known = legend.forms;
+    int[] valueCounts = legend.valueCounts;
+    long place = 0;
+    for (int at = 0; at < count; at++) {
+      long number = all[at];
+      if (number < 0 || number >= known.length) {
+        throw new WireException("a record's form is not in the legend");
       }
-      shapesInBatch[number] = shapes.read(in);
-      fieldCounts[number] = shapes.get(shapesInBatch[number]).fields().size();
+      long form = known[(int) number];
+      all[at] = form;
+      fieldPlaces[at] = (int) place + bit(form, Form.NEW_ACTOR);
+      place += valueCounts[(int) number];
     }
-    return number;
+    return place;
   }
 
-  private int readRole() {
-    int number = in.count();
-    if (number == 0) {
-      throw new WireException("an actor has no role");
+  private void readClocks(long firstClock, long latest) {
+    long[] pauses = columns.pauses.unpack(in, count);
+    long[] ticks = columns.ticks.unpack(in, count);
+    long clock = firstClock;
+    long wrong = 0;
+    int tick = 0;
+    for (int at = 0; at < count; at++) {
+      long same = mask(forms[at], Form.SAME_ACTOR);
+      clock += ticks[tick] & same | pauses[at - tick] & ~same;
+      tick -= (int) same;
+      clocks[at] = clock;
+      wrong |= clock - 1 | latest - clock;
     }
-    if (number > roleCount) {
-      requireNext(number, roleCount++);
-      if (number == rolesInBatch.length) {
-        rolesInBatch = Arrays.copyOf(rolesInBatch, 2 * number);
-      }
-      rolesInBatch[number] = roles.read(in);
+    columns.ticks.requireUsed(tick);
+    columns.pauses.requireUsed(count - tick);
+    require(wrong, "a record's clock is out of range");
+  }
+
+  private void readActors() {
+    long[] backs = columns.actorBacks.unpack(in, count);
+    int taken = 0;
+    int defined = 0;
+    long otherRole = 0;
+    for (int at = 0; at < count; at++) {
+      long form = forms[at];
+      int isNew = bit(form, Form.NEW_ACTOR);
+      int hasBack = 1 - isNew - bit(form, Form.SAME_ACTOR);
+      long back = backs[taken] & -hasBack | bit(form, Form.SAME_ACTOR);
+      taken += hasBack;
+      require(back + isNew - 1 | at - back, "a record's actor is not defined in its batch");
+      int last = at - (int) back;
+      backToActor[at] = (int) back;
+      definedAt[defined] = at;
+      actors[at] = actors[last] & isNew - 1 | defined & -isNew;
+      defined += isNew;
+      otherRole |= form ^ forms[last];
     }
-    return rolesInBatch[number];
+    columns.actorBacks.requireUsed(taken);
+    require(-Form.role(otherRole), "an actor's records have different roles");
+    actorCount = defined;
   }
 
-  private void readActor() {
-    long distance = in.varint();
-    if (distance != 0) {
-      sameActorAs = back(distance, 1);
-      if (sameActorAs < first) {
-        throw new WireException("a record's actor is not defined in its batch");
-      }
-      return;
+  private void readIdentities() {
+    long[] backs = columns.firstBacks.unpack(in, actorCount);
+    long[] given = columns.identities.unpack(in, actorCount);
+    long firstSeq = Stamp.seq(first);
+    long wrong = 0;
+    int named = 0;
+    int persistent = 0;
+    for (int actor = 0; actor < actorCount; actor++) {
+      int at = definedAt[actor];
+      long hasFirst = mask(forms[at], Form.HAS_FIRST);
+      long hasIdentity = mask(forms[at], Form.HAS_IDENTITY);
+      long back = backs[named] & hasFirst;
+      wrong |= back | firstSeq + at - back;
+      identities[actor] = first + at - back & hasFirst | given[persistent] & hasIdentity;
+      named -= (int) hasFirst;
+      persistent -= (int) hasIdentity;
     }
-    sameActorAs = Stamp.NONE;
-    roleIndex = readRole();
-    idOffset = in.position();
-    Values.skip(in);
-    idLength = in.position() - idOffset;
-    firstRecord = RecordLayout.namesFirstRecord(role()) ? back(in.varint(), 0) : Stamp.NONE;
-    identity = role().nature() == Role.Nature.PERSISTENT ? in.int64() : 0;
+    columns.firstBacks.requireUsed(named);
+    columns.identities.requireUsed(persistent);
+    requireEarlier(wrong);
   }
 
-  private void readCause() {
-    int mode = in.count();
-    causeIndex = 0;
-    if (mode <= RecordLayout.CAUSE_UNKNOWN) {
-      cause = mode == RecordLayout.CAUSE_NONE ? Stamp.NONE : Stamp.UNKNOWN;
-    } else if (mode == RecordLayout.CAUSE_OWN) {
-      cause = back(in.varint(), 1);
-      causeIndex = Stamp.OWN;
-    } else {
-      int node = mode - RecordLayout.CAUSE_LOCAL;
-      cause = node == 0 ? back(in.varint(), 1) : Stamp.record(node, Stamp.seq(in.varint()));
-      causeIndex = in.count();
-      if (node > Stamp.NODE_MAX || node == Stamp.node(record) || causeIndex > Stamp.INDEX_MAX) {
-        throw new WireException("a record's cause is out of range");
-      }
+  private void readSteps() {
+    long[] given = columns.steps.unpack(in, count);
+    int taken = 0;
+    for (int at = 0; at < count; at++) {
+      long form = forms[at];
+      long has = mask(form, Form.HAS_STEP);
+      long last = steps[at - backToActor[at]] & ~mask(form, Form.NEW_ACTOR);
+      steps[at] = given[taken] & has | last + bit(form, Form.IS_STEP) & ~has;
+      taken -= (int) has;
+    }
+    columns.steps.requireUsed(taken);
+  }
+
+  private void readPrevious() {
+    long[] backs = columns.previousBacks.unpack(in, count);
+    long firstSeq = Stamp.seq(first);
+    long wrong = 0;
+    int taken = 0;
+    for (int at = 0; at < count; at++) {
+      long form = forms[at];
+      long has = mask(form, Form.PREVIOUS_BACK);
+      long back = backs[taken] & has | backToActor[at] & mask(form, Form.PREVIOUS_IS_LAST);
+      taken -= (int) has;
+      wrong |= back + has | firstSeq + at - back;
+      previous[at] = first + at - back & -back >> 63 | mask(form, Form.PREVIOUS_UNKNOWN);
+    }
+    columns.previousBacks.requireUsed(taken);
+    requireEarlier(wrong);
+  }
+
+  private void readCauses() {
+    long[] backs = columns.causeBacks.unpack(in, count);
+    long[] elsewhere = readCausesElsewhere();
+    long firstSeq = Stamp.seq(first);
+    long wrong = 0;
+    int near = 0;
+    int far = 0;
+    for (int at = 0; at < count; at++) {
+      long form = forms[at];
+      long isNear = mask(form, Form.CAUSE_BACK);
+      long isFar = mask(form, Form.CAUSE_ELSEWHERE);
+      long back = backs[near] & isNear | backToActor[at] & mask(form, Form.CAUSE_IS_LAST);
+      wrong |= back + isNear | firstSeq + at - back;
+      causes[at] =
+          first + at - back & -back >> 63 | elsewhere[far] & isFar | mask(form, Form.CAUSE_UNKNOWN);
+      near -= (int) isNear;
+      far -= (int) isFar;
+    }
+    columns.causeBacks.requireUsed(near);
+    columns.causeNodes.requireUsed(far);
+    requireEarlier(wrong);
+    readCauseIndexes();
+  }
+
+  /** Returns the causes that are on other nodes, in their order. */
+  private long[] readCausesElsewhere() {
+    long[] all = columns.causeNodes.unpack(in, count);
+    int size = columns.causeNodes.count;
+    long[] seqs = columns.causeSeqs.unpack(in, size);
+    long[] advances = columns.causeAdvances.unpack(in, size);
+    Arrays.fill(lastCauses, 0);
+    int own = Stamp.node(first);
+    long wrong = 0;
+    int again = 0;
+    for (int at = 0; at < size; at++) {
+      int node = (int) all[at];
+      long last = lastCauses[node & Columns.PEERS - 1];
+      long known = (Stamp.node(last) ^ node) - 1L >> 63;
+      long cause =
+          last + advances[again] & known | Stamp.record(node, 0) + seqs[at - again] & ~known;
+      again -= (int) known;
+      wrong |=
+          all[at] - 1 | Stamp.NODE_MAX - all[at] | (node ^ own) - 1 | -(Stamp.node(cause) ^ node);
+      lastCauses[node & Columns.PEERS - 1] = cause;
+      all[at] = cause;
+    }
+    require(wrong, "a record's cause is out of range");
+    columns.causeAdvances.requireUsed(again);
+    columns.causeSeqs.requireUsed(size - again);
+    return all;
+  }
+
+  private void readCauseIndexes() {
+    long[] given = columns.causeIndexes.unpack(in, count);
+    long wrong = 0;
+    int taken = 0;
+    for (int at = 0; at < count; at++) {
+      long has = mask(forms[at], Form.HAS_INDEX);
+      long index = given[taken] & has;
+      taken -= (int) has;
+      wrong |= index | Stamp.INDEX_MAX - index;
+      causeIndexes[at] = (int) (index | Stamp.OWN & mask(forms[at], Form.CAUSE_IS_OWN));
+    }
+    columns.causeIndexes.requireUsed(taken);
+    require(wrong, "a record's cause is out of range");
+  }
+
+  private static void requireEarlier(long wrong) {
+    require(wrong, "a record names one that cannot precede it");
+  }
+
+  private static void require(long wrong, String otherwise) {
+    if (wrong < 0) {
+      throw new WireException(otherwise);
     }
   }
 
-  private long back(long distance, int least) {
-    if (distance < least || distance > Stamp.seq(record)) {
-      throw new WireException("a record names one that cannot precede it");
-    }
-    return record - distance;
+  /** Unlike all else here, it outlasts the next {@link #open}. */
+  public BatchValues values() {
+    return values;
   }
 
-  private static void requireNext(int number, int defined) {
-    if (number != defined + 1) {
-      throw new WireException("a name is used before it is defined");
-    }
+  public long record(int at) {
+    return first + at;
   }
 
-  public long record() {
-    return record;
+  public RecordKind kind(int at) {
+    return Form.kind(forms[at]);
   }
 
-  public RecordKind kind() {
-    return RecordKind.of(flags & RecordLayout.KIND_MASK);
+  public boolean onStrand(int at) {
+    return bit(forms[at], Form.ON_STRAND) != 0;
   }
 
-  public boolean onStrand() {
-    return (flags & RecordLayout.ON_STRAND) != 0;
+  public long clock(int at) {
+    return clocks[at];
   }
 
-  public long clock() {
-    return clock;
-  }
-
-  /** The actor's last record in this batch, or {@link Stamp#NONE} if this record defines it. */
-  public long sameActorAs() {
-    return sameActorAs;
-  }
-
-  /** Of a record that defines its actor. */
-  public Role role() {
-    return roles.get(roleIndex);
+  public Role role(int at) {
+    return roles.get(roleIndex(at));
   }
 
   /** The role's number in this reader, from 0. */
-  public int roleIndex() {
-    return roleIndex;
+  public int roleIndex(int at) {
+    return Form.role(forms[at]);
   }
 
-  /** Where in the batch the id of the actor that this record defines lies, as a value. */
-  public int idOffset() {
-    return idOffset;
+  /** The step that the actor has reached. {@link TentativeSteps} explains a negative one. */
+  public long step(int at) {
+    return steps[at];
   }
 
-  public int idLength() {
-    return idLength;
+  public long previous(int at) {
+    return previous[at];
   }
 
-  /**
-   * Tells the defined actor from others of its name; {@link Stamp#NONE} for entities and threads.
-   */
-  public long firstRecord() {
-    return firstRecord;
+  public long cause(int at) {
+    return causes[at];
   }
 
-  /** The {@link Actor#identity} of an actor that this record defines. */
-  public long identity() {
-    return identity;
+  public int causeIndex(int at) {
+    return causeIndexes[at];
   }
 
-  /**
-   * The actor's step, given the step of {@link #sameActorAs}. {@link TentativeSteps} explains a
-   * negative one.
-   */
-  public long step(long stepOfActorsLast) {
-    return step != IMPLIED ? step : stepOfActorsLast + (kind() == RecordKind.STEP ? 1 : 0);
-  }
-
-  public long previous() {
-    return previous;
-  }
-
-  public long cause() {
-    return cause;
-  }
-
-  public int causeIndex() {
-    return causeIndex;
-  }
-
-  public @Nullable Shape shape() {
-    return shapeIndex < 0 ? null : shapes.get(shapeIndex);
+  public @Nullable Shape shape(int at) {
+    return shapeIndex(at) < 0 ? null : shapes.get(shapeIndex(at));
   }
 
   /** The shape's number in this reader, from 0; -1 if there is none. */
-  public int shapeIndex() {
-    return shapeIndex;
+  public int shapeIndex(int at) {
+    return Form.shape(forms[at]) - 1;
   }
 
-  /** Where in the batch the record's values lie. */
-  public int valuesOffset() {
-    return valuesOffset;
+  /** The place of the record's first field among the {@link #values}. */
+  public int fieldsPlace(int at) {
+    return fieldPlaces[at];
+  }
+
+  /** The number of the record's actor in this batch, from 0. */
+  public int actor(int at) {
+    return actors[at];
+  }
+
+  public int actorCount() {
+    return actorCount;
+  }
+
+  /** The place of an actor's first record in this batch. */
+  public int definedAt(int actor) {
+    return definedAt[actor];
+  }
+
+  /** The place of an actor's id among the {@link #values}. */
+  public int idPlace(int actor) {
+    return fieldPlaces[definedAt[actor]] - 1;
+  }
+
+  /**
+   * Tells an actor from others of its name: a persistent one's {@link Actor#identity}, and any
+   * other's first record. It is 0 for entities and threads.
+   */
+  public long identity(int actor) {
+    return identities[actor];
   }
 }

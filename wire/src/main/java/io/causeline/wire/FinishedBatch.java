@@ -10,12 +10,15 @@ public final class FinishedBatch {
     BatchHeader old = BatchHeader.read(in);
     ByteWriter out = new ByteWriter(batch.length + Integer.BYTES);
     old.withClockError(Math.max(old.clockErrorMicros(), micros)).write(out);
+    // It keeps its format, since an earlier release may have left it in a spool.
+    out.bytes()[0] = batch[0];
     return out.raw(batch, in.position(), in.remaining()).toArray();
   }
 
   /**
    * Returns the batch as if it had been made later by {@code micros}, a whole number of slices,
-   * under another number, and with a clock error of at least this much.
+   * under another number, and with a clock error of at least this much. It must be of the present
+   * format.
    */
   public static byte[] moved(byte[] batch, long number, long micros, int clockError) {
     ByteReader in = new ByteReader(batch);
@@ -37,10 +40,6 @@ public final class FinishedBatch {
             old.planVersion(),
             old.notices().stream().map(notice -> moved(notice, micros)).toList())
         .write(out);
-    if (old.records() > 0) {
-      // Every later record's clock is counted from the first's.
-      out.int8(in.int8()).signed(in.signed() + micros);
-    }
     return out.raw(batch, in.position(), in.remaining()).toArray();
   }
 

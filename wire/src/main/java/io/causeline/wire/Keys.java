@@ -27,9 +27,22 @@ public final class Keys {
     String text = String.valueOf(value);
     long hash = value instanceof String || Values.isDigits(value) ? 1 : 2;
     for (int i = 0; i < text.length(); i++) {
-      hash = (Long.rotateLeft(hash, 23) ^ text.charAt(i)) * 0x9E3779B97F4A7C15L + i;
+      hash = withLetter(hash, text.charAt(i), i);
     }
     return mix(hash);
+  }
+
+  /** The code of the text with these characters. */
+  static long codeOfAscii(byte[] bytes, int from, int length) {
+    long hash = 1;
+    for (int i = 0; i < length; i++) {
+      hash = withLetter(hash, bytes[from + i], i);
+    }
+    return mix(hash);
+  }
+
+  private static long withLetter(long hash, int letter, int place) {
+    return (Long.rotateLeft(hash, 23) ^ letter) * 0x9E3779B97F4A7C15L + place;
   }
 
   /** Adds the next value's code to a key's hash, which starts at 0. */

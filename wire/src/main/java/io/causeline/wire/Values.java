@@ -135,13 +135,7 @@ public final class Values {
 
   /** Writes a text of Latin-1 characters. Most need no string to be made of them. */
   public static void write(ByteWriter out, byte[] latin, int length) {
-    boolean ascii = true;
-    boolean mayBeNumber = true;
-    for (int i = 0; i < length; i++) {
-      ascii &= latin[i] >= 0;
-      mayBeNumber &= latin[i] == '-' || (latin[i] >= '0' && latin[i] <= '9');
-    }
-    if (ascii && !mayBeNumber && length <= TEXT_MAX) {
+    if (isPlainAscii(latin, 0, length) && length <= TEXT_MAX) {
       out.varint(TEXT).varint(length).raw(latin, 0, length);
     } else {
       write(out, new String(latin, 0, length, StandardCharsets.ISO_8859_1));
@@ -185,15 +179,47 @@ public final class Values {
     };
   }
 
-  /** Reads a value as its {@link Keys#code}, with no allocation for a whole number. */
+  /** Reads a value as its {@link Keys#code}, with no allocation for the usual ones. */
   public static long readCode(ByteReader in) {
     int start = in.position();
     long tag = in.varint();
     if ((tag & 1) == 0) {
       return Keys.code(whole(tag));
     }
+    if (tag == TEXT) {
+      int length = in.count();
+      in.skip(length);
+      if (isPlainAscii(in.bytes(), in.position() - length, length)) {
+        return Keys.codeOfAscii(in.bytes(), in.position() - length, length);
+      }
+    }
     in.seek(start);
     return Keys.code(read(in));
+  }
+
+  /** Reads the start of a value, and returns it if it is a whole number of up to 63 bits. */
+  static long readWhole(ByteReader in, long otherwise) {
+    long tag = in.varint();
+    return (tag & 1) == 0 ? whole(tag) : otherwise;
+  }
+
+  /** Reads the start of a value. If it is a text, returns how many bytes follow; otherwise -1. */
+  static int enterText(ByteReader in) {
+    return in.varint() == TEXT ? in.count() : -1;
+  }
+
+  /** Whether these bytes are the characters of a text that cannot be a number. */
+  private static boolean isPlainAscii(byte[] bytes, int from, int length) {
+    int at = from;
+    while (at < from + length && (bytes[at] == '-' || (bytes[at] >= '0' && bytes[at] <= '9'))) {
+      at++;
+    }
+    boolean mayBeNumber = at == from + length;
+    int all = 0;
+    for (; at < from + length; at++) {
+      all |= bytes[at];
+    }
+    return all >= 0 && !mayBeNumber;
   }
 
   public static void skip(ByteReader in) {

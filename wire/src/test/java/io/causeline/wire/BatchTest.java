@@ -16,6 +16,12 @@ class BatchTest {
       "0201a08d0607010102be9a0c9f8d0628fa01030100f0930980e209000466756c6ce1d49a0c000116"
           + "04446f636b0104446f636b06612e446f636b010300010d03442d31010105ac020400021401020101"
           + "1c0752656c65617365010752656c656173650108736869706d656e74039c9301";
+  private static final String FORMAT_5 =
+      "0501a08d0607010102be9a0c9f8d0628fa01030107f0930980e2090000000466756c6c4500011604"
+          + "446f636b0104446f636b06612e446f636b01030001011c0752656c65617365010752656c65617365"
+          + "0108736869706d656e74030320a1c404c292020000000000011402020101000201000000010a0000"
+          + "0000000001010000000102000001ac0200000001040000020001000101e7240000010100000d0344"
+          + "2dff010000000000000000";
   private static final Role DOCK =
       new Role("Dock", List.of("Dock"), "a.Dock", Role.Nature.ENTITY, 3);
   private static final Shape RELEASE =
@@ -40,10 +46,8 @@ class BatchTest {
   }
 
   @Test
-  void aBatchIsWrittenAsItAlwaysWasButForTheCauseOfALoss() {
-    String typed = FORMAT_2.replace("00f0930980e20900", "07f0930980e20900" + "0000");
-
-    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo("04" + typed.substring(2));
+  void aBatchIsWrittenAsItAlwaysWas() {
+    assertThat(HexFormat.of().formatHex(secondBatch())).isEqualTo(FORMAT_5);
   }
 
   @Test
@@ -117,7 +121,11 @@ class BatchTest {
 
   @Test
   void aBatchIsReadWithoutTheOneBefore() {
-    byte[] batch = HexFormat.of().parseHex(FORMAT_2);
+    assertIsSecondBatch(HexFormat.of().parseHex(FORMAT_2));
+    assertIsSecondBatch(HexFormat.of().parseHex(FORMAT_5));
+  }
+
+  private static void assertIsSecondBatch(byte[] batch) {
     BatchReader reader = new BatchReader();
 
     assertThat(reader.open(batch))
@@ -137,16 +145,12 @@ class BatchTest {
                 250,
                 3,
                 List.of(LOSS)));
-    assertThat(reader.next()).isTrue();
-    assertThat(reader.role()).isEqualTo(DOCK);
-    assertThat(Values.read(new ByteReader(batch).reset(batch, reader.idOffset()))).isEqualTo("D-1");
-    assertThat(List.of(reader.clock(), reader.previous(), reader.cause(), reader.step(0)))
+    assertThat(reader.role(0)).isEqualTo(DOCK);
+    assertThat(reader.values().get(reader.idPlace(reader.actor(0)))).isEqualTo("D-1");
+    assertThat(List.of(reader.clock(0), reader.previous(0), reader.cause(0), reader.step(0)))
         .containsExactly(100_010L, Stamp.record(7, 0), Stamp.record(2, 300), 1L);
-    assertThat(reader.next()).isTrue();
-    assertThat(reader.shape()).isEqualTo(RELEASE);
-    assertThat(Values.read(new ByteReader(batch).reset(batch, reader.valuesOffset())))
-        .isEqualTo(4711L);
-    assertThat(reader.next()).isFalse();
+    assertThat(reader.shape(1)).isEqualTo(RELEASE);
+    assertThat(reader.values().get(reader.fieldsPlace(1))).isEqualTo(4711L);
   }
 
   @Test
@@ -187,7 +191,7 @@ class BatchTest {
     byte[] batch = secondBatch();
     batch[0] = 1;
 
-    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 4");
+    assertThatThrownBy(() -> BatchHeader.read(batch)).hasMessage("batch format 1 is not 5");
   }
 
   @Test

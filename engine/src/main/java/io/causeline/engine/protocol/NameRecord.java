@@ -1,11 +1,9 @@
 package io.causeline.engine.protocol;
 
 import io.causeline.engine.plan.Answer;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.Glob;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
-import io.causeline.wire.Values;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -29,19 +27,13 @@ public final class NameRecord {
 
   private NameRecord() {}
 
-  /** Gives the keys of a record of either side, whose fields are next in the input. */
-  public static void keys(boolean freed, ByteReader fields, LongConsumer keys) {
+  /** Gives the keys of a record of either side. */
+  public static void keys(boolean freed, Vertex record, LongConsumer keys) {
     for (int field = 0; field < BUCKETS; field++) {
-      if (Values.read(fields) instanceof Long bucket && bucket != 0) {
+      if (record.values()[PATH_BUCKET + field] instanceof Long bucket && bucket != 0) {
         keys.accept(Keys.combine(freed ? FREED : FOUND, bucket * BUCKETS + field));
       }
     }
-  }
-
-  static void keys(boolean freed, Vertex record, LongConsumer keys) {
-    ByteReader in = new ByteReader(record.values);
-    Values.skip(in);
-    keys(freed, in, keys);
   }
 
   /** The keys that find the records of the other side which may fit this one. */

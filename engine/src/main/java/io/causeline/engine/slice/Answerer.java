@@ -6,10 +6,8 @@ import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -26,7 +24,6 @@ final class Answerer {
   private final Decoder decoder;
   private final RecordTypes types;
   private final LongConsumer decoded;
-  private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
   private final IntArrayList found = new IntArrayList();
 
@@ -60,7 +57,7 @@ final class Answerer {
 
     void offer(Records records, int position) {
       if (seen.add(position)) {
-        Vertex record = records.vertex(position, in, values);
+        Vertex record = records.vertex(position, values);
         reply.records.add(record);
         open.add(record);
       }
@@ -166,7 +163,7 @@ final class Answerer {
         for (int at = 0; at < found.size(); at++) {
           int position = found.getInt(at);
           Records records = at(position);
-          if (records != null && hasKey(records.vertex(position, in, values), key)) {
+          if (records != null && hasKey(records.vertex(position, values), key)) {
             offer(records, position);
           }
         }
@@ -192,7 +189,7 @@ final class Answerer {
     }
 
     private boolean hasAddress(Records records, int position, long address) {
-      long idCode = Values.readCode(records.seekActorId(position, in));
+      long idCode = records.idCode(position);
       return records.type(position).hasAddress(idCode, address);
     }
 

@@ -6,12 +6,10 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import io.causeline.wire.WireException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -23,12 +21,11 @@ final class Decoder {
 
   private final RecordTypes types;
   private final BatchReader reader = new BatchReader();
-  private final ByteReader idReader = new ByteReader(new byte[0]);
 
   /** By the reader's number for a role, doubled, and one more for actors that came with no id. */
   private @Nullable RoleTypes[] roles = new RoleTypes[0];
 
-  /** By the actor's number, its place in {@link #roles}. */
+  /** By the actor's number in the piece at hand, its place in {@link #roles}. */
   private int[] roleOfActor = new int[0];
 
   /** The types of one role's records, by shape and kind. */
@@ -42,16 +39,18 @@ final class Decoder {
       kindCode = Keys.code(role.kind());
     }
 
-    RecordType current() {
-      int at = (reader.shapeIndex() + 1) * KINDS + reader.kind().ordinal();
+    RecordType of(int place) {
+      int at = (reader.shapeIndex(place) + 1) * KINDS + reader.kind(place).ordinal();
+      RecordType known = at < byShapeAndKind.length ? byShapeAndKind[at] : null;
+      return known != null ? known : add(at, place);
+    }
+
+    private RecordType add(int at, int place) {
       if (at >= byShapeAndKind.length) {
         byShapeAndKind = Arrays.copyOf(byShapeAndKind, at + KINDS);
       }
-      RecordType type = byShapeAndKind[at];
-      if (type == null) {
-        type = types.of(role, reader.shape(), reader.kind());
-        byShapeAndKind[at] = type;
-      }
+      RecordType type = types.of(role, reader.shape(place), reader.kind(place));
+      byShapeAndKind[at] = type;
       return type;
     }
   }
@@ -71,7 +70,6 @@ final class Decoder {
   @Nullable String decode(Records into, int piece, byte[] batch) {
     int start = into.table.starts[piece];
     int end = into.table.starts[piece + 1];
-    into.setBytes(piece, batch);
     try {
       BatchHeader header = reader.open(batch);
       if (header.records() != end - start) {
@@ -79,12 +77,8 @@ final class Decoder {
       } else if (header.records() > 0 && isMisdated(header)) {
         throw new WireException("its clock was wrong");
       }
-      for (int position = start; reader.next(); position++) {
-        if (reader.clock() <= 0 || reader.clock() > header.latest()) {
-          throw new WireException("a record's clock is out of range");
-        }
-        put(into, piece, position, start, batch);
-      }
+      into.setValues(piece, reader.values());
+      put(into, start, end - start, defineActors(into, piece));
       return null;
     } catch (WireException unreadable) {
       into.putMissing(start, end);
@@ -92,54 +86,57 @@ final class Decoder {
     }
   }
 
-  private void put(Records into, int piece, int position, int start, byte[] batch) {
-    int actor;
-    long step;
-    if (reader.sameActorAs() == Stamp.NONE) {
-      actor = define(into, piece, batch);
-      step = reader.step(0);
-    } else {
-      int last = position - (int) (reader.record() - reader.sameActorAs());
-      actor = into.actorNumber(last);
-      step = reader.step(into.step(last));
-    }
-    RecordType type = Objects.requireNonNull(roles[roleOfActor[actor]]).current();
-    // An entity starts because a relay needs it, and relays order nothing.
-    boolean uncaused = type.kind == RecordKind.START && type.role.nature() == Role.Nature.ENTITY;
-    into.put(position, reader, uncaused ? Stamp.NONE : reader.cause(), type, actor, step);
-    long back = reader.record() - reader.previous();
-    if (Stamp.isRecord(reader.previous()) && back <= position - start) {
-      into.setNext(position - (int) back, position);
+  private void put(Records into, int start, int count, int firstActor) {
+    for (int at = 0; at < count; at++) {
+      int actor = reader.actor(at);
+      RecordType type = Objects.requireNonNull(roles[roleOfActor[actor]]).of(at);
+      // An entity starts because a relay needs it, and relays order nothing.
+      boolean uncaused = type.kind == RecordKind.START && type.role.nature() == Role.Nature.ENTITY;
+      long cause = uncaused ? Stamp.NONE : reader.cause(at);
+      into.put(start + at, reader, at, cause, type, firstActor + actor);
+      // With no previous record in the piece this is 0, which says that it has no next one yet.
+      long back = reader.record(at) - reader.previous(at);
+      back &= back - at - 1 >> 63;
+      into.setNext(start + at - (int) back, start + at);
     }
   }
 
-  private int define(Records into, int piece, byte[] batch) {
-    long idCode = Values.readCode(idReader.reset(batch, reader.idOffset()));
+  /** Returns the number that the piece's first actor gets. The others follow it. */
+  private int defineActors(Records into, int piece) {
+    int count = reader.actorCount();
+    if (roleOfActor.length < count) {
+      roleOfActor = new int[2 * count];
+    }
+    int firstActor = 0;
+    for (int actor = 0; actor < count; actor++) {
+      firstActor = into.addActor(identify(actor), piece, reader.idPlace(actor)) - actor;
+    }
+    return firstActor;
+  }
+
+  /** It also notes the actor's role. */
+  private long identify(int actor) {
+    int at = reader.definedAt(actor);
+    long idCode = reader.values().code(reader.idPlace(actor));
     boolean hasId = idCode != Keys.UNREADABLE;
-    int number = 2 * reader.roleIndex() + (hasId ? 0 : 1);
+    int number = 2 * reader.roleIndex(at) + (hasId ? 0 : 1);
     if (number >= roles.length) {
       roles = Arrays.copyOf(roles, 2 * number + 2);
     }
     RoleTypes role = roles[number];
     if (role == null) {
-      role = new RoleTypes(hasId ? reader.role() : reader.role().withoutId());
+      role = new RoleTypes(hasId ? reader.role(at) : reader.role(at).withoutId());
       roles[number] = role;
     }
-    long identity =
-        switch (role.role.nature()) {
-          case ENTITY ->
-              Identities.of(
-                  hasId ? Keys.combine(role.kindCode, idCode) : Keys.code(reader.record()),
-                  role.role.home());
-          case PERSISTENT -> Identities.of(Keys.code(reader.identity()), role.role.home());
-          case THREAD -> Keys.code(reader.record());
-          case PLAIN, OPAQUE -> Keys.code(reader.firstRecord());
-        };
-    int actor = into.addActor(identity, piece, reader.idOffset());
-    if (actor >= roleOfActor.length) {
-      roleOfActor = Arrays.copyOf(roleOfActor, 2 * actor + 64);
-    }
     roleOfActor[actor] = number;
-    return actor;
+    return switch (role.role.nature()) {
+      case ENTITY ->
+          Identities.of(
+              hasId ? Keys.combine(role.kindCode, idCode) : Keys.code(reader.record(at)),
+              role.role.home());
+      case PERSISTENT -> Identities.of(Keys.code(reader.identity(actor)), role.role.home());
+      case THREAD -> Keys.code(reader.record(at));
+      case PLAIN, OPAQUE -> Keys.code(reader.identity(actor));
+    };
   }
 }

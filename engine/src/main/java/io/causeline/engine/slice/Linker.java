@@ -17,7 +17,6 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.BatchHeader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Keys;
@@ -25,7 +24,6 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Role;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -42,7 +40,6 @@ final class Linker {
   private final long searchMicros;
   private final CellWriter cells = new CellWriter();
   private final Events events = new Events(cells);
-  private final ByteReader in = new ByteReader(new byte[0]);
   private final ByteWriter values = new ByteWriter();
   private final LongArrayList indexKeys = new LongArrayList();
   private final IntArrayList indexPositions = new IntArrayList();
@@ -117,7 +114,6 @@ final class Linker {
       String problem;
       if (header.records() > 0 && cells.draftBytes() > cellBytesMax) {
         problem = "there was no room for so many at once";
-        records.setBytes(piece, batch);
         records.putMissing(table.starts[piece], table.starts[piece + 1]);
       } else {
         problem = decoder.decode(records, piece, batch);
@@ -212,7 +208,7 @@ final class Linker {
         index(previous, position);
         farKeys.add(previous);
         if (handling.isOfThread) {
-          indexFar(ThreadKeys.ofThread(records.vertex(position, in, values)), position);
+          indexFar(ThreadKeys.ofThread(records.vertex(position, values)), position);
         }
       }
       if (handling.isWaitWithValues) {
@@ -316,14 +312,13 @@ final class Linker {
   }
 
   private void indexMark(Records records, int position, Handling handling) {
-    long state = Values.readCode(records.seekFields(position, in));
+    long state = records.fieldCode(position, 0);
     long clock = records.clock(position);
     handling.noteClock(clock);
     if (handling.type.handsOver()) {
       remarks.journals.reached(state, clock);
     } else {
-      Values.skip(in);
-      long age = Values.read(in) instanceof Long millis ? millis : 0;
+      long age = records.field(position, 2) instanceof Long millis ? millis : 0;
       remarks.journals.recovered(state, clock, age);
     }
     if (state == Keys.UNREADABLE) {
@@ -338,7 +333,7 @@ final class Linker {
   }
 
   private void indexCrossing(Records records, int position) {
-    CrossingRecord crossing = new CrossingRecord(records.vertex(position, in, values));
+    CrossingRecord crossing = new CrossingRecord(records.vertex(position, values));
     remarks.crossings.add(crossing);
     int first = farKeys.size();
     crossing.addKeys(farKeys);
@@ -348,13 +343,13 @@ final class Linker {
   }
 
   private void indexWait(Records records, int position) {
-    ThreadKeys.ofValues(records.vertex(position, in, values))
+    ThreadKeys.ofValues(records.vertex(position, values))
         .forEach((long key) -> indexFar(key, position));
   }
 
   private void indexName(Records records, int position, RecordType type) {
     NameRecord.keys(
-        type.freesName(), records.seekFields(position, in), key -> indexFar(key, position));
+        type.freesName(), records.vertex(position, values), key -> indexFar(key, position));
   }
 
   private void indexStep(Records records, int position, Handling handling) {
@@ -364,7 +359,7 @@ final class Linker {
     } else if (!lastStepSeen.get(records.actorNumber(position))) {
       lastStepSeen.set(records.actorNumber(position));
       for (String kind : handling.steppedKinds) {
-        long address = RecordType.address(kind, Values.readCode(records.seekActorId(position, in)));
+        long address = RecordType.address(kind, records.idCode(position));
         index(RecordIndex.stepsKey(address), position);
         stepped.add(Outline.print(address));
       }

@@ -5,11 +5,10 @@ import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.wire.BatchReader;
-import io.causeline.wire.ByteReader;
+import io.causeline.wire.BatchValues;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -40,19 +39,18 @@ final class Records {
   PieceTable table = new PieceTable(List.of());
 
   /** By piece; null for those that are not decoded here. */
-  byte[] @Nullable [] bytes = new byte[0][];
+  private @Nullable BatchValues[] values = new BatchValues[0];
 
-  private final ByteReader in = new ByteReader(new byte[0]);
   private int first;
   private long[] words = new long[0];
 
-  /** The step, above the offset of the record's fields in its piece. */
+  /** The step, above the place of the record's fields among its piece's values. */
   private long[] stepsAndOffsets = new long[0];
 
   /** How far ahead the next record of the same order lies, if that is in the same piece. */
   private int[] nexts = new int[0];
 
-  /** Two words for each actor of each piece: its identity, and its piece above its id's offset. */
+  /** Two words for each actor of each piece: its identity, and its piece above its id's place. */
   private long[] actors = new long[64];
 
   private int actorCount;
@@ -68,7 +66,7 @@ final class Records {
     table = pieces;
     firstPiece = from;
     first = pieces.starts[from];
-    bytes = new byte[to - from][];
+    values = new BatchValues[to - from];
     actorCount = 0;
     pieceBytes = 0;
     int count = pieces.starts[to] - first;
@@ -84,31 +82,31 @@ final class Records {
     return pieceBytes + 44L * nexts.length + 8L * actors.length;
   }
 
-  void setBytes(int piece, byte[] batch) {
-    bytes[piece - firstPiece] = batch;
-    pieceBytes += batch.length;
+  void setValues(int piece, BatchValues itsValues) {
+    values[piece - firstPiece] = itsValues;
+    pieceBytes += itsValues.heapBytes();
   }
 
-  int addActor(long identity, int piece, int idOffset) {
+  int addActor(long identity, int piece, int idPlace) {
     if (2 * actorCount == actors.length) {
       actors = Arrays.copyOf(actors, 2 * actors.length);
     }
     actors[2 * actorCount] = identity;
-    actors[2 * actorCount + 1] = (long) piece << OFFSET_BITS | idOffset;
+    actors[2 * actorCount + 1] = (long) piece << OFFSET_BITS | idPlace;
     return actorCount++;
   }
 
-  void put(int position, BatchReader from, long cause, RecordType type, int actor, long step) {
+  void put(int position, BatchReader from, int place, long cause, RecordType type, int actor) {
     int at = (position - first) * WORDS;
-    words[at] = Stamp.tick(from.clock(), from.causeIndex());
+    words[at] = Stamp.tick(from.clock(place), from.causeIndex(place));
     words[at + 1] = cause;
-    words[at + 2] = from.previous();
+    words[at + 2] = from.previous(place);
     words[at + 3] =
         type.number
             | (long) actor << ACTOR_SHIFT
             | (long) type.kind.ordinal() << KIND_SHIFT
-            | (from.onStrand() ? ON_STRAND : 0);
-    stepsAndOffsets[position - first] = step << OFFSET_BITS | from.valuesOffset();
+            | (from.onStrand(place) ? ON_STRAND : 0);
+    stepsAndOffsets[position - first] = from.step(place) << OFFSET_BITS | from.fieldsPlace(place);
     nexts[position - first] = 0;
   }
 
@@ -204,39 +202,31 @@ final class Records {
 
   /** The {@link io.causeline.wire.Keys#code} of the actor's id. */
   long idCode(int position) {
-    return Values.readCode(seekActorId(position, in));
+    return valuesOf(position).code(idPlace(position));
   }
 
   long fieldCode(int position, int field) {
-    return Values.readCode(seekField(position, field));
+    return valuesOf(position).code(fieldsPlace(position) + field);
   }
 
   @Nullable Object actorId(int position) {
-    return Values.read(seekActorId(position, in));
+    return valuesOf(position).get(idPlace(position));
   }
 
   @Nullable Object field(int position, int field) {
-    return Values.read(seekField(position, field));
+    return valuesOf(position).get(fieldsPlace(position) + field);
   }
 
-  private ByteReader seekField(int position, int field) {
-    seekFields(position, in);
-    for (int left = field; left > 0; left--) {
-      Values.skip(in);
-    }
-    return in;
+  private int idPlace(int position) {
+    return (int) actors[2 * actorNumber(position) + 1] & OFFSET_MASK;
   }
 
-  ByteReader seekActorId(int position, ByteReader in) {
-    return in.reset(bytesOf(position), (int) actors[2 * actorNumber(position) + 1] & OFFSET_MASK);
+  private int fieldsPlace(int position) {
+    return (int) stepsAndOffsets[position - first] & OFFSET_MASK;
   }
 
-  ByteReader seekFields(int position, ByteReader in) {
-    return in.reset(bytesOf(position), (int) stepsAndOffsets[position - first] & OFFSET_MASK);
-  }
-
-  /** {@code in} and {@code values} are for its own use. */
-  Vertex vertex(int position, ByteReader in, ByteWriter values) {
+  /** {@code scratch} is for its own use. */
+  Vertex vertex(int position, ByteWriter scratch) {
     Vertex record =
         new Vertex(
             id(position), clock(position), type(position), onStrand(position), actor(position));
@@ -244,27 +234,23 @@ final class Records {
     record.cause = cause(position);
     record.causeIndex = causeIndex(position);
     record.previous = previous(position);
-    values.clear();
-    copyValues(position, values);
-    record.setValues(values.toArray());
+    scratch.clear();
+    copyValues(position, scratch);
+    record.setValues(scratch.toArray());
     return record;
   }
 
   /** Appends the actor's id and the fields. */
   void copyValues(int position, ByteWriter out) {
-    copy(seekActorId(position, in), 1, out);
-    copy(seekFields(position, in), type(position).fields().size(), out);
-  }
-
-  private static void copy(ByteReader in, int values, ByteWriter out) {
-    int start = in.position();
-    for (int left = values; left > 0; left--) {
-      Values.skip(in);
+    BatchValues from = valuesOf(position);
+    from.copy(idPlace(position), out);
+    int count = type(position).fields().size();
+    for (int field = 0; field < count; field++) {
+      from.copy(fieldsPlace(position) + field, out);
     }
-    out.raw(in.bytes(), start, in.position() - start);
   }
 
-  private byte[] bytesOf(int position) {
-    return Objects.requireNonNull(bytes[piece(position) - firstPiece]);
+  private BatchValues valuesOf(int position) {
+    return Objects.requireNonNull(values[piece(position) - firstPiece]);
   }
 }

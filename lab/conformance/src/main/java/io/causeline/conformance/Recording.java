@@ -4,14 +4,12 @@ import io.causeline.replay.TruthPlayer;
 import io.causeline.truth.Truth;
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchReader;
-import io.causeline.wire.ByteReader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,12 +58,12 @@ final class Recording {
       this.onStrand = onStrand;
     }
 
-    Entry(BatchReader reader, Who who, long step, @Nullable Shape shape) {
-      this(reader.kind(), who, step, reader.onStrand(), shape);
-      previous = reader.previous();
-      cause = reader.cause();
-      causeIndex = reader.causeIndex();
-      clock = reader.clock();
+    Entry(BatchReader reader, int at, Who who, @Nullable Shape shape) {
+      this(reader.kind(at), who, reader.step(at), reader.onStrand(at), shape);
+      previous = reader.previous(at);
+      cause = reader.cause(at);
+      causeIndex = reader.causeIndex(at);
+      clock = reader.clock(at);
     }
   }
 
@@ -110,16 +108,15 @@ final class Recording {
 
   private void read(int node, byte[] batch) {
     BatchReader reader = readers.get(node);
-    reader.open(batch);
-    var bytes = new ByteReader(batch);
-    while (reader.next()) {
-      Entry last = Stamp.isRecord(reader.sameActorAs()) ? entry(reader.sameActorAs()) : null;
-      Who who = last == null ? define(node, reader, bytes) : last.who;
-      Shape shape = reader.shape() == null ? null : intern(reader.shape());
-      var entry = new Entry(reader, who, reader.step(last == null ? 0 : last.step), shape);
-      if (shape != null) {
-        bytes.seek(reader.valuesOffset());
-        shape.fields().forEach(field -> entry.values.add(Values.read(bytes)));
+    int count = reader.open(batch).records();
+    for (int at = 0; at < count; at++) {
+      int first = reader.definedAt(reader.actor(at));
+      Who who = first == at ? define(node, reader, at) : entry(reader.record(first)).who;
+      Shape read = reader.shape(at);
+      Shape shape = read == null ? null : intern(read);
+      var entry = new Entry(reader, at, who, shape);
+      for (int field = 0; shape != null && field < shape.fields().size(); field++) {
+        entry.values.add(reader.values().get(reader.fieldsPlace(at) + field));
       }
       nodes.get(node).add(entry);
     }
@@ -128,18 +125,18 @@ final class Recording {
   /**
    * Each epoch defines its actors afresh. A record's order or its cause leads to the earlier one.
    */
-  private Who define(int node, BatchReader reader, ByteReader bytes) {
-    if (Stamp.isRecord(reader.previous())) {
-      return entry(reader.previous()).who;
+  private Who define(int node, BatchReader reader, int at) {
+    if (Stamp.isRecord(reader.previous(at))) {
+      return entry(reader.previous(at)).who;
     }
-    Shape shape = reader.shape();
-    if (reader.kind() == RecordKind.STRAND && (shape == null || shape.mark() != Mark.NAME_FREED)) {
-      return entry(reader.cause()).who;
+    Shape shape = reader.shape(at);
+    if (reader.kind(at) == RecordKind.STRAND
+        && (shape == null || shape.mark() != Mark.NAME_FREED)) {
+      return entry(reader.cause(at)).who;
     }
-    bytes.seek(reader.idOffset());
-    Object id = Objects.requireNonNull(Values.read(bytes));
-    var who = new Who(new Actor(), intern(reader.role()), id);
-    return reader.kind() == RecordKind.START
+    Object id = Objects.requireNonNull(reader.values().get(reader.idPlace(reader.actor(at))));
+    var who = new Who(new Actor(), intern(reader.role(at)), id);
+    return reader.kind(at) == RecordKind.START
         ? who
         : threads.computeIfAbsent(List.of(node, id), thread -> who);
   }

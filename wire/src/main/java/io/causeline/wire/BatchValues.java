@@ -1,0 +1,56 @@
+package io.causeline.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/** The ids and fields of one batch, by their place in it. It never changes. */
+public final class BatchValues {
+  static final BatchValues NONE = new BatchValues(new long[0], new byte[0]);
+
+  /** A whole number from 0 stands for itself. A negative word says where the value's bytes are. */
+  private final long[] words;
+
+  /** Each distinct other value as {@link Values} writes it, and then its code. */
+  private final byte[] others;
+
+  BatchValues(long[] words, byte[] others) {
+    this.words = words;
+    this.others = others;
+  }
+
+  static long wordOf(int start, int end) {
+    return Long.MIN_VALUE | (long) start << Integer.SIZE | end;
+  }
+
+  private static int start(long word) {
+    return (int) (word >>> Integer.SIZE) & Integer.MAX_VALUE;
+  }
+
+  /** The value's {@link Keys#code}. */
+  public long code(int place) {
+    long word = words[place];
+    return word >= 0
+        ? Keys.code(word)
+        : Long.reverseBytes((long) ByteReader.WORDS.get(others, (int) word));
+  }
+
+  public @Nullable Object get(int place) {
+    long word = words[place];
+    return word >= 0
+        ? (Object) word
+        : Values.read(new ByteReader(others).reset(others, start(word)));
+  }
+
+  /** Appends the value as {@link Values} writes it. */
+  public void copy(int place, ByteWriter out) {
+    long word = words[place];
+    if (word >= 0) {
+      Values.write(out, word);
+    } else {
+      out.raw(others, start(word), (int) word - start(word));
+    }
+  }
+
+  public long heapBytes() {
+    return (long) Long.BYTES * words.length + others.length;
+  }
+}

@@ -1,0 +1,248 @@
+package io.causeline.wire;
+
+import java.util.Arrays;
+
+/**
+ * A list of numbers that is packed at one width in bits.
+ *
+ * <pre>
+ * count                       nothing follows a 0
+ * least                       it is taken off each number
+ * byte    width, and a flag if the numbers are in zigzag form because one is negative
+ * wider                       how many numbers need more than that width
+ * [byte]  how many more bits those get
+ * bits    each number's low bits
+ * [bits]  which are wider: their places, or one bit for each number if that is less
+ * [bits]  their high bits
+ * </pre>
+ *
+ * Each run of bits is filled up to a byte. Bits are read a word at a time, so at least {@link
+ * #SLACK} bytes must follow a column.
+ */
+final class Column {
+  static final int SLACK = Long.BYTES;
+
+  private static final int ZIGZAG = 0x80;
+
+  /** A wider number could reach into a ninth byte, so it gets a whole word. */
+  private static final int SHIFTED_WIDTH_MAX = 57;
+
+  long[] numbers = new long[16];
+  int count;
+
+  void add(long number) {
+    if (count == numbers.length) {
+      numbers = Arrays.copyOf(numbers, count + count / 2);
+    }
+    numbers[count++] = number;
+  }
+
+  /** Writes the numbers and forgets them. */
+  void pack(ByteWriter out) {
+    int size = count;
+    count = 0;
+    out.varint(size);
+    if (size == 0) {
+      return;
+    }
+    long[] all = numbers;
+    long least = Long.MAX_VALUE;
+    for (int at = 0; at < size; at++) {
+      least = all[at] < least ? all[at] : least;
+    }
+    boolean zigzag = least < 0;
+    int[] ofWidth = new int[Long.SIZE + 1];
+    long any = 0;
+    for (int at = 0; at < size; at++) {
+      long number = zigzag ? all[at] << 1 ^ all[at] >> 63 : all[at] - least;
+      all[at] = number;
+      any |= number;
+      ofWidth[widthOf(number)]++;
+    }
+    int widest = widthOf(any);
+    int width = cheapestWidth(ofWidth, widest, size);
+    int wider = 0;
+    for (int more = width + 1; more <= widest; more++) {
+      wider += ofWidth[more];
+    }
+    out.varint(zigzag ? 0 : least).int8(width | (zigzag ? ZIGZAG : 0)).varint(wider);
+    if (wider == 0) {
+      packBits(all, size, width, out);
+    } else {
+      packBits(all, size, width, out.int8(widest - width));
+      packWider(size, wider, width, widest - width, out);
+    }
+  }
+
+  private static int cheapestWidth(int[] ofWidth, int widest, int size) {
+    if (widest > SHIFTED_WIDTH_MAX) {
+      return Long.SIZE;
+    }
+    int best = widest;
+    long bestBits = (long) size * widest;
+    long wider = 0;
+    for (int width = widest - 1; width >= 0; width--) {
+      wider += ofWidth[width + 1];
+      long bits =
+          (long) size * width + wider * (widest - width) + Math.min(size, wider * widthOf(size));
+      // One more byte is needed, and two more runs of bits are filled up.
+      bits += 2 * Byte.SIZE;
+      if (bits < bestBits) {
+        bestBits = bits;
+        best = width;
+      }
+    }
+    return best;
+  }
+
+  private void packWider(int size, int wider, int width, int highWidth, ByteWriter out) {
+    long[] all = numbers;
+    boolean listed = isListed(size, wider);
+    long[] places = new long[listed ? wider + 1 : (size + 7) / 8];
+    int found = 0;
+    for (int at = 0; at < size; at++) {
+      long high = all[at] >>> width;
+      long isWider = -high >>> 63;
+      if (listed) {
+        places[found] = at;
+      } else {
+        places[at >>> 3] |= isWider << (at & 7);
+      }
+      all[found] = high;
+      found += (int) isWider;
+    }
+    packBits(places, listed ? wider : places.length, listed ? widthOf(size) : Byte.SIZE, out);
+    packBits(all, wider, highWidth, out);
+  }
+
+  private static void packBits(long[] from, int size, int width, ByteWriter out) {
+    long mask = mask(width);
+    long word = 0;
+    int filled = 0;
+    for (int at = 0; at < size; at++) {
+      long bits = from[at] & mask;
+      word |= bits << filled;
+      filled += width;
+      if (filled >= Long.SIZE) {
+        out.int64(Long.reverseBytes(word));
+        filled -= Long.SIZE;
+        word = filled == 0 ? 0 : bits >>> width - filled;
+      }
+    }
+    for (; filled > 0; filled -= Byte.SIZE, word >>>= Byte.SIZE) {
+      out.int8((int) word);
+    }
+  }
+
+  /**
+   * Reads at most so many numbers. The array then has room for one more than that, so a loop may
+   * read it without looking at the count, and {@link #requireUsed} afterwards.
+   */
+  long[] unpack(ByteReader in, int most) {
+    count = in.count();
+    require(count <= most);
+    if (numbers.length <= most) {
+      numbers = new long[most + most / 4 + 1];
+    }
+    if (count > 0) {
+      unpackNumbers(in);
+    }
+    return numbers;
+  }
+
+  private void unpackNumbers(ByteReader in) {
+    long least = in.varint();
+    int flags = in.int8();
+    int width = flags & ~ZIGZAG;
+    int wider = in.count();
+    int highWidth = wider == 0 ? 0 : in.int8();
+    require(
+        wider <= count
+            && (width + highWidth <= SHIFTED_WIDTH_MAX || (width == Long.SIZE && wider == 0)));
+    unpackBits(in.bytes(), skipBits(in, count, width), width, least, numbers, count);
+    if (wider > 0) {
+      unpackWider(in, wider, width, highWidth);
+    }
+    if ((flags & ZIGZAG) != 0) {
+      long[] all = numbers;
+      for (int at = 0; at < count; at++) {
+        all[at] = all[at] >>> 1 ^ -(all[at] & 1);
+      }
+    }
+  }
+
+  private static void unpackBits(
+      byte[] bytes, int first, int width, long least, long[] into, int size) {
+    long mask = mask(width);
+    for (int at = 0, bit = first; at < size; at++, bit += width) {
+      into[at] = least + (bitsAt(bytes, bit) & mask);
+    }
+  }
+
+  private void unpackWider(ByteReader in, int wider, int width, int highWidth) {
+    byte[] bytes = in.bytes();
+    long[] all = numbers;
+    int size = count;
+    boolean listed = isListed(size, wider);
+    int placeWidth = widthOf(size);
+    int places = listed ? skipBits(in, wider, placeWidth) : skipBits(in, size, 1);
+    int high = skipBits(in, wider, highWidth);
+    long highMask = mask(highWidth);
+    if (listed) {
+      for (int left = wider; left > 0; left--, places += placeWidth, high += highWidth) {
+        int at = (int) (bitsAt(bytes, places) & mask(placeWidth));
+        require(at < size);
+        all[at] += (bitsAt(bytes, high) & highMask) << width;
+      }
+      return;
+    }
+    int left = wider;
+    for (int first = 0; first < size; first += Long.SIZE) {
+      long marks = bitsAt(bytes, places + first) & mask(Math.min(Long.SIZE, size - first));
+      left -= Long.bitCount(marks);
+      require(left >= 0);
+      for (; marks != 0; marks &= marks - 1, high += highWidth) {
+        all[first + Long.numberOfTrailingZeros(marks)] += (bitsAt(bytes, high) & highMask) << width;
+      }
+    }
+    require(left == 0);
+  }
+
+  /** Returns the place of the first of the bits that it passes over. */
+  private static int skipBits(ByteReader in, int size, int width) {
+    int length = (int) (((long) size * width + 7) / 8);
+    if (length + SLACK > in.remaining()) {
+      throw new WireException("input ends too early");
+    }
+    in.skip(length);
+    return (in.position() - length) * Byte.SIZE;
+  }
+
+  void requireUsed(int used) {
+    if (used != count) {
+      throw new WireException("a column has another length than its records need");
+    }
+  }
+
+  private static void require(boolean holds) {
+    if (!holds) {
+      throw new WireException("a column is malformed");
+    }
+  }
+
+  private static long bitsAt(byte[] bytes, int bit) {
+    return (long) ByteReader.WORDS.get(bytes, bit >>> 3) >>> (bit & 7);
+  }
+
+  private static boolean isListed(int size, int wider) {
+    return (long) wider * widthOf(size) < size;
+  }
+
+  private static int widthOf(long number) {
+    return Long.SIZE - Long.numberOfLeadingZeros(number);
+  }
+
+  private static long mask(int width) {
+    return width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+}

@@ -1,0 +1,82 @@
+package io.causeline.wire;
+
+/**
+ * The layout of a batch. After its {@link BatchHeader}, one that has records holds:
+ *
+ * <pre>
+ * blob     its {@link BatchLegend}
+ * signed   the first record's clock, less the header's "since". No other time is absolute
+ * varint   how many values there are: one id for each actor, and each record's fields
+ * columns  those below, in their order. A record's {@link Form} says in which it has a number
+ * bytes    the values that are no small whole numbers, as {@link ValueWriter} lays them out
+ * zeros    {@link Column#SLACK} of them, or more: a batch has a byte for each record and value
+ * </pre>
+ *
+ * "Back" is a distance in the node's sequence.
+ */
+final class Columns {
+  /** Causes on other nodes are remembered in a table of this size, by the node's low bits. */
+  static final int PEERS = 1024;
+
+  /** Each record's number in the legend. */
+  final Column forms = new Column();
+
+  /** The clock less the last record's, if that was another actor's. */
+  final Column pauses = new Column();
+
+  /** The same if it was this actor's, which is mostly far less. */
+  final Column ticks = new Column();
+
+  /** Back to the actor's last record in this batch. */
+  final Column actorBacks = new Column();
+
+  /** For a new actor that is known by its first record: back to that. */
+  final Column firstBacks = new Column();
+
+  /** For a new persistent actor, its {@link Actor#identity}. */
+  final Column identities = new Column();
+
+  final Column steps = new Column();
+  final Column previousBacks = new Column();
+  final Column causeBacks = new Column();
+  final Column causeNodes = new Column();
+
+  /** The seq of a cause on a node that is not in the table. */
+  final Column causeSeqs = new Column();
+
+  /** For any other node, the seq less that of the last cause there. */
+  final Column causeAdvances = new Column();
+
+  final Column causeIndexes = new Column();
+
+  /** For each value, as {@link ValueWriter} says. */
+  final Column sources = new Column();
+
+  final Column wholes = new Column();
+  final Column templates = new Column();
+
+  private final Column[] all = {
+    forms,
+    pauses,
+    ticks,
+    actorBacks,
+    firstBacks,
+    identities,
+    steps,
+    previousBacks,
+    causeBacks,
+    causeNodes,
+    causeSeqs,
+    causeAdvances,
+    causeIndexes,
+    sources,
+    wholes,
+    templates
+  };
+
+  void pack(ByteWriter out) {
+    for (Column column : all) {
+      column.pack(out);
+    }
+  }
+}

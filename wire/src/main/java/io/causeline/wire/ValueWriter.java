@@ -1,0 +1,200 @@
+package io.causeline.wire;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a batch's ids and fields, and stores each distinct one once. A value's source is {@link
+ * #NEW_WHOLE}, {@link #NEW_OTHER}, or one more than the distance back to an equal value.
+ *
+ * <p>Ids in text mostly differ only in their digits, as {@code order-17} and UUIDs do. So a text is
+ * stored as a template with holes, which the batch spells once, and half a byte for each hole.
+ */
+final class ValueWriter {
+  /** The value is next among the wholes. */
+  static final int NEW_WHOLE = 0;
+
+  /** The value has a number among the templates: one of those below, or a known template's. */
+  static final int NEW_OTHER = 1;
+
+  /** Its bytes are as {@link Values} writes them. */
+  static final int NO_TEMPLATE = 0;
+
+  /** Its bytes are the same with holes in them, and then the digits. */
+  static final int NEW_TEMPLATE = 1;
+
+  /** The number of a batch's first template. A later use has only the digits. */
+  static final int FIRST_TEMPLATE = 2;
+
+  /** No text in UTF-8 has this byte. */
+  static final byte HOLE = -1;
+
+  static final String ALPHABET = "0123456789abcdef";
+
+  /** A larger number is most likely a hash, and would widen the column. */
+  private static final long WHOLE_MAX = (1L << 56) - 1;
+
+  /** So many letters from a to f, with no digit among them, may still be part of a word. */
+  private static final int LETTERS_MAX = 3;
+
+  /** By a text's byte: its value as a digit, or -1. */
+  private static final byte[] DIGITS = new byte[256];
+
+  static {
+    for (int letter = 0; letter < DIGITS.length; letter++) {
+      DIGITS[letter] = (byte) ALPHABET.indexOf(letter);
+    }
+  }
+
+  private final Columns columns;
+  private final WordTable lastOfWhole = new WordTable();
+  private final Recent others = new Recent();
+  private final Recent templates = new Recent();
+  private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
+  private final ByteWriter digits = new ByteWriter();
+  private final ByteReader in = new ByteReader(new byte[0]);
+
+  /** Numbers the distinct runs of bytes that it is given. */
+  private static final class Recent {
+    final WordTable byHash = new WordTable();
+    final ByteWriter all = new ByteWriter();
+
+    /** For each run: where it begins, above the place of its last use. */
+    final Column runs = new Column();
+
+    /** Adds the run if it is new. Each run says its own length, so none begins with another. */
+    int find(ByteWriter run) {
+      byte[] given = run.bytes();
+      int length = run.size();
+      long hash = 0;
+      for (int at = 0; at < length; at++) {
+        hash = (hash << 7) + hash + given[at];
+      }
+      int known = byHash.get(hash);
+      if (known != WordTable.ABSENT) {
+        int from = (int) (runs.numbers[known] >>> Integer.SIZE);
+        if (Arrays.equals(
+            given, 0, length, all.bytes(), from, Math.min(all.size(), from + length))) {
+          return known;
+        }
+      }
+      byHash.put(hash, runs.count);
+      runs.add((long) all.size() << Integer.SIZE);
+      all.raw(run);
+      return WordTable.ABSENT;
+    }
+
+    /** Returns the place of the use before this one. */
+    int noteUse(int number, int place) {
+      long old = runs.numbers[number];
+      runs.numbers[number] = old >>> Integer.SIZE << Integer.SIZE | place;
+      return (int) old;
+    }
+
+    void clear() {
+      byHash.clear();
+      all.clear();
+      runs.count = 0;
+    }
+  }
+
+  ValueWriter(Columns columns) {
+    this.columns = columns;
+  }
+
+  /** What the distinct values that are no small whole numbers take, spelt out. */
+  int otherBytes() {
+    return others.all.size();
+  }
+
+  void add(long whole) {
+    if (whole < 0 || whole > WHOLE_MAX) {
+      value.clear();
+      Values.write(value, whole);
+      addOther();
+      return;
+    }
+    int place = columns.sources.count;
+    int last = lastOfWhole.put(whole, place);
+    if (last == WordTable.ABSENT) {
+      columns.sources.add(NEW_WHOLE);
+      columns.wholes.add(whole);
+    } else {
+      columns.sources.add(place - last + 1L);
+    }
+  }
+
+  /** The value is normalized here. */
+  void add(@Nullable Object raw) {
+    value.clear();
+    Values.write(value, raw);
+    long whole = Values.readWhole(in.reset(value.bytes(), 0), -1);
+    if (whole >= 0) {
+      add(whole);
+    } else {
+      addOther();
+    }
+  }
+
+  private void addOther() {
+    int place = columns.sources.count;
+    int known = others.find(value);
+    if (known != WordTable.ABSENT) {
+      columns.sources.add(place - others.noteUse(known, place) + 1L);
+      return;
+    }
+    others.noteUse(others.runs.count - 1, place);
+    columns.sources.add(NEW_OTHER);
+    digits.clear();
+    if (Values.enterText(in.reset(value.bytes(), 0)) >= 0) {
+      makeHoles(value.bytes(), in.position(), value.size());
+    }
+    int template = digits.size() == 0 ? WordTable.ABSENT : templates.find(value);
+    if (template == WordTable.ABSENT) {
+      columns.templates.add(digits.size() == 0 ? NO_TEMPLATE : NEW_TEMPLATE);
+      bytes.raw(value);
+    } else {
+      columns.templates.add((long) FIRST_TEMPLATE + template);
+    }
+    bytes.raw(digits);
+  }
+
+  /** Moves each run of hexadecimal digits to {@link #digits}, the first into a byte's low half. */
+  private void makeHoles(byte[] text, int from, int to) {
+    int low = -1;
+    for (int start = from; start < to; start++) {
+      int end = start;
+      boolean hasNumeral = false;
+      for (; end < to && digit(text[end]) >= 0; end++) {
+        hasNumeral |= text[end] <= '9';
+      }
+      for (int at = hasNumeral || end - start > LETTERS_MAX ? start : end; at < end; at++) {
+        if (low < 0) {
+          low = digit(text[at]);
+        } else {
+          digits.int8(low | digit(text[at]) << 4);
+          low = -1;
+        }
+        text[at] = HOLE;
+      }
+      start = end;
+    }
+    if (low >= 0) {
+      digits.int8(low);
+    }
+  }
+
+  private static int digit(byte letter) {
+    return DIGITS[letter & 0xFF];
+  }
+
+  /** Writes what the columns do not hold, and forgets all values. */
+  void finish(ByteWriter out) {
+    out.raw(bytes);
+    bytes.clear();
+    lastOfWhole.clear();
+    others.clear();
+    templates.clear();
+  }
+}

@@ -1,0 +1,59 @@
+package io.causeline.wire;
+
+import java.util.Arrays;
+
+/** A map from words to numbers from 0, which allocates nothing for an entry. */
+final class WordTable {
+  static final int ABSENT = -1;
+
+  /** Pairs of a key, and its number plus one. */
+  private long[] slots = new long[64];
+
+  private int count;
+
+  int get(long key) {
+    return (int) slots[slotOf(key) + 1] - 1;
+  }
+
+  /** Returns the number that the key had. */
+  int put(long key, int number) {
+    int slot = slotOf(key);
+    int old = (int) slots[slot + 1] - 1;
+    slots[slot] = key;
+    slots[slot + 1] = number + 1L;
+    if (old == ABSENT && 4 * ++count > slots.length) {
+      grow();
+    }
+    return old;
+  }
+
+  void clear() {
+    if (slots.length > 64 * (count + 1)) {
+      slots = new long[slots.length / 2];
+    } else {
+      Arrays.fill(slots, 0);
+    }
+    count = 0;
+  }
+
+  private int slotOf(long key) {
+    long[] all = slots;
+    int mask = all.length - 2;
+    int slot = (int) ((key ^ key >>> 32) * 0x9E3779B97F4A7C15L >>> 36) & mask;
+    while (all[slot + 1] != 0 && all[slot] != key) {
+      slot = slot + 2 & mask;
+    }
+    return slot;
+  }
+
+  private void grow() {
+    long[] old = slots;
+    slots = new long[2 * old.length];
+    count = 0;
+    for (int slot = 0; slot < old.length; slot += 2) {
+      if (old[slot + 1] != 0) {
+        put(old[slot], (int) old[slot + 1] - 1);
+      }
+    }
+  }
+}
