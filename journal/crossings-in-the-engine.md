@@ -128,3 +128,19 @@ The property test's nodes never say so, and a real JVM says it only as it makes 
 
 Going through every verdict by absence showed two more, and `CrossingsTest` failed for each before its fix. An open `must not` window ignored journals, so its gap came only when it closed.
 And `unless` ignored a lost node that a call reaches and returns from, which gave a false report.
+
+## Steps on a lost reader
+
+A sweep of 100,000 seeds from 130,020,000,000, at abc8346f, had two silent misses, one false link, three short chains and 223 needless gaps. So 8,000 cases had been far too few.
+
+Both misses had a window of steps with no time. The trigger led by a crossing to an unrelated node that was lost, and the named actor took its steps there.
+The doubt about crossings was raised only when a window closed, and this one never seemed to.
+
+| Option | Outcome |
+|---|---|
+| Prove that the trigger leads to no write, whenever the window is counted | Not built. Its future can gain a write while its key sleeps |
+| Count every lost node against every count of steps | Not built. Windows that close at once would lose their reports |
+| **Flag a window that can last over 5 s, and is still open when first counted** | Chosen. Open `must not` windows do the same, and it shares their needless gap (unrelated-window) |
+
+The false link was the verifier's mistake (seed 130020077412). The record that pairs a write with its `persists` was lost, so the chain showed both, and linked them in their true order.
+The log has one event for the two. The verifier now accepts that pair, in that order only.

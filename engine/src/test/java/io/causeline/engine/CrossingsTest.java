@@ -34,6 +34,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Transport;
 import io.causeline.wire.WriteOutcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -456,6 +457,37 @@ class CrossingsTest {
     scene.pass(ofSeconds(15));
     assertThat(scene.reports()).hasSize(reports);
     assertThat(scene.counts("once").unchecked()).isGreaterThanOrEqualTo(1 - reports);
+  }
+
+  /** The window has no time, so only the dock's steps can close it. */
+  @ParameterizedTest
+  @CsvSource({
+    "loss trigger write, 1",
+    "loss trigger wait write, 1",
+    "trigger write loss, 1",
+    "trigger write, 0",
+    "loss trigger, 0"
+  })
+  void theStepsThatCloseAWindowMayBeOnALostNodeThatReadAWrite(String events, int unchecked)
+      throws RuleException {
+    scene =
+        new Scene(
+            """
+            rule soon {
+              when Payment(s) sends Ack(shipment: s)
+              must be followed by Dock(1) sends Release(shipment: s) within 1 steps
+            }""");
+    List<Sent> acks = new ArrayList<>();
+    for (String event : events.split(" ", -1)) {
+      switch (event) {
+        case "loss" -> loseAnUnrelatedNode();
+        case "trigger" -> acks.add(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+        case "write" -> scene.east.thread("store").takes(acks.get(0)).writes(2, PROOF);
+        default -> scene.pass(ofSeconds(8));
+      }
+    }
+    scene.pass(ofSeconds(8));
+    assertThat(scene.counts("soon").unchecked()).isEqualTo(unchecked);
   }
 
   private void loseAnUnrelatedNode() {
