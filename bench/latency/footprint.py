@@ -5,6 +5,7 @@ The counts need no quiet machine. They need Linux on x86-64, gcc and objdump.
 
 import ctypes
 import mmap
+import os
 import re
 import shutil
 import signal
@@ -13,7 +14,7 @@ import subprocess
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -220,6 +221,19 @@ class Stepped(rounds.Copies):
         exact = ["-XX:+UnlockDiagnosticVMOptions", "-XX:+DebugNonSafepoints"]
         return [f"-agentpath:{self.stepper}={trace}", *exact, *super().flags(copy, node)]
 
+    @contextmanager
+    def without_senders(self) -> Iterator[None]:
+        """Stops the agent's processes, to which a single-stepped handler would seem to hang."""
+        senders = sum(processes.children([jvm.pid for jvm in self.jvms]).values(), [])
+        for pid in senders:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            self.play(rounds.STEADY_RATE, 1)
+            yield
+        finally:
+            for pid in senders:
+                os.kill(pid, signal.SIGCONT)
+
     def step_flows(self) -> None:
         for header in self.traces.values():
             header[0] = 1
@@ -237,11 +251,14 @@ def measure(setup: rounds.Setup, by_method: bool) -> list[str]:
         with ExitStack() as stack:
             copy = Stepped(setup, Path(folder), stack)
             copy.warm_up()
+            with copy.without_senders():
+                pass  # The compiler must have seen that too.
             # On a busy machine the compiler needs longer.
-            for _ in range(WARM_UP_TURNS):
-                if copy.compiles_little():
+            for turn in range(WARM_UP_TURNS):
+                if copy.compiles_little() and turn > 1:
                     break
-            copy.step_flows()
+            with copy.without_senders():
+                copy.step_flows()
         counts = Counts()
         for trace in copy.traces:
             counts.add(trace)
