@@ -224,7 +224,11 @@ class Stepped(rounds.Copies):
     @contextmanager
     def without_senders(self) -> Iterator[None]:
         """Stops the agent's processes, to which a single-stepped handler would seem to hang."""
-        senders = sum(processes.children([jvm.pid for jvm in self.jvms]).values(), [])
+        senders = [
+            pid
+            for each in processes.children([jvm.pid for jvm in self.jvms]).values()
+            for pid in each
+        ]
         for pid in senders:
             os.kill(pid, signal.SIGSTOP)
         try:

@@ -4,8 +4,9 @@ import random
 import statistics
 import time
 from array import array
+from collections.abc import Callable
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -66,6 +67,9 @@ class Setup:
     first_port: int
     variants: dict[str, list[str]]
 
+    def case(self, phase: Phase) -> str:
+        return f"{self.application} on {self.cores_a_node} cores, {phase}"
+
 
 class Usage(NamedTuple):
     """One copy's processor seconds so far."""
@@ -76,13 +80,29 @@ class Usage(NamedTuple):
     agent_threads: dict[int, float]
 
 
+@dataclass
+class Tally:
+    """What has been measured of one phase so far."""
+
+    rate: int
+    delay: float
+    counts_before: list[list[int]]
+    flows: int = 0
+    seconds: list[list[list[float]]] = field(default_factory=list)  # Each copy's latencies.
+    usage: list[list[tuple[Usage, Usage]]] = field(default_factory=list)  # Around each stretch.
+
+
+def start_warm(setup: Setup, arms: list[str], stack: ExitStack) -> "Copies":
+    folder = Path(stack.enter_context(TemporaryDirectory(prefix="mirror-", dir="/dev/shm")))
+    copies = Copies(setup, random.sample(arms, len(arms)), folder, stack)
+    copies.warm_up()
+    return copies
+
+
 def run(setup: Setup, arms: list[str]) -> Round:
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(TemporaryDirectory(prefix="mirror-", dir="/dev/shm")))
-        copies = Copies(setup, random.sample(arms, len(arms)), folder, stack)
-        copies.warm_up()
-        name = f"{setup.application} on {setup.cores_a_node} cores"
-        measured = {f"{name}, {phase}": copies.measure(phase) for phase in setup.phases}
+        copies = start_warm(setup, arms, stack)
+        measured = {setup.case(phase): copies.measure(phase) for phase in setup.phases}
     return measured
 
 
@@ -149,11 +169,14 @@ class Copies:
     def swap_cores(self) -> None:
         """Moves each JVM, and the agent's process with it, to the next set of cores."""
         self.turn += 1
+        self.move(self.cores)
+
+    def move(self, cores: Callable[[int, int], list[int]]) -> None:
         children = processes.children([jvm.pid for jvm in self.jvms])
         for copy, nodes in enumerate(self.nodes):
             for node, jvm in enumerate(nodes):
                 for pid in jvm.pid, *children[jvm.pid]:
-                    processes.move(pid, self.cores(copy, node))
+                    processes.move(pid, cores(copy, node))
 
     def play(self, rate: int, seconds: float, delay: float = 0) -> tuple[int, list[list[float]]]:
         """Returns the number of flows, and each copy's latencies after the lead-in."""
@@ -221,45 +244,55 @@ class Copies:
         )
 
     def measure(self, phase: Phase) -> list[Sample]:
-        rate = RATES[phase.kind]
         while self.age() < phase.start - 1:
             self.play(STEADY_RATE, 1)
         if self.age() > phase.start + 5:
             raise RoundFailed(f"the JVMs were {self.age():.0f} s old, too late for {phase}")
-        if rate not in self.p99s:
-            self.play(rate, 1)
-        delay = round(INJECTED_SHARE * statistics.median(self.p99s[rate][-5:]), 1)
-        counts_before = self.tell_sinks("stall" if phase.kind == "stalled" else "read")
-        usage_before = [self.usage(nodes) for nodes in self.nodes]
-        played: list[tuple[int, list[list[float]]]] = []
-        while self.age() < phase.end or not played:
-            played.append(self.play(rate, 1, delay))
-        usage_after = [self.usage(nodes) for nodes in self.nodes]
+        tally = self.begin_tally(phase.kind)
+        self.add_stretch(tally, phase.end - self.age())
         if phase.kind == "stalled":
             # The agents need a while to connect again and to send what they kept.
             self.tell_sinks("read")
             time.sleep(5)
-        counts_after = self.tell_sinks("read")
-        messages = MESSAGES_A_FLOW * sum(flows for flows, _ in played)
-        percent = 100 / (len(played) * (1 + LEAD_IN / SECOND) * self.application.nodes)
+        return self.samples(tally)
+
+    def begin_tally(self, kind: str) -> Tally:
+        rate = RATES[kind]
+        if rate not in self.p99s:
+            self.play(rate, 1)
+        delay = round(INJECTED_SHARE * statistics.median(self.p99s[rate][-5:]), 1)
+        return Tally(rate, delay, self.tell_sinks("stall" if kind == "stalled" else "read"))
+
+    def add_stretch(self, tally: Tally, seconds: float) -> None:
+        end = self.age() + seconds
+        before = [self.usage(nodes) for nodes in self.nodes]
+        while self.age() < end or not tally.seconds:
+            flows, latencies = self.play(tally.rate, 1, tally.delay)
+            tally.flows += flows
+            tally.seconds.append(latencies)
+        tally.usage.append(list(zip(before, map(self.usage, self.nodes))))
+
+    def samples(self, tally: Tally) -> list[Sample]:
+        counts_before, counts_after = tally.counts_before, self.tell_sinks("read")
+        messages = MESSAGES_A_FLOW * tally.flows
+        percent = 100 / (len(tally.seconds) * (1 + LEAD_IN / SECOND) * self.application.nodes)
         samples = []
         for copy, arm in enumerate(self.arms):
-            seconds = [latencies[copy] for _, latencies in played]
+            seconds = [latencies[copy] for latencies in tally.seconds]
             whole = sorted(latency for second in seconds for latency in second)
-            before, after = usage_before[copy], usage_after[copy]
-            outside = after.shipper_processes - before.shipper_processes
-            inside = growth(before.agent_threads, after.agent_threads)
-            compiling = growth(before.compiler_threads, after.compiler_threads)
+            used = [stretch[copy] for stretch in tally.usage]
+            jvms = sum(b.jvms - a.jvms for a, b in used)
+            outside = sum(b.shipper_processes - a.shipper_processes for a, b in used)
+            inside = sum(growth(a.agent_threads, b.agent_threads) for a, b in used)
+            compiling = sum(growth(a.compiler_threads, b.compiler_threads) for a, b in used)
             records, size, losses = (b - a for a, b in zip(counts_before[copy], counts_after[copy]))
             sample = Sample(
                 arm=arm,
                 p50=round(statistics.median(whole), 1),
                 p99=round(p99(whole), 1),
                 p99_of_median_second=round(statistics.median(map(p99, seconds)), 1),
-                delay=delay if arm == LATE else 0,
-                busy=round(
-                    percent * (after.jvms - before.jvms + outside) / self.setup.cores_a_node
-                ),
+                delay=tally.delay if arm == LATE else 0,
+                busy=round(percent * (jvms + outside) / self.setup.cores_a_node),
                 compiler=round(percent * compiling, 2),
                 shipper=round(percent * (outside + inside), 2),
                 records=round(records / messages, 2),
