@@ -61,13 +61,14 @@
               <relocations>
                 <relocation><pattern>org.objectweb.asm</pattern><shadedPattern>io.causeline.agent.shaded.asm</shadedPattern></relocation>
                 <relocation><pattern>io.causeline.recorder.jit</pattern><shadedPattern>jdk.internal.vm.annotation</shadedPattern></relocation>
+                <relocation><pattern>io.causeline.recorder.misc</pattern><shadedPattern>jdk.internal.misc</shadedPattern></relocation>
                 <relocation><pattern>io.causeline.recorder</pattern><shadedPattern>io.causeline.agent.shaded.recorder</shadedPattern></relocation>
                 <relocation><pattern>io.causeline.wire</pattern><shadedPattern>io.causeline.agent.shaded.wire</shadedPattern></relocation>
               </relocations>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>
-                  <excludes><exclude>module-info.class</exclude><exclude>io/causeline/recorder/jit/**</exclude><exclude>META-INF/maven/**</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
+                  <excludes><exclude>module-info.class</exclude><exclude>io/causeline/recorder/jit/**</exclude><exclude>io/causeline/recorder/misc/**</exclude><exclude>META-INF/maven/**</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
                 </filter>
               </filters>
               <transformers>

@@ -15,6 +15,21 @@
         <!-- Each new shape of concatenation would otherwise be linked while the application starts. -->
         <configuration><compilerArgs combine.children="append"><arg>-XDstringConcat=inline</arg></compilerArgs></configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- As in the agent. -->
+          <execution>
+            <id>default-test</id>
+            <configuration><argLine>${argLine} --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Ddirect=true</argLine></configuration>
+          </execution>
+          <execution>
+            <id>without-direct-access</id>
+            <goals><goal>test</goal></goals>
+            <configuration><includes><include>DirectTest,FieldsTest,PayloadTest</include></includes><reportNameSuffix>indirect</reportNameSuffix></configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -8,10 +8,12 @@ import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
+import io.causeline.recorder.Direct;
 import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
+import java.lang.invoke.MethodHandles;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -36,6 +38,9 @@ public final class Installer {
       return;
     }
     Modules.openWith(instrumentation);
+    export("jdk.internal.misc", instrumentation);
+    // A hook's thread may lack the permission for this.
+    MethodHandles.lookup().ensureInitialized(Direct.class);
     // This must load none of the JDK's futures, which gain a field only when they are loaded.
     Node.use(ShipperKeeper.prepare(options, ownJar()));
     Call.stampWith(CallStamps.of(options));
@@ -49,6 +54,13 @@ public final class Installer {
       Node.unhooked("the hooks could not be installed: " + failure);
     }
     runLastAtExit(Installer::exit, instrumentation);
+  }
+
+  /** Lets the agent, and not the application, use one of the JDK's own packages. */
+  private static void export(String name, Instrumentation instrumentation) {
+    Map<String, Set<Module>> exports = Map.of(name, Set.of(Installer.class.getModule()));
+    instrumentation.redefineModule(
+        Object.class.getModule(), Set.of(), exports, Map.of(), Set.of(), Map.of());
   }
 
   private static void exit() {
@@ -73,9 +85,7 @@ public final class Installer {
   private static void runLastAtExit(Runnable task, Instrumentation instrumentation)
       throws ReflectiveOperationException {
     String access = "jdk.internal.access";
-    Map<String, Set<Module>> exports = Map.of(access, Set.of(Installer.class.getModule()));
-    instrumentation.redefineModule(
-        Object.class.getModule(), Set.of(), exports, Map.of(), Set.of(), Map.of());
+    export(access, instrumentation);
     Object javaLang =
         Class.forName(access + ".SharedSecrets").getMethod("getJavaLangAccess").invoke(null);
     Class.forName(access + ".JavaLangAccess")

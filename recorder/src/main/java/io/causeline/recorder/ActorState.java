@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
@@ -193,6 +194,12 @@ public class ActorState {
 
   /** The seq of the actor's first record under a registration, which is this one if it has none. */
   long firstSeq(int registration, long seq) {
+    long known = first;
+    return known >>> SEQ_BITS >= registration ? Stamp.seq(known) : takeFirstSeq(registration, seq);
+  }
+
+  @DontInline
+  private long takeFirstSeq(int registration, long seq) {
     long known = first;
     // A continuation may record for the actor at the same time, and both must name the same record.
     while (known >>> SEQ_BITS < registration) {

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * again. Unlike a {@link ClassValue}, it leaves nothing behind in the application's classes.
  */
 public final class ClassTable<V> {
-  /** Each class, then its value. Never more than half full. */
+  /** Each class, then its value. Never more than a quarter full. */
   private volatile @Nullable Object[] entries = new Object[2];
 
   @SuppressWarnings("unchecked")
+  @ForceInline
   public @Nullable V get(Class<?> type) {
     Object[] table = entries;
-    return (V) table[slot(table, type) + 1];
+    int at = System.identityHashCode(type) & (table.length - 2);
+    return (V) table[(table[at] == type ? at : slot(table, type)) + 1];
   }
 
   public V put(Class<?> type, V value) {
@@ -22,7 +26,7 @@ public final class ClassTable<V> {
     for (int at = 0; at < old.length; at += 2) {
       count += old[at] == null ? 0 : 1;
     }
-    Object[] table = new Object[8 * Integer.highestOneBit(count)];
+    Object[] table = new Object[16 * Integer.highestOneBit(count)];
     for (int at = 0; at < old.length; at += 2) {
       Object key = old[at];
       if (key != null) {
@@ -40,6 +44,7 @@ public final class ClassTable<V> {
     entries = new Object[2];
   }
 
+  @DontInline
   private static int slot(@Nullable Object[] table, Object type) {
     int mask = table.length - 2;
     int at = System.identityHashCode(type) & mask;

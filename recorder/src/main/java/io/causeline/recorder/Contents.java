@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Takes values out of their wrappers, and remembers what each class that it meets is. */
@@ -13,7 +14,7 @@ final class Contents {
   /** What a field stands for: a wrapper's content, a constant's name, or else the value itself. */
   @Nullable Object plain(@Nullable Object stored) throws Throwable {
     Object value = stored;
-    for (int depth = 0; depth < DEPTH_MAX && value != null && !(value instanceof String); depth++) {
+    for (int depth = 0; depth < DEPTH_MAX && value != null && !isPlain(value); depth++) {
       Member content = contentOf(value.getClass());
       if (content == Member.ABSENT) {
         Member name = nameOf(value.getClass());
@@ -22,6 +23,10 @@ final class Contents {
       value = content.object(value);
     }
     return value;
+  }
+
+  private static boolean isPlain(Object value) {
+    return value instanceof String || value instanceof Long || value instanceof UUID;
   }
 
   /** {@link Member#ABSENT} if the class is no wrapper. */

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,16 @@ public final class Context {
   /** Saves what the thread is doing and leaves it doing nothing. Calls nest. */
   public void push() {
     if (depth + 1 == stack.length) {
-      Activity[] deeper = Arrays.copyOf(stack, depth + 2);
-      deeper[depth + 1] = new Activity();
-      stack = deeper;
+      deepen();
     }
     depth++;
+  }
+
+  @DontInline
+  private void deepen() {
+    Activity[] deeper = Arrays.copyOf(stack, depth + 2);
+    deeper[depth + 1] = new Activity();
+    stack = deeper;
   }
 
   /** Replaces what is reused with young objects, into which a reference is stored faster. */

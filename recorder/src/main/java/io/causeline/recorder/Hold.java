@@ -114,6 +114,7 @@ public final class Hold {
   }
 
   /** Decides the step that this activity has entered. Call it before anything names the step. */
+  @DontInline
   void settle(Activity activity, ActorState actor, boolean handled) {
     long next = withdrawnUnless(handled, word & ~(OPEN | TENTATIVE));
     if (!replace(next) && has(TENTATIVE)) {

@@ -31,9 +31,13 @@ abstract class Member {
   static Member of(Field field) {
     Modules.open(field.getDeclaringClass());
     try {
-      return field.trySetAccessible()
-          ? new Getter(MethodHandles.lookup().unreflectGetter(field))
-          : UNREADABLE;
+      if (!field.trySetAccessible()) {
+        return UNREADABLE;
+      }
+      StoredField stored = new StoredField(field);
+      return stored.isDirect()
+          ? new Stored(stored)
+          : new Getter(MethodHandles.lookup().unreflectGetter(field));
     } catch (IllegalAccessException e) {
       return UNREADABLE;
     }
@@ -43,7 +47,30 @@ abstract class Member {
     return new Getter(MethodHandles.lookup().unreflect(method));
   }
 
-  /** A field or a method. */
+  /** A field of one of the usual types. */
+  private static final class Stored extends Member {
+    private final StoredField field;
+
+    Stored(StoredField field) {
+      this.field = field;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) {
+      return field.in(owner);
+    }
+
+    @Override
+    boolean putPrimitive(Object owner, Payload into) {
+      if (field.isWhole()) {
+        into.putWhole(field.wholeIn(owner));
+        return true;
+      }
+      return false;
+    }
+  }
+
+  /** Any other field, or a method. */
   private static final class Getter extends Member {
     private final Class<?> type;
     private final MethodHandle widened;

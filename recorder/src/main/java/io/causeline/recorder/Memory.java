@@ -1,10 +1,12 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.ForceInline;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import java.util.Objects;
 
 /** Words of 64 bits, all 0 at first, on the heap or in a file that two processes map. */
 abstract class Memory {
@@ -13,7 +15,7 @@ abstract class Memory {
   }
 
   static Memory of(ByteBuffer direct) {
-    return new Mapped(direct);
+    return Direct.ON && direct.isDirect() ? new Addressed(direct) : new Mapped(direct);
   }
 
   abstract long get(int word);
@@ -72,6 +74,65 @@ abstract class Memory {
     @Override
     boolean compareAndSet(int word, long expected, long value) {
       return WORDS.compareAndSet(words, word, expected, value);
+    }
+  }
+
+  private static final class Addressed extends Memory {
+    private final long address;
+    private final int count;
+
+    /** It also keeps the memory from being freed. */
+    private final LongBuffer longs;
+
+    Addressed(ByteBuffer direct) {
+      address = Direct.addressOf(direct);
+      longs = direct.order(ByteOrder.nativeOrder()).asLongBuffer();
+      count = longs.capacity();
+    }
+
+    /** A wrong index must never reach the application's memory. */
+    @ForceInline
+    private long at(int word) {
+      return address + (long) Objects.checkIndex(word, count) * Long.BYTES;
+    }
+
+    @Override
+    long get(int word) {
+      return Direct.UNSAFE.getLong(null, at(word));
+    }
+
+    @Override
+    @ForceInline
+    void set(int word, long value) {
+      Direct.UNSAFE.putLong(null, at(word), value);
+    }
+
+    @Override
+    void copy(int word, long[] into, int at, int length) {
+      longs.get(word, into, at, length);
+    }
+
+    @Override
+    @ForceInline
+    long getVolatile(int word) {
+      return Direct.UNSAFE.getLongVolatile(null, at(word));
+    }
+
+    @Override
+    @ForceInline
+    void setRelease(int word, long value) {
+      Direct.UNSAFE.putLongRelease(null, at(word), value);
+    }
+
+    @Override
+    void setVolatile(int word, long value) {
+      Direct.UNSAFE.putLongVolatile(null, at(word), value);
+    }
+
+    @Override
+    @ForceInline
+    boolean compareAndSet(int word, long expected, long value) {
+      return Direct.UNSAFE.compareAndSetLong(null, at(word), expected, value);
     }
   }
 

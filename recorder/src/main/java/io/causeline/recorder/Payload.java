@@ -1,8 +1,12 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,9 @@ final class Payload implements Values.Packed {
   /** A text's characters follow its tag and its length. */
   private static final int TEXT_START = 16;
 
+  private static final VarHandle EIGHT_BYTES =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   long[] words = new long[16];
 
   /** Where the next word is put or taken. */
@@ -55,15 +62,20 @@ final class Payload implements Values.Packed {
 
   void putWord(long word) {
     if (at == words.length) {
-      words = Arrays.copyOf(words, 2 * at);
+      grow();
     }
     words[at++] = word;
+  }
+
+  @DontInline
+  private void grow() {
+    words = Arrays.copyOf(words, 2 * words.length);
   }
 
   /** Puts up to three words, with no branch on how many. */
   void putFew(int count, long first, long second, long third) {
     if (at + 3 > words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+      grow();
     }
     words[at] = first;
     words[at + 1] = second;
@@ -71,6 +83,7 @@ final class Payload implements Values.Packed {
     at += count;
   }
 
+  @DontInline
   void putWords(long[] more) {
     for (long word : more) {
       putWord(word);
@@ -104,10 +117,18 @@ final class Payload implements Values.Packed {
     putWord((value ? 1 << TAG_BITS : 0) | BOOLEAN);
   }
 
+  @DontInline
   void put(@Nullable Object raw) {
     if (raw instanceof String text && text.length() <= Values.TEXT_MAX) {
       putText(text);
-    } else if (raw instanceof Integer || raw instanceof Short) {
+    } else {
+      putOther(raw);
+    }
+  }
+
+  @DontInline
+  private void putOther(@Nullable Object raw) {
+    if (raw instanceof Long || raw instanceof Integer || raw instanceof Short) {
       putWhole(((Number) raw).longValue());
     } else if (raw instanceof UUID id) {
       putLong(UUID_BITS, id.getMostSignificantBits());
@@ -147,14 +168,29 @@ final class Payload implements Values.Packed {
   }
 
   private void putText(String text) {
+    byte[] bytes = Direct.latinBytesOf(text);
     int start = at;
-    if (putCharacters(LATIN, text) > 0xFF) {
+    if (bytes != null && bytes.length >= Long.BYTES) {
+      putLatin(bytes);
+    } else if (putCharacters(LATIN, text) > 0xFF) {
       at = start;
       putCharacters(UNICODE, text);
     }
   }
 
+  /** As {@link #putCharacters}, eight at a time. There must be at least so many. */
+  private void putLatin(byte[] text) {
+    putWord((long) EIGHT_BYTES.get(text, 0) << TEXT_START | (long) text.length << TAG_BITS | LATIN);
+    int last = text.length - Long.BYTES;
+    int from = Long.BYTES - TEXT_START / Byte.SIZE;
+    for (; from < last; from += Long.BYTES) {
+      putWord((long) EIGHT_BYTES.get(text, from));
+    }
+    putWord((long) EIGHT_BYTES.get(text, last) >>> (from - last) * Byte.SIZE);
+  }
+
   /** Returns every bit that some character has, which tells whether they all fitted. */
+  @DontInline
   private int putCharacters(int tag, String text) {
     int width = widthOf(tag);
     long word = (long) text.length() << TAG_BITS | tag;

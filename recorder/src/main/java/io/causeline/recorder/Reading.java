@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -107,9 +108,9 @@ final class Reading {
     }
     actor.putId(into);
     if (message instanceof JournalState mark) {
-      into.put(mark.state());
-      into.put(mark.writer());
-      into.put(mark.age());
+      into.putWhole(mark.state());
+      into.putWhole(mark.writer());
+      into.putWhole(mark.age());
     }
     if (message instanceof Snapshot early && early.reading == this) {
       into.putWords(early.words);
@@ -120,6 +121,7 @@ final class Reading {
     }
   }
 
+  @DontInline
   void packFields(Object message, Payload into) {
     for (FieldPath field : fields) {
       field.read(message, into);
@@ -132,6 +134,7 @@ final class Reading {
   }
 
   /** The words are kept, since a full ring may refuse them again and again. */
+  @DontInline
   long[] definition() {
     long[] words = definition;
     if (words == null) {

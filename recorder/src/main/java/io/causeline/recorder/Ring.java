@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,7 @@ final class Ring {
    *
    * @param reading null for an amendment
    */
+  @ForceInline
   long write(
       RecordKind kind,
       Activity activity,
@@ -145,6 +148,7 @@ final class Ring {
       long cause,
       int causeIndex,
       SharedClock clock) {
+    Memory memory = this.memory;
     boolean defines = payload.defines;
     int overflow = Math.max(0, payload.at - INLINE_WORDS);
     long stepsBefore = actor.step;
@@ -155,7 +159,8 @@ final class Ring {
     }
     long seq = count(position) - firstSlot;
     int at = slotAt(count(position), capacity);
-    long header = lapOf(count(position), capacity) | (long) overflow << OVERFLOW_SHIFT;
+    long lap = lapOf(count(position), capacity);
+    long header = lap | (long) overflow << OVERFLOW_SHIFT;
     try {
       long first = actor.firstSeq(generation, seq);
       long previous = activity.latest;
@@ -168,15 +173,15 @@ final class Ring {
       memory.set(at + STEP, step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
       memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
       if (payload.holding != 0) {
-        words[0] = lapOf(count(position), capacity) | payload.holding;
+        words[0] = lap | payload.holding;
         payload.position = position;
         header |= HELD;
       }
       memory.set(at + PAYLOAD, words[0]);
       memory.set(at + PAYLOAD + 1, words[1]);
       memory.set(at + PAYLOAD + 2, words[2]);
-      for (int word = 0; word < overflow; word++) {
-        memory.set(overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
+      if (overflow > 0) {
+        writeOverflow(position, words, overflow);
       }
       activity.clock = clock.notBefore(activity.clock);
       memory.set(at + TICK, Stamp.tick(activity.clock, causeIndex));
@@ -193,6 +198,13 @@ final class Ring {
       reading.noteKnownToSender();
     }
     return seq;
+  }
+
+  @DontInline
+  private void writeOverflow(long position, long[] words, int count) {
+    for (int word = 0; word < count; word++) {
+      memory.set(overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
+    }
   }
 
   /** Says that the sender will not learn what became of this held record. That is a loss. */
@@ -216,7 +228,9 @@ final class Ring {
   }
 
   /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */
+  @DontInline
   private long claim(int overflow, long quarters) {
+    Memory memory = this.memory;
     while (overflow <= OVERFLOW_WORDS_MAX) {
       long head = memory.getVolatile(HEAD);
       long tail = memory.getVolatile(TAIL);

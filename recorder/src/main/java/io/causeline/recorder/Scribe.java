@@ -174,6 +174,7 @@ final class Scribe {
     context.leaveStamp(activity.latest, Stamp.tick(activity.clock, activity.sends));
   }
 
+  @DontInline
   private Reading located(Registration node, Reading reading, @Nullable Throwable failure) {
     return locator == null
         ? reading
@@ -324,6 +325,7 @@ final class Scribe {
   }
 
   /** Goes on under a new record: after nested steps of the same actor, or when indexes run out. */
+  @DontInline
   private void resume(Context context, Activity activity) {
     long bits = Stamp.tick(activity.head == Stamp.UNKNOWN ? 0 : activity.clock, Stamp.OWN);
     record(context, activity, RecordKind.ASIDE, null, activity.head, bits);
@@ -368,6 +370,7 @@ final class Scribe {
   }
 
   /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
+  @DontInline
   private static boolean isFarAhead(Registration node, long sentAt) {
     return sentAt > node.clock().notEarlierThan() + AHEAD_MAX_MICROS
         && sentAt > node.clock().now() + AHEAD_MAX_MICROS;
@@ -445,6 +448,7 @@ final class Scribe {
     return new EarlyRecords.Event(Objects.requireNonNull(event), type);
   }
 
+  @DontInline
   private void put(
       Registration node,
       Context context,

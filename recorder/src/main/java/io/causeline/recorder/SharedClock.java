@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,6 +31,7 @@ final class SharedClock {
   }
 
   /** The time for a record. How far an earlier event's clock pushes it ahead is noted as error. */
+  @DontInline
   long notBefore(long earlier) {
     long now = now();
     if (earlier <= now) {

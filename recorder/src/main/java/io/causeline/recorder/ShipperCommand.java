@@ -34,6 +34,7 @@ final class ShipperCommand {
           // Without that compiler AES has no help from the processor, and costs far more than
           // ChaCha.
           "-Djdk.tls.client.cipherSuites=TLS_CHACHA20_POLY1305_SHA256,TLS_AES_128_GCM_SHA256,TLS_AES_256_GCM_SHA384",
+          "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError");
 

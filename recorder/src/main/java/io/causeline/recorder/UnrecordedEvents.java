@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  */
 final class UnrecordedEvents {
   private final RoleReader role;
-  private final List<ClassTable<Reading>> byEvent =
-      Stream.generate(ClassTable<Reading>::new).limit(EventKind.values().length).toList();
+
+  @SuppressWarnings("unchecked")
+  private final ClassTable<Reading>[] byEvent =
+      Stream.generate(ClassTable::new).limit(EventKind.values().length).toArray(ClassTable[]::new);
 
   UnrecordedEvents(RoleReader role) {
     this.role = role;
@@ -24,7 +26,7 @@ final class UnrecordedEvents {
 
   /** How the stand-in records such an event. It is watched only if a rule names the event. */
   Reading reading(ActorState standIn, EventKind event, Class<?> type) {
-    ClassTable<Reading> table = byEvent.get(event.ordinal());
+    ClassTable<Reading> table = byEvent[event.ordinal()];
     Reading known = table.get(type);
     return known != null ? known : table.put(type, learn(standIn, event, type));
   }

@@ -49,6 +49,7 @@ class PayloadTest {
     for (int length = 0; length < Values.TEXT_MAX + 9; length++) {
       values.addAll(List.of("ÿ".repeat(length), "a".repeat(length) + "€", "9".repeat(length)));
       values.add("7".repeat(length) + "x");
+      values.add("abcdefghijklmnopqrstuvwxyzé".repeat(length).substring(0, length));
     }
     Payload payload = new Payload();
     values.forEach(payload::put);

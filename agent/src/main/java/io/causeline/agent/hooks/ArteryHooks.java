@@ -6,6 +6,7 @@ import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Links;
+import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Peer;
@@ -18,6 +19,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.Stamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class ArteryHooks {
   @Hook(in = OUTBOUND, method = "init")
   public static final class Outbound {
     @OnMethodExit
+    @DontInline
     public static void exit(@This Parcel envelope) {
       envelope.causelineCarry(Stamp.NONE, 0, null);
       Frames.current().top().send(envelope.causelineMessage(), envelope);
@@ -66,6 +69,7 @@ public final class ArteryHooks {
   @Hook(in = "remote.MessageSerializer$", method = "serializeForArtery")
   public static final class Encode {
     @OnMethodExit
+    @DontInline
     public static void exit(@Argument(1) Object envelope, @Argument(3) FrameBuffer buffer) {
       Recorder recorder = Node.recorder();
       if (recorder.nodeId() != StampEntry.NO_NODE && envelope instanceof Carrier stamp) {
@@ -77,6 +81,7 @@ public final class ArteryHooks {
   @Hook(in = INBOUND, method = "init")
   public static final class Decode {
     @OnMethodExit
+    @DontInline
     public static void exit(
         @This Carrier envelope,
         @Argument(2) long peerUid,
@@ -92,8 +97,10 @@ public final class ArteryHooks {
   @Hook(in = "remote.artery.MessageDispatcher", method = "dispatch")
   public static final class Dispatch extends Leaves {
     @OnMethodEnter
+    @DontInline
     public static Frame enter(@Argument(0) Parcel envelope) {
-      if (envelope.causelineMessage() instanceof Carrier signal) {
+      if (Messages.isCarrier(envelope.causelineMessage())) {
+        Carrier signal = (Carrier) envelope.causelineMessage();
         signal.causelineCarry(
             envelope.causelineRecord(),
             envelope.causelineTick(),

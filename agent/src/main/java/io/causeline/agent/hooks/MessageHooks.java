@@ -20,14 +20,14 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.jit.DontInline;
 import org.jspecify.annotations.Nullable;
 
 /** Sends, receives, and the transport between them inside one JVM. */
 public final class MessageHooks {
   private MessageHooks() {}
 
-  @ForceInline
+  @DontInline
   private static void stamp(Parcel envelope) {
     if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
       Frames.current().top().send(envelope.causelineMessage(), envelope);
@@ -83,6 +83,7 @@ public final class MessageHooks {
       probed = Probed.TYPED)
   public static final class Deliver {
     @OnMethodEnter
+    @DontInline
     public static void enter(@Argument(0) @Nullable Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
@@ -94,6 +95,7 @@ public final class MessageHooks {
   @Hook(in = "actor.typed.Behavior$", method = "interpretMessage", probed = Probed.TYPED)
   public static final class Interpret {
     @OnMethodEnter
+    @DontInline
     public static void enter(@Argument(2) @Nullable Object message) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && message != null) {
@@ -127,10 +129,12 @@ public final class MessageHooks {
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {
     @OnMethodEnter
+    @DontInline
     public static @Nullable Frame enter(
         @This Object target, @Argument(0) @Nullable Object message) {
+      Frames stack = Frames.current();
       return message == null
-              || (!Frames.current().top().hasPast() && Messages.isSocketTraffic(message))
+              || ((stack.isIdle() || !stack.top().hasPast()) && Messages.isSocketTraffic(message))
           ? null
           : Misses.pass(Frame.sendAndRelay(message), target);
     }

@@ -234,9 +234,8 @@ public final class StreamHooks {
   public static final class ShortCircuit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
-      Frame frame = Frames.current().top();
-      if (frame.hasPast() && frame.activation() == null && event instanceof Carrier input) {
-        HandOvers.give(input);
+      if (!Frames.current().isIdle()) {
+        HandOvers.giveUnlessInStep(event);
       }
       if (event instanceof StreamPart input) {
         StreamActor.queue(input);

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Tasks;
 import io.causeline.agent.weave.Advice.Argument;
@@ -13,6 +12,7 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import java.util.concurrent.CountedCompleter;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
@@ -168,13 +168,13 @@ public final class TaskHooks {
   @Hook(in = FORKED, method = "doExec", probed = Probed.CLASSIC)
   public static final class RunForked {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This Object task) {
-      return Tasks.beginForked(task);
+    public static @Nullable Object enter(@This Object task) {
+      return Tasks.beginForked((ForkJoinTask<?>) task);
     }
 
     @OnMethodExit(onThrow = true)
-    public static void exit(@Enter @Nullable Frame frame) {
-      Tasks.endForked(frame);
+    public static void exit(@Enter @Nullable Object begun) {
+      Tasks.endForked(begun);
     }
   }
 

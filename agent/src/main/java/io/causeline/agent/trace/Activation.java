@@ -61,9 +61,13 @@ public final class Activation {
 
   /** Notes the message that the handler is about to get. */
   public void deliver(Object message) {
-    if (message == delivered) {
-      return;
+    if (message != delivered) {
+      deliverOther(message);
     }
+  }
+
+  @DontInline
+  private void deliverOther(Object message) {
     Kind kind = Messages.kindOf(message);
     if (kind == Kind.INTERNAL && (mayBeNoStep() || owed == Owed.STEP_IF_DELIVERED)) {
       // A durable state's store replies through an adapter.
@@ -277,6 +281,7 @@ public final class Activation {
   }
 
   /** Ends the handling of the current message: records its step, or leaves it to its stash. */
+  @DontInline
   public void settle() {
     if (stashed != null || owed == Owed.STEP_IF_DELIVERED) {
       enterBetweenSteps();
@@ -287,9 +292,14 @@ public final class Activation {
 
   /** Records whatever is owed, because something is about to be sent. */
   void open() {
-    if (owed == Owed.NOTHING) {
-      return;
-    } else if (owed == Owed.START) {
+    if (owed != Owed.NOTHING) {
+      recordOwed();
+    }
+  }
+
+  @DontInline
+  private void recordOwed() {
+    if (owed == Owed.START) {
       start();
     } else if (owed == Owed.RECOVERY) {
       owed = Owed.NOTHING;
@@ -331,10 +341,17 @@ public final class Activation {
 
   void begin(Object actorCell, Object message) {
     Kind kind = Messages.kindOf(message);
-    Object payload = frame.payload;
     if (kind == Kind.APPLICATION) {
       beginStep(message, message);
-    } else if (kind == Kind.INTERNAL) {
+    } else {
+      beginOther(actorCell, message, kind);
+    }
+  }
+
+  @DontInline
+  private void beginOther(Object actorCell, Object message, Kind kind) {
+    Object payload = frame.payload;
+    if (kind == Kind.INTERNAL) {
       beginInternal(actorCell, message);
     } else if (kind == Kind.SELECTION) {
       frame.push(Mode.FRAMEWORK, Relays.ANY);

@@ -1,11 +1,14 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.StoredField;
+import io.causeline.recorder.jit.DontInline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,11 @@ public final class Authors {
    * @param author the class to credit unless it wraps another, or null if it only ever wraps
    * @param inner where a wrapper may keep what it wraps, behaviors first
    */
-  private record Layer(@Nullable Class<?> author, List<Field> inner) {}
+  private record Layer(@Nullable Class<?> author, List<StoredField> inner) {
+    static Layer of(@Nullable Class<?> author, Stream<Field> inner) {
+      return new Layer(author, inner.map(StoredField::new).toList());
+    }
+  }
 
   private static final Layer DATA = new Layer(null, List.of());
 
@@ -69,6 +76,7 @@ public final class Authors {
     return author != null && !Framework.owns(author);
   }
 
+  @DontInline
   private static @Nullable Object search(@Nullable Object code, int depthLeft) {
     if (code == null || depthLeft == 0) {
       return null;
@@ -76,7 +84,7 @@ public final class Authors {
     Layer layer = LAYERS.get(code.getClass());
     Object found = null;
     for (int i = 0; found == null && i < layer.inner().size(); i++) {
-      found = search(Reflect.read(layer.inner().get(i), code), depthLeft - 1);
+      found = search(layer.inner().get(i).in(code), depthLeft - 1);
     }
     return found != null || layer.author() == null ? found : code;
   }
@@ -193,13 +201,13 @@ public final class Authors {
       return DATA;
     }
     if (wraps) {
-      return new Layer(null, innerFields(type));
+      return Layer.of(null, innerFields(type).stream());
     }
     // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
     boolean inlined =
         type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
     List<Field> inner = inlined ? innerFields(type) : List.of();
     Class<?> author = isGenerated(type) || type.isLocalClass() ? findNamed(type) : host(type);
-    return new Layer(author, inner.stream().filter(Authors::holdsBehavior).toList());
+    return Layer.of(author, inner.stream().filter(Authors::holdsBehavior));
   }
 }

@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -230,7 +231,14 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   }
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
-  public synchronized void refine(Class<?> type) {
+  public void refine(Class<?> type) {
+    if (isTypePending()) {
+      refinePending(type);
+    }
+  }
+
+  @DontInline
+  private synchronized void refinePending(Class<?> type) {
     if (isTypePending() && !Framework.owns(type)) {
       firstBehavior = null;
       learn(TRAITS.get(type));

@@ -76,7 +76,7 @@ public final class Continuation {
             && setUp.extras == null
             && (received == null || (received.also == null && setUp.isLike(received)));
     if (run.bare) {
-      frame.lastSetUp = setUp;
+      frame.shareSetUp(setUp);
       return frame.push(Mode.STRAND, Relays.NOTHING);
     }
     return run.enter(setUp, received);
@@ -152,7 +152,7 @@ public final class Continuation {
         returned != null
             && returned == inputs
             && !open
-            && !frame.onOwnStrand
+            && !frame.isOnOwnStrand()
             && function != null
             && (Framework.owns(function.getClass()) || isScalas());
     passedOn |= same;
@@ -242,7 +242,7 @@ public final class Continuation {
   /** The completion to hand on, if this run only moves a result from one future to the next. */
   @Nullable Completion passOn(@Nullable Object result) {
     Completion input = inputs;
-    if (input == null || open || frame.onOwnStrand || zipped != null) {
+    if (input == null || open || frame.isOnOwnStrand() || zipped != null) {
       return null;
     } else if (passedOn) {
       // The reply has gone its way. What waits for this run follows it, but does not receive it.

@@ -49,7 +49,7 @@ public final class Frame extends Slot {
   @Nullable Cell cell;
 
   /** The latest set-up that others may share. */
-  @Nullable SetUp lastSetUp;
+  private @Nullable SetUp lastSetUp;
 
   /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
   @Nullable Object wrapped;
@@ -58,7 +58,7 @@ public final class Frame extends Slot {
   @Nullable Object via;
 
   /** The end of a periodic task's earlier run, until this one's first record has named it. */
-  @Nullable Completion earlierRun;
+  private @Nullable Completion earlierRun;
 
   /** The message of the timer that is being started. */
   @Nullable Object timerMessage;
@@ -76,7 +76,7 @@ public final class Frame extends Slot {
   boolean answering;
 
   /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
-  boolean onOwnStrand;
+  private boolean onOwnStrand;
 
   /** Whether an HTTP request has come in, and the application has not sent or waited since. */
   boolean untouchedRequest;
@@ -123,7 +123,7 @@ public final class Frame extends Slot {
   public static Frame sendAndRelay(Object message) {
     Frames stack = Frames.current();
     Frame frame = stack.next();
-    stack.top().stamp(message, frame);
+    stack.top().send(message, frame);
     frame.wrapped = message;
     return frame.push(Mode.FRAMEWORK, Relays.ANY);
   }
@@ -210,9 +210,32 @@ public final class Frame extends Slot {
   /** A number for this step or strand, which no other in this JVM has. */
   long turn() {
     if (turn == 0) {
+      stack.noteUse(this);
       turn = stack.newTurn(mode == Mode.THREAD);
     }
     return turn;
+  }
+
+  @Nullable SetUp lastSetUp() {
+    return lastSetUp;
+  }
+
+  void shareSetUp(@Nullable SetUp setUp) {
+    stack.noteUse(this);
+    lastSetUp = setUp;
+  }
+
+  @Nullable Completion earlierRun() {
+    return earlierRun;
+  }
+
+  void followRun(@Nullable Completion earlier) {
+    stack.noteUse(this);
+    earlierRun = earlier;
+  }
+
+  boolean isOnOwnStrand() {
+    return onOwnStrand;
   }
 
   /** Goes on in another turn, or with 0 in a new one, and returns the one that it leaves. */
@@ -269,22 +292,32 @@ public final class Frame extends Slot {
   @ForceInline
   public void send(Object message, Carrier out) {
     // A call on a carrier is cheap only where the compiler knows its class, as it does in a hook.
-    Slot sent = stack.scratch;
-    stamp(message, sent);
-    Stamps.copy(sent, out);
-    sent.payload = null;
+    if (message == wrapped && payload != null) {
+      out.causelineCarry(record, tick, payload);
+    } else {
+      Slot sent = stack.scratch;
+      stamp(message, sent);
+      Stamps.copy(sent, out);
+      sent.payload = null;
+    }
   }
 
   @DontInline
   private void stamp(Object message, Slot out) {
-    if (message == wrapped && payload != null) {
-      out.causelineCarry(record, tick, payload);
+    Object content = Messages.applicationsIn(message);
+    if (content == null) {
+      stampOther(message, out);
       return;
+    } else if (content != message && isRecorded()) {
+      Omissions.noteLayer(this, EventKind.SEND, message);
     }
+    send(content, true, false, out);
+  }
+
+  @DontInline
+  private void stampOther(Object message, Slot out) {
     Kind kind = Messages.kindOf(message);
-    if (kind == Kind.APPLICATION) {
-      send(message, true, false, out);
-    } else if (kind == Kind.LOG) {
+    if (kind == Kind.LOG) {
       Omissions.published(message);
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && message instanceof Carrier signal) {
@@ -420,14 +453,20 @@ public final class Frame extends Slot {
   private void passOn(Object content, Slot out) {
     if (continuation.passOnPayload()) {
       out.causelineCarry(record, tick, content);
-      return;
+    } else {
+      passOnAfterWaits(content, out);
     }
-    // The future waited for more than its reply, which is still sent only once.
+  }
+
+  /** The future waited for more than its reply, which is still sent only once. */
+  @DontInline
+  private void passOnAfterWaits(Object content, Slot out) {
     open();
     Node.recorder().send(context, BuiltIn.COMPLETION);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
+  @DontInline
   private void send(Object content, boolean applications, boolean adapted, Slot out) {
     if (passesOn(content, adapted)) {
       passOn(content, out);
@@ -456,6 +495,7 @@ public final class Frame extends Slot {
   }
 
   /** Whether the application sends one of the framework's own classes, such as {@code Done}. */
+  @DontInline
   private boolean sendsCommon(Object content) {
     return (Messages.isCommon(content) || Messages.isPillOrKill(content))
         && continuation.isApplications();
@@ -466,7 +506,18 @@ public final class Frame extends Slot {
     if (mode == Mode.ACTOR) {
       activation.open();
       recordLooks();
-    } else if (mode == Mode.STRAND) {
+    } else if (mode == Mode.STRAND || !onOwnStrand) {
+      openStrand();
+    }
+    if (earlierRun != null) {
+      recordEarlierRun(earlierRun);
+    }
+  }
+
+  @DontInline
+  private void openStrand() {
+    stack.noteUse(this);
+    if (mode == Mode.STRAND) {
       continuation.open();
       if (continuation.hasRunLong()) {
         Node.recorder().overrun(context, Thread.currentThread().getName());
@@ -474,17 +525,18 @@ public final class Frame extends Slot {
         mode = Mode.THREAD;
         onOwnStrand = true;
       }
-    } else if (!onOwnStrand) {
+    } else {
       saveContext();
       String name = rootName == null ? Thread.currentThread().getName() : rootName;
       Node.recorder().thread(context, name);
       onOwnStrand = true;
     }
-    Completion earlier = earlierRun;
-    if (earlier != null) {
-      earlierRun = null;
-      Node.recorder().waited(context, BuiltIn.COMPLETION, earlier.record, earlier.tick);
-    }
+  }
+
+  @DontInline
+  private void recordEarlierRun(Completion earlier) {
+    earlierRun = null;
+    Node.recorder().waited(context, BuiltIn.COMPLETION, earlier.record, earlier.tick);
   }
 
   /** Makes the bare thread forget its past. */

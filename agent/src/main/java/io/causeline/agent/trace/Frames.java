@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 import java.util.Arrays;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -21,11 +22,15 @@ public final class Frames {
   private static final int TURNS_AT_ONCE = 1 << 16;
   private static final AtomicLong TURNS = new AtomicLong();
   private static final int USES_WHILE_YOUNG = 1024;
+  private static final int TRY_AGAIN_AFTER = 60;
   private static final int TAKEN_KEPT = 16;
 
   final Context context = new Context();
   private Frame[] frames = {new Frame(this, 0)};
   private int depth;
+
+  /** 1 if the bare thread's frame may have a past, a turn or a set-up; otherwise 0. */
+  private int bareUses;
 
   /** Takes a stamp that is read at once. */
   Slot scratch = new Slot();
@@ -43,45 +48,76 @@ public final class Frames {
 
   private Frames() {}
 
+  @ForceInline
   public static Frames current() {
-    // The first test is the cheap one, and where the class was woven it settles the second.
-    if (!(Thread.currentThread() instanceof ForkJoinWorkerThread worker
-        && worker instanceof Holder dispatcher)) {
-      Frames own = CURRENT.get();
-      return own == null ? begin() : own;
-    }
-    Frames own = (Frames) dispatcher.causelineHeld();
-    if (own == null) {
-      own = new Frames();
-      dispatcher.causelineHold(own);
-    }
-    return own;
+    // With instanceof, the compiler would bet on the one class of thread that it has seen.
+    Thread thread = Thread.currentThread();
+    Object held =
+        ForkJoinWorkerThread.class.isInstance(thread)
+                && ForkJoinWorkerThread.class.cast(thread) instanceof Holder worker
+            ? worker.causelineHeld()
+            : null;
+    return held != null ? (Frames) held : find(thread);
   }
 
   @DontInline
-  private static Frames begin() {
+  private static Frames find(Thread thread) {
+    Frames own = CURRENT.get();
+    return own == null ? begin(thread) : own;
+  }
+
+  @DontInline
+  private static Frames begin(Thread thread) {
     Frames own = new Frames();
-    CURRENT.set(own);
-    Threads.begin();
+    if (thread instanceof ForkJoinWorkerThread && thread instanceof Holder worker) {
+      worker.causelineHold(own);
+    } else {
+      CURRENT.set(own);
+      Threads.begin();
+    }
     return own;
   }
 
   /** What the thread is doing now. */
+  @ForceInline
   public Frame top() {
     return frames[depth];
   }
 
+  /** If so, nothing comes before what the thread does now. It looks at no frame. */
+  @ForceInline
+  public boolean isIdle() {
+    return (depth | bareUses) == 0;
+  }
+
+  /** Says that a frame has gained something that {@link Frame#startAfresh} must take away. */
+  void noteUse(Frame frame) {
+    bareUses |= frame.depth == 0 ? 1 : 0;
+  }
+
   /** A blank frame that is not yet on the stack. */
+  @ForceInline
   Frame next() {
-    if (depth == 0) {
-      renewNowAndThen();
+    if (++uses > USES_WHILE_YOUNG || depth + 1 == frames.length) {
+      makeFrames();
     }
+    return frames[depth + 1];
+  }
+
+  @DontInline
+  private void makeFrames() {
+    if (depth == 0) {
+      frames = new Frame[] {frames[0]};
+      scratch = new Slot();
+      context.renew();
+    }
+    // Further up, it tries again soon.
+    uses = depth == 0 ? 0 : Math.min(uses, USES_WHILE_YOUNG - TRY_AGAIN_AFTER);
     if (depth + 1 == frames.length) {
       Frame[] deeper = Arrays.copyOf(frames, depth + 2);
       deeper[depth + 1] = new Frame(this, depth + 1);
       frames = deeper;
     }
-    return frames[depth + 1];
   }
 
   /** A thread's own turns are even, and all others odd. */
@@ -117,17 +153,24 @@ public final class Frames {
     return news;
   }
 
-  /** The bare thread's frame if a pool's task begins on it now; null inside another task. */
-  @Nullable Frame beginOutermostTask() {
-    if (inTask || depth > 0) {
-      return null;
-    }
-    inTask = true;
-    return frames[0];
+  /** Begins a pool's task on the bare thread. Inside another task it returns false. */
+  boolean beginOutermostTask() {
+    boolean outermost = !inTask && depth == 0;
+    inTask |= outermost;
+    return outermost;
   }
 
   /** Ends a pool's task. The next one does not come after it. */
   void startAfresh() {
+    if (isIdle() && pool == null) {
+      inTask = false;
+    } else {
+      endTask();
+    }
+  }
+
+  @DontInline
+  private void endTask() {
     if (depth > 0) {
       Continuation.end(frames[1]);
     }
@@ -136,6 +179,7 @@ public final class Frames {
     }
     inTask = false;
     frames[0].startAfresh();
+    bareUses = 0;
   }
 
   void setTop(Frame frame) {
@@ -150,17 +194,16 @@ public final class Frames {
   void popThrough(Frame frame) {
     int top = depth;
     depth = frame.depth - 1;
-    for (int left = top; left > frame.depth; left--) {
-      frames[left].clear();
+    if (top > frame.depth) {
+      clearAbove(frame, top);
     }
     frame.clear();
   }
 
-  private void renewNowAndThen() {
-    if (++uses % USES_WHILE_YOUNG == 0) {
-      frames = new Frame[] {frames[0]};
-      scratch = new Slot();
-      context.renew();
+  @DontInline
+  private void clearAbove(Frame frame, int top) {
+    for (int left = top; left > frame.depth; left--) {
+      frames[left].clear();
     }
   }
 }

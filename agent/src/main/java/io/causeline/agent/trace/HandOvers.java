@@ -27,6 +27,21 @@ public final class HandOvers {
 
   /** Stamps something that another thread will take up. Only the first with a past counts. */
   public static void give(Carrier thing) {
+    if (!Frames.current().isIdle()) {
+      giveFromFrame(thing);
+    }
+  }
+
+  /** The same for a stream's signal to itself, which its own step needs no stamp for. */
+  @DontInline
+  public static void giveUnlessInStep(Object signal) {
+    if (Frames.current().top().activation() == null && signal instanceof Carrier thing) {
+      giveFromFrame(thing);
+    }
+  }
+
+  @DontInline
+  private static void giveFromFrame(Carrier thing) {
     Frame frame = Frames.current().top();
     if (frame.hasPast() && Stamps.isBlank(thing)) {
       frame.handOver(thing);

@@ -30,6 +30,8 @@ final class JournalPlace {
 
   private long number;
   private long writer;
+  private @Nullable String lastUuid;
+  private long lastUuidsCode;
 
   /** When the event that it has recovered was written, by a wall clock; 0 if that is unknown. */
   private long writtenAt;
@@ -217,8 +219,14 @@ final class JournalPlace {
     return (Long) Reflect.call(eventOrSnapshot, "sequenceNr");
   }
 
-  private static long writerOf(Object event) {
-    return writerCode((String) Reflect.call(event, "writerUuid"));
+  @SuppressWarnings("ReferenceEquality") // An actor gives one string to all that it writes.
+  private long writerOf(Object event) {
+    String uuid = (String) Reflect.call(event, "writerUuid");
+    if (uuid != lastUuid) {
+      lastUuidsCode = writerCode(uuid);
+      lastUuid = uuid;
+    }
+    return lastUuidsCode;
   }
 
   static long writerCode(String uuid) {

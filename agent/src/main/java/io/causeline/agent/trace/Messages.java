@@ -1,7 +1,10 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.StoredField;
 import io.causeline.recorder.Supertypes;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.TypeNames;
 import io.causeline.wire.Unrecorded;
 import java.lang.reflect.Field;
@@ -58,12 +61,15 @@ public final class Messages {
 
   /**
    * @param wraps whether the content stands for the message
+   * @param plainWrapper whether it is transport and nothing else, as a sharding envelope is
    * @param holdsTry whether the content may be a future's result
    */
   private record Type(
       Kind kind,
-      @Nullable Field content,
+      @Nullable StoredField content,
       boolean wraps,
+      boolean plainWrapper,
+      boolean carrier,
       boolean holdsTry,
       boolean request,
       boolean socketTraffic,
@@ -78,14 +84,31 @@ public final class Messages {
     return TYPES.get(message.getClass()).kind();
   }
 
+  /** The message if it is the application's, or else that of a plain wrapper; otherwise null. */
+  @ForceInline
+  static @Nullable Object applicationsIn(Object message) {
+    Type type = TYPES.get(message.getClass());
+    if (!type.plainWrapper()) {
+      return type.kind() == Kind.APPLICATION ? message : null;
+    }
+    Object content = Objects.requireNonNull(type.content()).in(message);
+    return content != null && kindOf(content) == Kind.APPLICATION ? content : null;
+  }
+
+  /** As {@code instanceof}, which searches all of a class's interfaces before it says no. */
+  public static boolean isCarrier(@Nullable Object message) {
+    return message != null && TYPES.get(message.getClass()).carrier();
+  }
+
   /** The message that the application sent. A failed {@code StatusReply} stands for itself. */
   public static Object unwrap(Object message) {
     Type type = TYPES.get(message.getClass());
     return type.wraps() ? unwrap(message, type) : message;
   }
 
+  @DontInline
   private static Object unwrap(Object message, Type type) {
-    Object content = Reflect.read(Objects.requireNonNull(type.content()), message);
+    Object content = Objects.requireNonNull(type.content()).in(message);
     if (content == null) {
       return message;
     }
@@ -107,8 +130,8 @@ public final class Messages {
 
   /** What is directly inside a wrapper or a notice of non-delivery. */
   public static @Nullable Object contentOf(Object message) {
-    Field content = TYPES.get(message.getClass()).content();
-    return content == null ? null : Reflect.read(content, message);
+    StoredField content = TYPES.get(message.getClass()).content();
+    return content == null ? null : content.in(message);
   }
 
   /** What to record as sent. No pattern matches the framework's own traffic, not even Object. */
@@ -224,11 +247,15 @@ public final class Messages {
           default -> isSuccess(type);
         };
     Field content = holds ? contentField(type) : null;
+    boolean holdsTry =
+        kind == Kind.ADAPTER || (content != null && content.getName().equals("status"));
     return new Type(
         kind,
-        content,
+        content == null ? null : new StoredField(content),
         content != null && kind != Kind.APPLICATION && kind != Kind.UNDELIVERED,
-        kind == Kind.ADAPTER || (content != null && content.getName().equals("status")),
+        content != null && kind == Kind.WRAPPER && !holdsTry && !Omissions.hasOtherSpelling(type),
+        Carrier.class.isAssignableFrom(type),
+        holdsTry,
         Conduct.isRequest(type),
         Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type),
         !TypeNames.belowRoot(type.getName()).isEmpty()

@@ -29,7 +29,7 @@ public final class Omissions {
       if (Messages.kindOf(layer) == Kind.APPLICATION) {
         return;
       }
-      Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+      noteLayer(frame, event, layer);
       Class<?> spelled = SPELLED.get(layer.getClass()).orElse(null);
       if (spelled != null) {
         Object content = Messages.contentOf(layer);
@@ -40,6 +40,16 @@ public final class Omissions {
         Node.recorder().omit(frame.context, frame.owner(), event, type);
       }
     }
+  }
+
+  /** The same for that one object, by its own class's name. */
+  @DontInline
+  static void noteLayer(Frame frame, EventKind event, Object layer) {
+    Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+  }
+
+  static boolean hasOtherSpelling(Class<?> type) {
+    return SPELLINGS.containsKey(Framework.nameOf(type));
   }
 
   private static Optional<Class<?>> spelling(Class<?> type) {

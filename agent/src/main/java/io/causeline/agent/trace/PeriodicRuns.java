@@ -25,9 +25,9 @@ public final class PeriodicRuns {
   public PeriodicRuns begin() {
     if (latest != null) {
       Frame frame = Frames.current().top();
-      frame.earlierRun = latest;
+      frame.followRun(latest);
       // What this run sets up can no longer share an older stamp.
-      frame.lastSetUp = null;
+      frame.shareSetUp(null);
       frame.continuation.bare = false;
     }
     return this;
@@ -36,8 +36,8 @@ public final class PeriodicRuns {
   /** Call it before the scheduler can start the next run. */
   public void end() {
     Frame frame = Frames.current().top();
-    if (frame.earlierRun != null) {
-      frame.earlierRun = null;
+    if (frame.earlierRun() != null) {
+      frame.followRun(null);
     } else if (frame.mode != Frame.Mode.STRAND || frame.continuation.pastUnlessOpen() == null) {
       latest = frame.mode == Frame.Mode.LOST ? Completion.UNKNOWN : frame.pastSoFar();
     }

@@ -26,6 +26,9 @@ public final class PoolEnds {
     }
   }
 
+  private static final ClassFacts<Boolean> OF_A_LIBRARY =
+      ClassFacts.from(type -> Framework.isPlatform(type.getName()) || Framework.owns(type));
+
   private PoolEnds() {}
 
   /** Only the first call counts, since the pool ends without the others. */
@@ -37,7 +40,7 @@ public final class PoolEnds {
 
   /** Null for the JDK's own classes, whose {@code terminated()} does nothing. */
   public static @Nullable Attempt begin(Object pool) {
-    if (Framework.isPlatform(pool.getClass().getName()) || Framework.owns(pool.getClass())) {
+    if (OF_A_LIBRARY.get(pool.getClass())) {
       return null;
     }
     Attempt attempt = new Attempt(pool);

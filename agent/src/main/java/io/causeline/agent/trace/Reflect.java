@@ -1,19 +1,30 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Privileged;
+import io.causeline.recorder.StoredField;
+import io.causeline.recorder.jit.DontInline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the framework's objects by name, since the hooks are compiled against no version of it. */
 public final class Reflect {
-  private static final ClassFacts<Map<String, Method>> GETTERS =
-      ClassFacts.from(type -> new ConcurrentHashMap<>());
+  private static final ClassFacts<Getters> GETTERS = ClassFacts.from(type -> new Getters());
+
+  /** Those of one class that have been called. A race may lose one, which is then found again. */
+  private static final class Getters {
+    @Nullable Getter latest;
+  }
+
+  /**
+   * @param field the one that the method only returns, or null
+   */
+  private record Getter(
+      String name, Method method, @Nullable StoredField field, @Nullable Getter earlier) {}
 
   private Reflect() {}
 
@@ -30,17 +41,55 @@ public final class Reflect {
     return Objects.requireNonNull(callNullable(target, getter), getter);
   }
 
-  public static @Nullable Object callNullable(Object target, String getter) {
-    Map<String, Method> known = GETTERS.get(target.getClass());
-    Method method = known.get(getter);
-    if (method == null) {
-      method = Privileged.get(() -> find(target.getClass(), getter));
-      known.put(getter, method);
+  @DontInline
+  @SuppressWarnings("ReferenceEquality") // Names are nearly always literals.
+  public static @Nullable Object callNullable(Object target, String name) {
+    Getter getter = GETTERS.get(target.getClass()).latest;
+    while (getter != null && getter.name != name) {
+      getter = getter.earlier;
     }
+    getter = getter != null ? getter : learn(target.getClass(), name);
+    return getter.field != null ? getter.field.in(target) : invoke(getter.method, target);
+  }
+
+  @DontInline
+  private static @Nullable Object invoke(Method method, Object target) {
     try {
       return method.invoke(target);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError(getter, e);
+      throw new LinkageError(method.getName(), e);
+    }
+  }
+
+  @DontInline
+  private static Getter learn(Class<?> type, String name) {
+    Getters known = GETTERS.get(type);
+    for (Getter getter = known.latest; getter != null; getter = getter.earlier) {
+      if (getter.name.equals(name)) {
+        return getter;
+      }
+    }
+    Method method = Privileged.get(() -> find(type, name));
+    var getter = new Getter(name, method, Privileged.get(() -> fieldOf(method)), known.latest);
+    known.latest = getter;
+    return getter;
+  }
+
+  /**
+   * The framework is written in Scala, where a final field of a method's name is its {@code val}.
+   */
+  private static @Nullable StoredField fieldOf(Method getter) {
+    Class<?> owner = getter.getDeclaringClass();
+    try {
+      Field field = Framework.owns(owner) ? owner.getDeclaredField(getter.getName()) : null;
+      return field != null
+              && Modifier.isFinal(field.getModifiers())
+              && field.getType() == getter.getReturnType()
+              && field.trySetAccessible()
+          ? new StoredField(field)
+          : null;
+    } catch (NoSuchFieldException | LinkageError none) {
+      return null;
     }
   }
 

@@ -78,7 +78,7 @@ public final class SetUp extends Slot {
    * Its stamp can then be handed on, in place of a new send.
    */
   static @Nullable SetUp unchangedIn(Frame frame) {
-    SetUp last = frame.lastSetUp;
+    SetUp last = frame.lastSetUp();
     return last != null && last.isCurrentIn(frame) ? last : null;
   }
 
@@ -90,7 +90,7 @@ public final class SetUp extends Slot {
     } else if (frame.mode != Mode.THREAD) {
       return false;
     }
-    return frame.onOwnStrand
+    return frame.isOnOwnStrand()
         ? plain && Node.recorder().isFresh(frame.context, record)
         : thread.equals(Thread.currentThread().getName());
   }
@@ -104,7 +104,7 @@ public final class SetUp extends Slot {
     SetUp last = unchangedIn(frame);
     if (last == null || last.kind != kind) {
       last = new SetUp(frame, kind, null);
-      frame.lastSetUp = last;
+      frame.shareSetUp(last);
     }
     return last;
   }

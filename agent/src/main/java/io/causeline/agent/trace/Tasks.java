@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -146,28 +147,40 @@ public final class Tasks {
    * Begins a fork-join task. One that was not set up goes on in whatever its thread is doing, which
    * may be another task that waits for it.
    */
-  public static @Nullable Frame beginForked(Object task) {
+  @DontInline
+  public static @Nullable Object beginForked(ForkJoinTask<?> task) {
     if (Outcomes.get(task) instanceof SetUp setUp) {
-      if (!(task instanceof ScheduledFuture)) {
-        Outcomes.noted(task).causelineSwap(setUp, null);
-      }
-      return Continuation.begin(setUp);
+      return beginSetUp(task, setUp);
     }
-    return Thread.currentThread() instanceof ForkJoinWorkerThread
-        ? Frames.current().beginOutermostTask()
-        : null;
+    Frames stack =
+        ForkJoinWorkerThread.class.isInstance(Thread.currentThread()) ? Frames.current() : null;
+    return stack != null && stack.beginOutermostTask() ? stack : null;
   }
 
-  public static void endForked(@Nullable Frame frame) {
-    if (frame != null && frame.depth == 0) {
-      frame.stack.startAfresh();
+  @DontInline
+  private static Frame beginSetUp(Object task, SetUp setUp) {
+    if (!(task instanceof ScheduledFuture)) {
+      Outcomes.noted(task).causelineSwap(setUp, null);
+    }
+    return Continuation.begin(setUp);
+  }
+
+  /** Takes what {@link #beginForked} gave: the task's frame, or the stack of a bare thread. */
+  @DontInline
+  public static void endForked(@Nullable Object begun) {
+    if (begun instanceof Frames stack) {
+      stack.startAfresh();
     } else {
-      Continuation.end(frame);
+      Continuation.end((Frame) begun);
     }
   }
 
   /** Notes that the running code completes a task, or one of the parts that it waits for. */
+  @DontInline
   public static void complete(Object task, @Nullable Object result) {
+    if (Frames.current().isIdle()) {
+      return;
+    }
     Frame frame = Frames.current().top();
     // A task that was cancelled may still run to its end, which nobody then waits for.
     if (frame.hasPast() && !(task instanceof Future<?> future && future.isDone())) {

@@ -9,6 +9,7 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.SeldomCarrier;
 import io.causeline.agent.trace.SetUp;
 import io.causeline.agent.trace.StampedDeque;
 import io.causeline.agent.trace.Stashed;
@@ -39,7 +40,6 @@ enum Graft {
       "persistence.Eventsourced$StashingHandlerInvocation",
       "actor.FunctionRef",
       "stream.stage.GraphStageLogic",
-      "stream.stage.ConcurrentAsyncCallbackState$Event",
       "stream.scaladsl.MergeHub$Element",
       "stream.scaladsl.MergeHub$Deregister",
       "stream.impl.BoundedSourceQueueStage$Done",
@@ -53,7 +53,6 @@ enum Graft {
       "stream.impl.fusing.ActorGraphInterpreter$OutputBoundaryPublisher",
       "stream.scaladsl.BroadcastHub$BroadcastSinkLogic",
       "stream.impl.fusing.MapAsync$Holder",
-      "stream.impl.fusing.GraphInterpreterShell$AsyncInput",
       "stream.MapAsyncPartitioned$Holder",
       "stream.impl.fusing.FlattenConcat$InflightPendingFutureSource"),
   STREAM_PART(
@@ -68,6 +67,10 @@ enum Graft {
       "stream.stage.GraphStageLogic$SubSourceOutlet"),
   CONNECTION(StreamPart.Connection.class, "stream.impl.fusing.GraphInterpreter$Connection"),
   PORT(StreamPart.Port.class, "stream.InPort", "stream.OutPort"),
+  SELDOM_CARRIER(
+      SeldomCarrier.class,
+      "stream.stage.ConcurrentAsyncCallbackState$Event",
+      "stream.impl.fusing.GraphInterpreterShell$AsyncInput"),
   FRAME_BUFFER(FrameBuffer.class, "remote.artery.EnvelopeBuffer"),
   ACTOR(ActorHolder.class, "actor.ActorCell"),
   HOLDER(
@@ -152,7 +155,7 @@ enum Graft {
         PARCEL.addTo(type);
         type.variable("causelineSeen", boolean.class);
       }
-      case HOLDER, KAFKA, CALL, ENVELOPE -> holder(type);
+      case HOLDER, SELDOM_CARRIER, KAFKA, CALL, ENVELOPE -> holder(type);
       case ACTOR -> {
         holder(type);
         type.variable("causelineQuiet", boolean.class);

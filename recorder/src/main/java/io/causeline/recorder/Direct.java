@@ -1,0 +1,57 @@
+package io.causeline.recorder;
+
+import io.causeline.recorder.misc.Unsafe;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes memory by its address, which takes a fraction of the code that a handle does. It
+ * is on only where the JVM exports {@code jdk.internal.misc} to this class, as the agent has it do,
+ * and stores texts as expected. Every caller has another way. See journal/one-small-path.md.
+ */
+@SuppressWarnings("NullAway") // UNSAFE is null unless ON.
+public final class Direct {
+  public static final boolean ON;
+
+  static final Unsafe UNSAFE;
+
+  private static final long TEXT_BYTES;
+  private static final long BUFFER_ADDRESS;
+
+  static {
+    Unsafe unsafe = null;
+    long textBytes = 0;
+    long bufferAddress = 0;
+    boolean works;
+    try {
+      unsafe = Unsafe.getUnsafe();
+      textBytes = unsafe.objectFieldOffset(String.class.getDeclaredField("value"));
+      bufferAddress = unsafe.objectFieldOffset(Buffer.class.getDeclaredField("address"));
+      works =
+          ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN
+              && unsafe.getReference("ab", textBytes) instanceof byte[] bytes
+              && Arrays.equals(bytes, new byte[] {'a', 'b'});
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError unavailable) {
+      works = false;
+    }
+    ON = works;
+    UNSAFE = unsafe;
+    TEXT_BYTES = textBytes;
+    BUFFER_ADDRESS = bufferAddress;
+  }
+
+  private Direct() {}
+
+  /** The text's own array, if that has one byte for each character. It must not be changed. */
+  static byte @Nullable [] latinBytesOf(String text) {
+    byte[] bytes = ON ? (byte[]) UNSAFE.getReference(text, TEXT_BYTES) : null;
+    return bytes != null && bytes.length == text.length() ? bytes : null;
+  }
+
+  static long addressOf(ByteBuffer direct) {
+    return UNSAFE.getLong(direct, BUFFER_ADDRESS);
+  }
+}
