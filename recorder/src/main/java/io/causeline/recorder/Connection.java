@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /** Frames to and from one monitor, over a socket that never blocks. */
@@ -59,10 +58,6 @@ final class Connection implements AutoCloseable {
       throw e;
     }
     incoming = ByteBuffer.allocate(tls == null ? 1 << 10 : 2 * tls.plainBytesMax());
-  }
-
-  void send(Frame.Batch batch, Deflater deflater) {
-    outgoing.addLast(ByteBuffer.wrap(Frames.encode(batch, deflater, courtesy::giveWay)));
   }
 
   void send(Frame frame) {

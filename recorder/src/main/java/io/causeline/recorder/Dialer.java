@@ -9,20 +9,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens connections for a sender. Names are looked up and credentials read on other threads, since
  * both can block.
- *
- * @param deflater for the batches that the connections send
  */
 record Dialer(
     Selector selector,
     Executor lookUps,
     @Nullable CredentialsFolder credentials,
-    Deflater deflater,
     Courtesy courtesy) {
 
   /** What a look-up finds. */

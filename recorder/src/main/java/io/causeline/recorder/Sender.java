@@ -12,7 +12,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,6 @@ public final class Sender implements AutoCloseable {
   private static final int LOOK_UPS_MAX = 4096;
 
   private final Selector selector;
-  private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
   private final ThreadPoolExecutor lookUps;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Map<Path, CredentialsFolder> credentialsByFolder = new HashMap<>();
@@ -141,7 +139,7 @@ public final class Sender implements AutoCloseable {
   }
 
   Dialer dialer(RecorderConfig config) {
-    return new Dialer(selector, lookUps, credentials(config.credentials()), deflater, courtesy);
+    return new Dialer(selector, lookUps, credentials(config.credentials()), courtesy);
   }
 
   void serve(Node node) {
@@ -203,7 +201,6 @@ public final class Sender implements AutoCloseable {
       nodes.forEach(Node::end);
     } finally {
       lookUps.shutdown();
-      deflater.end();
     }
   }
 

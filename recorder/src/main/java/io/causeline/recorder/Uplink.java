@@ -280,7 +280,7 @@ final class Uplink {
     cursor = Math.max(cursor, spool.oldest());
     // A few at a time, so that a long resend does not keep the sender from the rings.
     for (int left = 16; to.flush() && hasBacklog() && left > 0; left--) {
-      to.send(new Frame.Batch(spool.get(cursor++)), dialer.deflater());
+      to.send(new Frame.Batch(spool.get(cursor++)));
     }
     for (int left = 256; to.flush() && sightingsSent < sightings.size() && left > 0; left--) {
       to.send(new Frame.Seen(sightings.get(sightingsSent++)));

@@ -61,24 +61,22 @@ class DecoderFuzzTest {
 
   @Test
   void aDeflatedBatchComesBackWholeAndOneThatWouldBeHugeIsRefused() throws IOException {
-    Deflater deflater = new Deflater();
-    byte[] random = new byte[5_000];
-    new Random(1).nextBytes(random);
-    for (byte[] batch : List.of(new byte[32 << 10], new byte[40_000], random)) {
-      byte[] frame = Frames.encode(new Frame.Batch(batch), deflater, () -> {});
-      assertThat(frame.length < batch.length).isEqualTo(batch.length == 32 << 10);
-      assertThat(((Frame.Batch) readFrame(frame)).bytes()).isEqualTo(batch);
-    }
+    byte[] largest = new byte[32 << 10];
+    largest[7] = 7;
+    assertThat(((Frame.Batch) Frames.decode(11, deflated(largest))).bytes()).isEqualTo(largest);
 
-    byte[] body = new byte[10_000];
-    deflater.reset();
-    deflater.setInput(new byte[1 << 20]);
-    deflater.finish();
-    int length = deflater.deflate(body);
-    byte[] huge = Arrays.copyOf(body, length);
     assertThatExceptionOfType(ProtocolException.class)
-        .isThrownBy(() -> Frames.decode(11, huge))
+        .isThrownBy(() -> Frames.decode(11, deflated(new byte[1 << 20])))
         .withMessageContaining("too large");
+  }
+
+  /** As agents of 0.5.0 send a batch. */
+  private static byte[] deflated(byte[] batch) {
+    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    deflater.setInput(batch);
+    deflater.finish();
+    byte[] body = new byte[10_000];
+    return Arrays.copyOf(body, deflater.deflate(body));
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.DataFormatException;
-import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 
 /**
@@ -42,11 +41,8 @@ public final class Frames {
   private static final int SEEN = 12;
   private static final int MEMBERS = 13;
 
-  /** A larger batch comes from a burst, when both ends are shorter of time than of bandwidth. */
+  /** Only agents of 0.5.0 deflate their batches, and none that is larger. */
   private static final int DEFLATED_BYTES_MAX = 32 << 10;
-
-  private static final int DEFLATED_AT_ONCE = 1 << 10;
-  private static final int DEFLATED_BYTES_MIN = 1 << 10;
 
   private Frames() {}
 
@@ -65,35 +61,6 @@ public final class Frames {
       throw new UncheckedIOException(e);
     }
     return ByteBuffer.wrap(bytes.toByteArray()).putInt(0, bytes.size() - LENGTH_BYTES).array();
-  }
-
-  /**
-   * Returns the whole frame of a batch, deflated if that pays. It is decoded like any batch.
-   *
-   * @param between runs after each small part of the work
-   */
-  public static byte[] encode(Frame.Batch batch, Deflater deflater, Runnable between) {
-    byte[] bytes = batch.bytes();
-    if (bytes.length < DEFLATED_BYTES_MIN || bytes.length > DEFLATED_BYTES_MAX) {
-      return encode(batch);
-    }
-    byte[] frame = new byte[bytes.length];
-    deflater.reset();
-    int end = LENGTH_BYTES + 1;
-    for (int at = 0; at < bytes.length; at += DEFLATED_AT_ONCE) {
-      deflater.setInput(bytes, at, Math.min(DEFLATED_AT_ONCE, bytes.length - at));
-      while (!deflater.needsInput() && end < frame.length) {
-        end += deflater.deflate(frame, end, frame.length - end);
-      }
-      between.run();
-    }
-    deflater.finish();
-    end += deflater.deflate(frame, end, frame.length - end);
-    if (!deflater.finished()) {
-      return encode(batch);
-    }
-    ByteBuffer.wrap(frame).putInt(end - LENGTH_BYTES).put((byte) DEFLATED_BATCH);
-    return Arrays.copyOf(frame, end);
   }
 
   /** Reads one frame, blocking until it is complete. */
