@@ -70,15 +70,13 @@ final class RunningStages implements AutoCloseable {
 
       String host = config.bindHost();
       AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
-      network.listen(
-          host,
-          config.self().peerPort(),
-          (peer, type, body) -> stages.received(peer, Topic.of(type), body));
+      network.listen(host, config.self().peerPort(), receiver(stages));
       transport.repeat(
           Exchange.TICK_MICROS,
           () -> {
             network.follow(peers.members(), peer -> peers.live(peer) != null);
             stages.tick();
+            transport.readInRounds(stages.mayReadInRounds());
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
@@ -121,6 +119,20 @@ final class RunningStages implements AutoCloseable {
             memory.pieces(),
             config.logAge().toMillis() * 1_000),
         memory.bufferBytes());
+  }
+
+  private static PeerNetwork.Receiver receiver(Stages stages) {
+    return new PeerNetwork.Receiver() {
+      @Override
+      public void received(String peer, int type, byte[] body) {
+        stages.received(peer, Topic.of(type), body);
+      }
+
+      @Override
+      public boolean takeAtOnce(String peer, int type, byte[] body) {
+        return stages.takeAtOnce(peer, Topic.of(type), body);
+      }
+    };
   }
 
   private static PeerLinks links(PeerNetwork network) {

@@ -32,8 +32,10 @@ import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.Refill;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
@@ -42,6 +44,19 @@ public final class Stages {
 
   /** A takeover starts from a checkpoint, and searches back from there. */
   private static final long REPLAY_MICROS_MAX = 2 * Timing.PROMISE;
+
+  /** With fewer agents, reading in rounds would save next to nothing. */
+  private static final int AGENTS_WORTH_ROUNDS = 8;
+
+  /** These carry nearly all the bytes, and touch nothing that is the exchange thread's own. */
+  private static final Set<Topic> FOR_ANY_THREAD =
+      EnumSet.of(
+          Topic.PIECE,
+          Topic.FETCHED_PIECE,
+          Topic.FOR_SLICE_OWNER,
+          Topic.FOR_KEY_OWNER,
+          Topic.CHAIN_PART_WANTED,
+          Topic.CHAIN_PART);
 
   final Surroundings around;
   final NodeMarks marks = new NodeMarks();
@@ -67,6 +82,10 @@ public final class Stages {
   private final LoadMeter load = new LoadMeter();
   private final long searchMicros;
   private final RecentStates recentStates;
+
+  /** What each peer's latest heartbeat says, which the exchange thread may not have read yet. */
+  private final Map<String, Long> lineages = new ConcurrentHashMap<>();
+
   private volatile Assignment assignment;
 
   /**
@@ -178,6 +197,29 @@ public final class Stages {
   /** How many messages this process has linked. Any thread may ask. */
   public long messages() {
     return slices.messages();
+  }
+
+  /**
+   * Whether a few milliseconds' delay of each message is worth the processor time that it saves.
+   */
+  boolean mayReadInRounds() {
+    long checked = around.ledger().view().overallCheckedThrough();
+    return intake.agentCount() >= AGENTS_WORTH_ROUNDS
+        && around.clock().now() - checked < Timing.WELL_IN_TIME;
+  }
+
+  /** As {@link #received}, on any thread. Returns false if the message must be left to that. */
+  public boolean takeAtOnce(String peer, Topic topic, byte[] body) {
+    if (topic == Topic.HEARTBEAT) {
+      lineages.put(peer, Heartbeat.lineageOf(body));
+    }
+    boolean may =
+        FOR_ANY_THREAD.contains(topic)
+            && lineages.getOrDefault(peer, -1L) == around.peers().lineage();
+    if (may) {
+      received(peer, topic, body);
+    }
+    return may;
   }
 
   /** Call it on the exchange thread. It throws {@link WireException} if the body is malformed. */

@@ -159,6 +159,10 @@ public final class Intake implements FetchServer.Spools {
     return rulebook.current().version() >= view.rules().version();
   }
 
+  public int agentCount() {
+    return byNode.size();
+  }
+
   /** The nodes that are connected, each with what it has lately failed to record, or no text. */
   public Map<Integer, String> agents() {
     long shownFrom = around.clock().now() - Timing.PROMISE;

@@ -84,11 +84,13 @@ public final class Relay {
     this.bytesMax = bytesMax;
   }
 
-  /** Holds a piece that another intake has sent. It is confirmed with the next tick. */
+  /** Holds a piece that another intake has sent, on any thread. The next tick confirms it. */
   public void received(String intake, byte[] batch) {
     BatchHeader header = BatchHeader.read(batch);
     if (holder.hold(header, batch)) {
-      confirmations.computeIfAbsent(intake, unused -> new ByteWriter()).varint(key(header));
+      synchronized (confirmations) {
+        confirmations.computeIfAbsent(intake, unused -> new ByteWriter()).varint(key(header));
+      }
     }
   }
 
@@ -108,8 +110,11 @@ public final class Relay {
 
   /** Confirms what has come, moves the nodes' marks on, and sends again what is overdue. */
   public void tick() {
-    confirmations.forEach((to, keys) -> around.links().send(to, Topic.PIECES_HELD, keys.toArray()));
-    confirmations.clear();
+    synchronized (confirmations) {
+      confirmations.forEach(
+          (to, keys) -> around.links().send(to, Topic.PIECES_HELD, keys.toArray()));
+      confirmations.clear();
+    }
     long now = around.monotonic().getAsLong();
     for (ArrayDeque<Unconfirmed> pieces : byNode.values()) {
       while (!pieces.isEmpty() && isSafe(pieces.element())) {

@@ -66,15 +66,16 @@ public final class AgentConnection implements AgentLink, FrameListener {
   }
 
   @Override
-  public void received(int type, byte[] body) {
+  public boolean takeAtOnce(int type, byte[] body) {
     if (ended) {
-      return;
+      return true;
     }
     try {
       intake.received(this, Frames.decode(type, body));
     } catch (ProtocolException e) {
       intake.reject(this, String.valueOf(e.getMessage()));
     }
+    return true;
   }
 
   @Override

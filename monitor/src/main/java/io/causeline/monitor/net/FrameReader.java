@@ -51,9 +51,9 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Returns an array for the body, once the header is whole. */
   private byte @Nullable [] readHeader(ByteBuf bytes) {
-    while (header.hasRemaining() && bytes.isReadable()) {
-      header.put(bytes.readByte());
-    }
+    int count = Math.min(header.remaining(), bytes.readableBytes());
+    bytes.readBytes(header.array(), header.position(), count);
+    header.position(header.position() + count);
     int length = header.getInt(0);
     if (header.position() >= Integer.BYTES && (length < 1 || length > lengthMax)) {
       broken = true;

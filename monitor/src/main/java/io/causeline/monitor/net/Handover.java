@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Hands one connection's frames to the exchange thread, all those of one read at a time. */
+/**
+ * Gives one connection's frames to its listener. Those that it does not take at once go to the
+ * exchange thread, all those of one read at a time.
+ */
 final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
   /** With this much handed over by all connections and not yet taken, each pauses its reading. */
   static final long WAITING_BYTES_MAX = 32 << 20;
@@ -22,8 +25,7 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
   private List<FrameReader.Frame> frames = new ArrayList<>();
   private long bytes;
 
-  /** Used only on the exchange thread. */
-  private boolean failed;
+  private volatile boolean failed;
 
   Handover(Transport transport, AtomicLong waitingBytes, FrameListener listener) {
     this.transport = transport;
@@ -34,8 +36,14 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FrameReader.Frame frame) {
-    frames.add(frame);
-    bytes += frame.body().length + FRAME_OVERHEAD_BYTES;
+    try {
+      if (!failed && !listener.takeAtOnce(frame.type(), frame.body())) {
+        frames.add(frame);
+        bytes += frame.body().length + FRAME_OVERHEAD_BYTES;
+      }
+    } catch (RuntimeException | Error e) {
+      fail(context.channel(), e);
+    }
   }
 
   @Override
@@ -82,8 +90,12 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
         listener.received(frame.type(), frame.body());
       }
     } catch (RuntimeException | Error e) {
-      failed = true;
-      transport.fail(channel, e);
+      fail(channel, e);
     }
+  }
+
+  private void fail(Channel channel, Throwable cause) {
+    failed = true;
+    transport.fail(channel, cause);
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -34,10 +35,15 @@ public final class PeerNetwork {
   /** After a partition, a new connection is quicker than waiting for TCP to try again. */
   private static final long UNANSWERED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Takes the other monitors' frames, on the exchange thread. */
+  /** Takes the other monitors' frames. A {@link WireException} closes the frame's connection. */
   public interface Receiver {
-    /** Throws {@link WireException} if the frame is malformed, which closes its connection. */
+    /** Called on the exchange thread. */
     void received(String peer, int type, byte[] body);
+
+    /** Called first, on a network thread. Returns false to leave the frame to {@link #received}. */
+    default boolean takeAtOnce(String peer, int type, byte[] body) {
+      return false;
+    }
   }
 
   private final Transport transport;
@@ -48,7 +54,7 @@ public final class PeerNetwork {
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<String, String> releases = new ConcurrentHashMap<>();
   private final AtomicLong allBacklogBytes = new AtomicLong();
-  private List<String> members = List.of();
+  private volatile List<String> members = List.of();
 
   /** {@code resolver} runs host name look-ups, which may block. */
   public PeerNetwork(
@@ -162,13 +168,18 @@ public final class PeerNetwork {
     }
 
     @Override
-    public void received(int type, byte[] body) {
+    public boolean takeAtOnce(int type, byte[] body) {
       if (peer == null) {
         peer = readGreeting(type, body);
-      } else if (members.contains(peer)) {
-        // A monitor that was removed, or one of another cluster, is not heard.
-        receiver.received(peer, type, body);
+        return true;
       }
+      // A monitor that was removed, or one of another cluster, is not heard.
+      return !members.contains(peer) || receiver.takeAtOnce(peer, type, body);
+    }
+
+    @Override
+    public void received(int type, byte[] body) {
+      receiver.received(Objects.requireNonNull(peer), type, body);
     }
 
     @Override

@@ -17,9 +17,11 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -31,6 +33,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.nio.channels.spi.SelectorProvider;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -39,7 +42,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The network threads, the exchange thread, and the framing and TLS that all sockets share. */
+/**
+ * The framing and TLS that all sockets share, and their threads. The exchange thread serves the
+ * agents. Of the network threads, some read from the other monitors and some write to them.
+ */
 public final class Transport implements Executor, AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
   private static final int SILENCE_SECONDS = 20;
@@ -55,8 +61,14 @@ public final class Transport implements Executor, AutoCloseable {
   /** Set on a connection whose end is decided, so that what follows from it is not counted. */
   private static final AttributeKey<Boolean> ENDING = AttributeKey.valueOf("causeline.ending");
 
-  private final EventLoopGroup group;
-  private final EventLoop exchange = threads(1, "causeline-exchange").next();
+  /** What a network thread hands over in a round is taken in that same round. */
+  private static final long EXCHANGE_LATER_NANOS = 2_000_000;
+
+  private final ReadingRounds rounds = new ReadingRounds(System.nanoTime());
+  private final EventLoopGroup readers;
+  private final EventLoopGroup writers;
+  private final EventLoop exchange =
+      threads(1, "causeline-exchange", rounds.strategy(EXCHANGE_LATER_NANOS)).next();
   private final AtomicLong handedOverBytes = new AtomicLong();
   private final Strangers strangers = new Strangers();
   private final Expiries agents = new Expiries();
@@ -78,21 +90,25 @@ public final class Transport implements Executor, AutoCloseable {
     clients = new ClientLookUps(handshakes, LocalUser::usersOfClients);
     this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
-    group = threads(networkThreads, "causeline-network");
+    readers = threads(networkThreads, "causeline-network-in", rounds.strategy(0));
+    writers =
+        threads(networkThreads, "causeline-network-out", DefaultSelectStrategyFactory.INSTANCE);
   }
 
   /**
-   * A network thread for every two processors, from one to four. On a busy machine the exchange
-   * thread gets too little time to serve the peers too, and agents would give up on it.
+   * A network thread each way for every eight processors, from one to four. On a busy machine the
+   * exchange thread gets too little time to serve the peers too, and agents would give up on it.
    */
   public static int defaultThreads() {
-    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 8));
   }
 
-  private EventLoopGroup threads(int count, String name) {
+  private EventLoopGroup threads(int count, String name, SelectStrategyFactory waiting) {
     var threads =
         new MultiThreadIoEventLoopGroup(
-            count, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+            count,
+            new DefaultThreadFactory(name),
+            NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
     threads.forEach(thread -> thread.terminationFuture().addListener(this::haltIfFatal));
     return threads;
   }
@@ -103,10 +119,22 @@ public final class Transport implements Executor, AutoCloseable {
     execute(exchange, 0, task);
   }
 
-  /** Runs a task on the exchange thread, now and after each pause. */
-  public void repeat(long pauseMicros, Runnable task) {
+  /** Runs a task on the exchange thread, now and then once in each period. */
+  public void repeat(long periodMicros, Runnable task) {
+    execute(() -> runAndRepeat(periodMicros * 1_000, guarded(task)));
+  }
+
+  /** It keeps in step with the rounds, and does not make up for the periods of a pause. */
+  private void runAndRepeat(long periodNanos, Runnable task) {
+    task.run();
+    long delay = rounds.nanosToNext(periodNanos, System.nanoTime());
     var unused =
-        exchange.scheduleWithFixedDelay(guarded(task), 0, pauseMicros, TimeUnit.MICROSECONDS);
+        exchange.schedule(() -> runAndRepeat(periodNanos, task), delay, TimeUnit.NANOSECONDS);
+  }
+
+  /** Says whether frames may wait for up to 20 ms, to be read together. */
+  public void readInRounds(boolean allowed) {
+    rounds.allow(allowed);
   }
 
   void execute(EventLoop thread, long delayMillis, Runnable task) {
@@ -121,7 +149,7 @@ public final class Transport implements Executor, AutoCloseable {
   }
 
   EventLoop nextNetworkThread() {
-    return group.next();
+    return writers.next();
   }
 
   /** Without TLS, nothing may leave loopback. */
@@ -145,7 +173,7 @@ public final class Transport implements Executor, AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             // Agents send many small frames, and a change of thread costs more than reading one.
-            .group(role == Access.AGENT ? exchange : group)
+            .group(role == Access.AGENT ? exchange : readers)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(
@@ -156,6 +184,7 @@ public final class Transport implements Executor, AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    rounds.connected(System.nanoTime());
                     accept(
                         channel,
                         role,
@@ -246,7 +275,8 @@ public final class Transport implements Executor, AutoCloseable {
   public void close() {
     // The exchange thread hands work to the others, so it stops first.
     exchange.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
-    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    readers.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    writers.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   /** Netty keeps what a scheduled task throws to itself, and never runs that task again. */

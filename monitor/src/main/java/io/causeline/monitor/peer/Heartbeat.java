@@ -86,10 +86,20 @@ public record Heartbeat(
     return out.int64(times.time).int64(times.error).int64(times.wallClock).raw(common).toArray();
   }
 
+  public static long lineageOf(byte[] body) {
+    ByteReader in = new ByteReader(body);
+    readTimes(in);
+    return in.int64();
+  }
+
+  private static Times readTimes(ByteReader in) {
+    return new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+  }
+
   public static Heartbeat decode(byte[] body) {
     ByteReader in = new ByteReader(body);
     return new Heartbeat(
-        new Times(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64()),
+        readTimes(in),
         in.int64(),
         in.int64(),
         new Listening(in.int64(), in.int64()),

@@ -1,7 +1,6 @@
 package io.causeline.monitor.peer;
 
 import io.causeline.wire.WireException;
-import java.util.List;
 
 /** What a message between monitors is about. Any message may be lost. */
 public enum Topic {
@@ -25,8 +24,9 @@ public enum Topic {
   private static final Topic[] ALL = values();
 
   /** Its number on the wire, from 1. */
+  @SuppressWarnings("EnumOrdinal") // The order is the protocol.
   public int type() {
-    return List.of(ALL).indexOf(this) + 1;
+    return ordinal() + 1;
   }
 
   public static Topic of(int type) {
