@@ -69,6 +69,30 @@ export function what(event) {
   return `${verb} ${event.message ?? ""}`.trim();
 }
 
+const CROSSING = /^\((journal event|Kafka record|(HTTP|gRPC) (request|response))\)$/;
+
+/**
+ * Where a crossing lies, such as "paid-1@17", "Payment|3 #2" or a host. Null for other events.
+ * @param {ChainEvent[]} events its write, its read, or both
+ */
+export function crossingPlace(events) {
+  if (!events.some((event) => CROSSING.test(event.message ?? ""))) {
+    return null;
+  }
+  const { topic, partition, offset, persistenceId, sequenceNr, host } = Object.fromEntries(
+    events
+      .filter((event) => CROSSING.test(event.message ?? ""))
+      .flatMap((event) => Object.entries(event.fields)),
+  );
+  const position =
+    offset !== undefined
+      ? `-${partition}@${offset}`
+      : sequenceNr !== undefined
+        ? ` #${sequenceNr}`
+        : "";
+  return clipped(String(topic ?? persistenceId ?? host ?? ""), 40) + position;
+}
+
 /** The event's line of code, or those from which it has come at other times. @param {ChainEvent} event */
 export function lines(event) {
   return event.source ?? (event.usualSources && `usually ${event.usualSources.join(" or ")}`);

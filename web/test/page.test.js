@@ -253,6 +253,32 @@ test("a chain says where it leaves a thread's waits out", async () => {
   await page.getByText("Those for other work are not shown").waitFor();
 });
 
+test("a crossing shows its topic and offset, its sequence number or its host", async () => {
+  const report = await latestReport();
+  const crossings = [
+    {
+      message: "(Kafka record)",
+      fields: { topic: "paid", partition: 1, offset: 0 },
+      place: "paid-1@0",
+    },
+    {
+      message: "(journal event)",
+      fields: { persistenceId: "Payment|3", sequenceNr: 2 },
+      place: "Payment|3 #2",
+    },
+    { message: "(HTTP response)", fields: { host: "bank" }, place: "bank" },
+  ];
+  for (const [at, { place, ...crossing }] of crossings.entries()) {
+    const events = report.events.map((it) => ({ ...it, ...crossing }));
+    await showMadeUp(`crossing${at}`, JSON.stringify({ ...report, events }));
+
+    await page
+      .locator("text.label", { hasText: `${crossing.message} ${place}` })
+      .first()
+      .waitFor();
+  }
+});
+
 test("names stay text, and long numbers keep their digits", async () => {
   const markup = "<img src=x onerror=alert(1)>";
   const report = await latestReport();

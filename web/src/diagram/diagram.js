@@ -1,5 +1,15 @@
 import { html, show, svg } from "../dom.js";
-import { clipped, duration, lines, millis, plural, values, what, who } from "../format.js";
+import {
+  clipped,
+  crossingPlace,
+  duration,
+  lines,
+  millis,
+  plural,
+  values,
+  what,
+  who,
+} from "../format.js";
 import { Layout, laneOf } from "./layout.js";
 
 /** @typedef {import("./layout.js").Row} Row */
@@ -290,8 +300,12 @@ class Drawing {
     const { x } = this.point(first.id);
     const step = first.kind === "receive" && first.step ? `step ${first.step}: ` : "";
     const to = first.to && !this.layout.received.has(first.id) ? ` to ${first.to.join(", ")}` : "";
-    const name = receive ? (first.message ?? "") : step + what(first) + to;
-    const fields = values(this.news(events));
+    const place = crossingPlace(events);
+    const message = receive ? (first.message ?? "") : step + what(first) + to;
+    const name = place ? `${message} ${place}` : message;
+    const fields = values(
+      this.news(place === null ? events : events.filter((it) => it.kind === "persist")),
+    );
     const other = receive ? this.point(receive.id).x : x;
     const room = Math.max(Math.abs(other - x), this.laneWidth * 2) / CHAR_WIDTH;
     const detail =

@@ -14,6 +14,11 @@ public final class CallSites implements Locator {
           "jdk.",
           "sun.",
           "scala.",
+          "org.apache.kafka.",
+          "io.grpc.",
+          "io.netty.",
+          "org.asynchttpclient.",
+          "play.",
           "io.causeline.agent.",
           "io.causeline.recorder.");
 
