@@ -42,6 +42,9 @@ final class Placement {
    */
   private final IntSet causes = new IntOpenHashSet();
 
+  /** Of a thread's equal waits, a chain may show only the latest. */
+  private final IntSet nearestCauses = new IntOpenHashSet();
+
   private static final class Slot {
     final Event described;
     final List<Link> links = new ArrayList<>();
@@ -91,7 +94,11 @@ final class Placement {
                 .thenComparing(
                     event ->
                         run.kind(event) == EventKind.WAIT
+                            || run.kind(event) == EventKind.ASIDE
                             || (run.kind(event) == EventKind.JOIN && !causes.contains((int) event)))
+                .thenComparing(
+                    event ->
+                        run.kind(event) == EventKind.JOIN && !nearestCauses.contains((int) event))
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
@@ -142,7 +149,9 @@ final class Placement {
     while (!pending.isEmpty()) {
       int event = pending.popInt();
       if (causes.add(event)) {
+        int first = pending.size();
         run.forEachCause(event, pending::add);
+        nearestCauses.addAll(pending.subList(first, Math.min(first + 1, pending.size())));
       }
     }
   }
