@@ -12,18 +12,26 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.http.javadsl.Http;
+import org.apache.pekko.http.javadsl.model.HttpRequest;
+import org.apache.pekko.http.javadsl.model.HttpResponse;
 
-/** Prints the processor time that the JVM's Java threads take to publish a record and to read it. */
+/**
+ * Prints the processor time that the JVM's Java threads take to publish a record, to read it, and to
+ * make and serve an HTTP call.
+ */
 public final class Cost {
   private static final int ROUNDS = 300;
   private static final int WARM_ROUNDS = 200;
   private static final int RECORDS = 2_000;
+  private static final int WARM_CALLS = 60_000;
+  private static final int CALLS = 20_000;
 
   private Cost() {}
 
   public static void main(String[] args) throws Exception {
     // A JVM with no actor system is not recorded.
-    ActorSystem.create("cost", ConfigFactory.defaultReference());
+    var system = ActorSystem.create("cost", ConfigFactory.defaultReference());
     Map<String, Object> settings = Map.of("bootstrap.servers", args[0]);
     var partition = new TopicPartition("cost-" + ProcessHandle.current().pid(), 0);
     var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
@@ -53,8 +61,25 @@ public final class Cost {
       Thread.sleep(20);
     }
     long records = (long) RECORDS * (ROUNDS - WARM_ROUNDS);
-    System.out.printf("publish %d ns, read %d ns%n", publishing / records, reading / records);
+    long call = nanosOfCall(system, Integer.parseInt(args[1]));
+    System.out.printf(
+        "publish %d ns, read %d ns, call %d ns%n", publishing / records, reading / records, call);
     System.exit(0);
+  }
+
+  private static long nanosOfCall(ActorSystem system, int port) {
+    Http http = Http.get(system);
+    http.newServerAt(Setup.HOST, port)
+        .bindSync(request -> HttpResponse.create().withEntity("paid"))
+        .toCompletableFuture()
+        .join();
+    var request = HttpRequest.GET("http://" + Setup.HOST + ":" + port + "/");
+    long begun = 0;
+    for (int call = 0; call < WARM_CALLS + CALLS; call++) {
+      begun = call == WARM_CALLS ? nanos() : begun;
+      http.singleRequest(request).toCompletableFuture().join().discardEntityBytes(system);
+    }
+    return (nanos() - begun) / CALLS;
   }
 
   private static long nanos() {

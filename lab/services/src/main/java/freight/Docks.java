@@ -92,7 +92,7 @@ public final class Docks {
   private Behavior<RequestRelease> dock() {
     return Behaviors.receiveMessage(
         request -> {
-          Truth.note("DockRelease", request.shipment());
+          Truth.note("DockRelease", request.shipment(), request.dock());
           system.tell(new DockRelease(request.shipment(), request.dock()));
           return Behaviors.same();
         });
@@ -121,7 +121,7 @@ public final class Docks {
   }
 
   private void hear(String shipment) {
-    tell(shipment, paid(shipment));
+    tell(Truth.pass(shipment), paid(shipment));
   }
 
   private void tell(String shipment, ToShipment message) {

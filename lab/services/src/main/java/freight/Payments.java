@@ -55,7 +55,7 @@ public final class Payments {
         .init(Entity.of(PAYMENT, entity -> Payment.create(entity.getEntityId(), publish)));
     if (setup.transport().equals("outbox")) {
       var producer = new SendProducer<>(producerSettings(), system);
-      setup.paidInJournal(system).mapAsync(1, id -> producer.send(record(id))).run(system);
+      setup.paidInJournal(system).mapAsync(1, id -> producer.send(record(Truth.pass(id)))).run(system);
     }
     if (setup.transport().equals("grpc")) {
       Grpc.serve(setup.port() + Setup.PAYMENTS_GRPC, this::capture);

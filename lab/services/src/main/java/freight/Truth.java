@@ -10,6 +10,12 @@ final class Truth {
     note(what, shipment, "-");
   }
 
+  /** Notes that a stream or a loop passes a shipment's news on, and returns that shipment. */
+  static String pass(String shipment) {
+    note("passed", shipment);
+    return shipment;
+  }
+
   /** Notes whose news lies at a position of a topic or a journal. */
   static void noteRead(String shipment, String place, int partition, long offset) {
     note("read", shipment, place + "-" + partition + "@" + offset);
@@ -21,8 +27,8 @@ final class Truth {
     return record.value();
   }
 
-  private static void note(String what, String shipment, String position) {
+  static void note(String what, String shipment, String place) {
     long now = System.currentTimeMillis();
-    System.out.println("TRUTH " + now + " " + what + " " + shipment + " " + position);
+    System.out.println("TRUTH " + now + " " + what + " " + shipment + " " + place);
   }
 }
