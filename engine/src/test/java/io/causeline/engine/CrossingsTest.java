@@ -2,7 +2,9 @@ package io.causeline.engine;
 
 import static io.causeline.engine.Freight.chain;
 import static io.causeline.engine.Services.PROOF;
+import static io.causeline.engine.Services.answered;
 import static io.causeline.engine.Services.enters;
+import static io.causeline.engine.Services.entersWithin;
 import static io.causeline.engine.Services.event;
 import static io.causeline.engine.Services.leaves;
 import static io.causeline.engine.Services.persists;
@@ -25,6 +27,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Recorder;
@@ -358,6 +361,59 @@ class CrossingsTest {
     gateway.records(leaves(HTTP_REQUEST, 0));
     releaseAfter(enters(HTTP_REQUEST, 0));
     assertVerdicts("?????");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "nothing, VVVVV",
+    "same call, ?????",
+    "unknown call, ?????",
+    "second answer, ?????",
+    "onward call, ?????"
+  })
+  void aServerAnswersTheCallWhoseRequestItTook(String twist, String verdicts) throws RuleException {
+    begin("sends");
+    long awaited = Times.micros(scene.now());
+    long notifying =
+        twist.equals("same call") ? awaited : twist.equals("unknown call") ? 0 : awaited + 1;
+    acks(leaves(HTTP_REQUEST, notifying));
+    scene.pass(ofMillis(100));
+    long served = Times.micros(scene.now());
+    Strand server = scene.west.thread("server");
+    server.records(entersWithin(HTTP_REQUEST, served));
+    Sent task = server.sends(BuiltIn.TASK);
+    server.records(leaves(HTTP_RESPONSE, served));
+    Strand reader = scene.east.thread("reader");
+    reader.records(entersWithin(HTTP_RESPONSE, awaited));
+    if (twist.equals("onward call")) {
+      scene.west.task(task).records(leaves(HTTP_REQUEST, served + 1));
+      reader.records(entersWithin(HTTP_REQUEST, served + 2));
+      reader.records(entersWithin(HTTP_RESPONSE, awaited));
+    } else if (twist.equals("second answer")) {
+      reader.records(entersWithin(HTTP_RESPONSE, notifying));
+      reader.records(entersWithin(HTTP_RESPONSE, awaited));
+    }
+    scene.east.start("Dock", 1).receives(reader.sends("paid")).sends(new Release(7));
+
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, ?????", "false, false, ?????", "false, true, VVVVV"})
+  void aCallDoesNotSucceedBeforeItsServerResponds(
+      boolean responded, boolean success, String verdicts) throws RuleException {
+    begin("sends");
+    Sent request = acks(leaves(HTTP_REQUEST, 0));
+    long served = Times.micros(scene.now()) + 1;
+    Strand server = scene.west.thread("server");
+    server.records(entersWithin(HTTP_REQUEST, served));
+    server.records(leaves(HTTP_RESPONSE, responded ? served : served + 1));
+    scene.east.thread("client").records(answered(request, success));
+    scene.pass(ofMillis(100));
+    server.records(leaves(HTTP_RESPONSE, served));
+    releaseFrom(server);
+
+    assertVerdicts(verdicts);
   }
 
   @Test

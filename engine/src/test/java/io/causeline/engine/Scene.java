@@ -572,7 +572,7 @@ final class Scene {
 
     void hasAnswerTo(Sent request) {
       now++;
-      recorder.crossings().answered(own, request.id(), request.bits());
+      recorder.crossings().answered(own, request.id(), request.bits(), true);
     }
 
     Strand pollsTheOutside() {

@@ -51,6 +51,16 @@ final class Services {
     return reads(Read.ofCall(call, "bank", requestClock));
   }
 
+  /** A read that is sure to be of the call whose writes give this clock. */
+  static BiConsumer<Recorder, Context> entersWithin(Transport part, long call) {
+    return reads(Read.ofCall(part, "bank", part.isResponse() ? call : 0).within(call));
+  }
+
+  static BiConsumer<Recorder, Context> answered(Sent request, boolean success) {
+    return (recorder, in) ->
+        recorder.crossings().answered(in, request.id(), request.bits(), success);
+  }
+
   static BiConsumer<Recorder, Context> stores(long number) {
     return (recorder, in) ->
         recorder.crossings().awaitedWriting(in, new JournalState(number, PROOF));

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CrossingRecorder {
   private static final Marked OUTSIDE = new Numbers(Mark.OUTSIDE, false);
-  private static final Marked ANSWERED = new Numbers(Mark.ANSWERED, false);
+  private static final Marked ANSWERED = new Numbers(Mark.ANSWERED, false, 0);
+  private static final Marked SUCCEEDED = new Numbers(Mark.ANSWERED, false, 1);
 
   private final Recorder recorder;
   private final Scribe scribe;
@@ -60,8 +61,8 @@ public final class CrossingRecorder {
   }
 
   /** Says that the request with this stamp has been answered. Nor does this change anything. */
-  public void answered(Context context, long id, long bits) {
-    noteOfWrite(context, ANSWERED, id, bits);
+  public void answered(Context context, long id, long bits, boolean success) {
+    noteOfWrite(context, success ? SUCCEEDED : ANSWERED, id, bits);
   }
 
   private void noteOfWrite(Context context, Marked note, long id, long bits) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The fields of a {@link io.causeline.wire.Mark#READ}. A number that is unknown is 0.
  *
  * @param place a topic, a persistence id or a host
- * @param offset a record's offset, or an event's sequence number
+ * @param offset a record's offset, an event's sequence number, or the clock that tells a call from
+ *     others
  * @param age milliseconds since the write, by the store's clock
  * @param requestClock for a response, the clock of its request's write
  */
@@ -23,6 +24,11 @@ public record Read(
   /** A request or a response, which has no position. */
   public static Read ofCall(Transport transport, @Nullable String host, long requestClock) {
     return new Read(transport, host, 0, 0, 0, 0, 0, requestClock);
+  }
+
+  /** The same part, which surely belongs to the call whose writes give this clock. */
+  public Read within(long call) {
+    return new Read(transport, place, position, proof, partition, call, age, requestClock);
   }
 
   public Read withAge(long millis) {

@@ -10,8 +10,9 @@ public enum Mark {
   NONE(""),
 
   /**
-   * A send into a crossing, made before any byte leaves. The place is a topic or a host. A response
-   * gives the clock of its request's {@link #READ}.
+   * A send into a crossing, made before any byte leaves. The place is a topic or a host. A part of
+   * a call gives a clock from before its request left, or after it came. No two calls of a node
+   * have the same.
    */
   WRITE("write", "transport", "place", "requestClock"),
 
@@ -33,7 +34,8 @@ public enum Mark {
   /**
    * A receive from a crossing, which causes what follows. It follows the write that has the same
    * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
-   * age is in milliseconds. A response gives the clock of its request's {@link #WRITE}.
+   * age is in milliseconds. A response gives a clock from before its request left. A call's offset
+   * is the clock that its {@link #WRITE}s give, if that is sure.
    */
   READ(
       "read",
@@ -81,7 +83,7 @@ public enum Mark {
   /**
    * Says that a request's response has begun. It is a strand, whose cause is the {@link #WRITE}.
    */
-  ANSWERED("answered"),
+  ANSWERED("answered", "success"),
 
   /** One of many completions that a strand gathers into one send. */
   COMPLETIONS("completions"),

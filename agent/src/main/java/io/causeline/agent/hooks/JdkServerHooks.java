@@ -65,7 +65,7 @@ public final class JdkServerHooks {
     @OnMethodExit
     public static void exit() {
       if (Frames.current().top().hasPast()) {
-        Call.serve(Protocol.HTTP, null).read();
+        Call.servedByNow(Protocol.HTTP).read();
       }
     }
   }

@@ -61,7 +61,7 @@ public final class PlayHooks {
   public static final class ReadRequestPart extends Leaves {
     @OnMethodEnter
     public static @Nullable Frame enter(@This Object stream) {
-      return isBody(stream) ? Call.serve(Protocol.HTTP, null).beginRead() : null;
+      return isBody(stream) ? Call.servedByNow(Protocol.HTTP).beginRead() : null;
     }
   }
 
@@ -73,7 +73,7 @@ public final class PlayHooks {
     @OnMethodEnter
     public static void enter(@This Object stream) {
       if (isBody(stream)) {
-        Call.serve(Protocol.HTTP, null).write();
+        Call.servedByNow(Protocol.HTTP).write();
       }
     }
   }

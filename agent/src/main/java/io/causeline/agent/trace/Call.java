@@ -6,6 +6,7 @@ import io.causeline.recorder.CallStamps.Stamped;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,14 @@ public final class Call {
   }
 
   public static final int OK = 200;
+  private static final int REDIRECT = 300;
   private static final int TIMED_OUT = 408;
   private static final int SERVER_ERROR = 500;
+
+  /** A clock that is this many microseconds behind is that of other monitors. */
+  private static final long STEPPED_BACK = 1_000_000;
+
+  private static final AtomicLong LATEST_CLOCK = new AtomicLong();
 
   private static CallStamps stamps = CallStamps.NONE;
 
@@ -48,6 +55,9 @@ public final class Call {
 
   /** A time before the client's request left, or after the server's came. 0 if it is unknown. */
   private final long requestClock;
+
+  /** Whether every part that passes here is surely of this one call. */
+  private final boolean exact;
 
   /** What causes every part of the response: the client's first exit, or a linked redirect. */
   private volatile @Nullable Slot request;
@@ -72,7 +82,13 @@ public final class Call {
   /** Whether the caller runs the callbacks itself, while it waits. */
   private boolean blocking;
 
-  private Call(Protocol protocol, boolean ofClient, @Nullable String host, long requestClock) {
+  private Call(
+      Protocol protocol,
+      boolean ofClient,
+      @Nullable String host,
+      long requestClock,
+      boolean exact) {
+    this.exact = exact;
     this.protocol = protocol;
     this.ofClient = ofClient;
     this.host = host;
@@ -85,7 +101,7 @@ public final class Call {
 
   /** Records that the running code sends a request. */
   public static Call make(Protocol protocol, @Nullable String host) {
-    Call call = madeSince(protocol, host, Node.recorder().now());
+    Call call = new Call(protocol, true, host, newClock(), true);
     call.request = call.recordExit();
     call.unanswered = call.request;
     return call;
@@ -163,20 +179,36 @@ public final class Call {
     Slot exit = unanswered;
     if (exit != null && status >= OK && status < SERVER_ERROR && status != TIMED_OUT) {
       unanswered = null;
-      Node.recorder().crossings().answered(Frames.current().context, exit.record, exit.tick);
+      Node.recorder()
+          .crossings()
+          .answered(Frames.current().context, exit.record, exit.tick, status < REDIRECT);
     }
   }
 
   /** The client's end of a call of which only a time before its request is known, or not even 0. */
   public static Call madeSince(Protocol protocol, @Nullable String host, long clock) {
-    return new Call(protocol, true, host, clock);
+    return new Call(protocol, true, host, clock, false);
   }
 
   /** The server's end of a call whose request has come. */
   public static Call serve(Protocol protocol, @Nullable String header) {
-    Call call = new Call(protocol, false, null, Node.recorder().now());
+    Call call = new Call(protocol, false, null, newClock(), true);
     call.hear(header);
     return call;
+  }
+
+  /** The same for only some parts of a call, or where a connection may mix up its calls. */
+  public static Call servedByNow(Protocol protocol) {
+    return new Call(protocol, false, null, newClock(), false);
+  }
+
+  /** The time, moved on by a microsecond where another call has it already; 0 if it is unknown. */
+  private static long newClock() {
+    long now = Node.recorder().now();
+    return now == 0
+        ? 0
+        : LATEST_CLOCK.accumulateAndGet(
+            now, (last, next) -> next > last || next < last - STEPPED_BACK ? next : last + 1);
   }
 
   public void markBlocking() {
@@ -202,7 +234,7 @@ public final class Call {
   private Slot recordExitIn(Frame frame) {
     Slot exit = new Slot();
     Transport transport = ofClient ? protocol.request : protocol.response;
-    Crossings.write(frame, transport, host, ofClient ? 0 : requestClock, exit);
+    Crossings.write(frame, transport, host, ofClient && !exact ? 0 : requestClock, exit);
     lastExit = exit;
     lastExitsTurn = frame.turn();
     return exit;
@@ -215,7 +247,8 @@ public final class Call {
       return;
     }
     Transport transport = ofClient ? protocol.response : protocol.request;
-    Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0);
+    Read read =
+        Read.ofCall(transport, host, ofClient ? requestClock : 0).within(exact ? requestClock : 0);
     boolean traced = frame.cell == null || frame.cell.role != Cell.Role.OPAQUE;
     Stamped stamp = heard;
     boolean links = link == null;

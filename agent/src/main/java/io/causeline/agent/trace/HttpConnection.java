@@ -74,7 +74,7 @@ public final class HttpConnection {
   public Object readRequest(Object headers) {
     if (headers != lastHeaders) {
       lastHeaders = headers;
-      served = Call.serve(Protocol.HTTP, null);
+      served = Call.servedByNow(Protocol.HTTP);
       if (!hasHandler) {
         served.read();
         lastHeaders = withoutStamp(headers, ++openRequests == 1);
@@ -177,7 +177,7 @@ public final class HttpConnection {
     if (kept != null && kept.stage == stage && kept.id == id) {
       return kept.call;
     }
-    return isServer(stage) ? Call.serve(Protocol.HTTP, null) : orUnknown(null);
+    return isServer(stage) ? Call.servedByNow(Protocol.HTTP) : orUnknown(null);
   }
 
   private void keep(Http2Stream stream) {

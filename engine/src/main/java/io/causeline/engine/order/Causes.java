@@ -24,6 +24,7 @@ public final class Causes {
   private final List<Reached.Visit> overruns = new ArrayList<>();
   private final @Nullable Vertex from;
   private final @Nullable Passage passage;
+  private final ThreadStretches stretches;
   private final Persisted persisted;
   private final SearchCrossings crossings;
 
@@ -34,15 +35,22 @@ public final class Causes {
   private final int limit;
   private int expanded;
   private boolean whole = true;
+  private boolean endsInStream;
   private Reached.@Nullable Visit found;
 
   private Causes(
-      Graph graph, @Nullable Vertex from, Vertex to, @Nullable Passage passage, int limit) {
+      Graph graph,
+      @Nullable Vertex from,
+      Vertex to,
+      @Nullable Through through,
+      OwnActors own,
+      int limit) {
     this.graph = graph;
     this.from = from;
     this.limit = limit;
     lastClock = to.clock;
-    this.passage = passage;
+    passage = from == null || through == null ? null : new Passage(graph, from, to, through, own);
+    stretches = new ThreadStretches(graph, from == null ? to : from, to, through, own);
     persisted = from == null ? Persisted.NONE : Persisted.of(graph, from);
     earliest = from == null ? 0 : earliestEffect(graph, from);
     crossings =
@@ -84,15 +92,12 @@ public final class Causes {
         a,
         to,
         through,
-        own -> {
-          Passage passage = new Passage(graph, a, to, through, own);
-          return new Causes(graph, a, to, passage, graph.budget).decide(a);
-        });
+        own -> new Causes(graph, a, to, through, own, graph.budget).decide(a));
   }
 
   /** A record and its nearest causes, as far as they can be found, up to a strand's waits. */
   public static List<Vertex> nearest(Graph graph, Vertex record, int limit) {
-    Causes causes = new Causes(graph, null, record, null, limit);
+    Causes causes = new Causes(graph, null, record, null, OwnActors.ON_TRUST, limit);
     causes.expandAll();
     causes.followOverruns();
     return causes.walk.inOrder.stream().map(visit -> visit.record).toList();
@@ -101,7 +106,7 @@ public final class Causes {
   /** A record and all that may cause it from a time on. Null unless every one is known. */
   public static @Nullable List<Vertex> allSince(Graph graph, Vertex record, long from, int limit) {
     Vertex neverMet = new Vertex(Stamp.NONE, from, record.type, record.onStrand, record.actor);
-    Causes causes = new Causes(graph, neverMet, record, null, limit);
+    Causes causes = new Causes(graph, neverMet, record, null, OwnActors.ON_TRUST, limit);
     causes.expandAll();
     causes.followOverruns();
     causes.followGuesses();
@@ -119,14 +124,16 @@ public final class Causes {
     if (found == null && crossings.hasUnsureEnds() && mayCauseWrite(a)) {
       followGuesses();
     }
-    Doubt refused = passage == null ? null : passage.doubt;
+    Doubt refused = passage == null ? null : Doubt.first(passage.doubt, stretches.doubt());
     refused = Doubt.first(refused, crossings.metJournalRead ? persisted.doubt() : null);
     if (whole && found == null && refused == null) {
       return Order.NO;
+    } else if ((crossings.doubt != null || endsInStream)
+        && Search.before(graph, a, walk.inOrder.get(0).record.id, null).answer() == Answer.NO) {
+      // A stream may hide causes, but not order.
+      return Order.NO;
     } else if (crossings.doubt != null) {
-      // A guess may lead into a stream, which hides causes, but not order.
-      Order order = Search.before(graph, a, walk.inOrder.get(0).record.id, null);
-      return order.answer() == Answer.NO ? order : Order.unknown(crossings.doubt);
+      return Order.unknown(crossings.doubt);
     }
     boolean expired = graph.isOld(a.clock);
     return Order.unknown(
@@ -243,7 +250,12 @@ public final class Causes {
     if (cause == Stamp.NONE || found != null) {
       return;
     }
+    boolean crosses =
+        CrossingRecord.isRead(visit.record.type) && (asItsReceive || cause == visit.record.cause);
     if (from != null && cause == from.id) {
+      if (stretches.stepBack(visit.stretch, from, crosses) == null) {
+        return;
+      }
       // Nothing that lies before the first event can lead back to it.
       boolean hidden = from.hidesCausesFrom(visit.record);
       whole &= !hidden;
@@ -259,8 +271,10 @@ public final class Causes {
     } else if (parent.clock >= earliest) {
       if (parent.hidesCausesFrom(visit.record)) {
         whole = false;
-      } else if (walk.of(cause) == null && (passage == null || passage.admitsAfterAsking(parent))) {
-        walk.add(parent, visit);
+        endsInStream = true;
+      } else if (walk.of(cause) != null || passage == null || passage.admitsAfterAsking(parent)) {
+        walk.addUnlessKnown(
+            parent, visit, stretches.stepBack(visit.stretch, parent, crosses), crossings);
       }
     }
   }

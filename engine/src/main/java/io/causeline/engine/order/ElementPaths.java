@@ -65,13 +65,13 @@ final class ElementPaths {
     return byCrossing && !CrossingRecord.isUntracedRead(record.type);
   }
 
-  /** Whether the backward side may go from a visit to a record that it names. */
-  boolean admitsBackward(Vertex record, Reached.Visit visit) {
-    Vertex later = visit.record;
+  /** Whether the backward side may follow a link to its record. */
+  boolean admitsBackward(Vertex record, Search.Link link) {
+    Vertex later = link.from().record;
     if (restricts(record)
         && (record.hidesCausesFrom(later) || CrossingRecord.isUntracedRead(record.type))) {
       unknown.add(record.actor);
-      refused.add(new Search.Link(record.id, visit));
+      refused.add(link);
       return false;
     }
     return true;

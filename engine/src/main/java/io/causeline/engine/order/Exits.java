@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Channels;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which exits and entrances of a stretch of time may be the same crossing. An exit is a write
@@ -31,6 +34,9 @@ final class Exits {
   private final long until;
   private final long skew;
   private final Map<Long, List<CrossingRecord>> byKey = new HashMap<>();
+
+  /** The servers' responses, by {@link CrossingRecord#call}; null until they are needed. */
+  private @Nullable Map<Long, List<CrossingRecord>> responses;
 
   /** Whether {@link #partnersOf} may have left one out. */
   boolean partial;
@@ -76,7 +82,32 @@ final class Exits {
           && exit.requestClock() + (oneNode ? 0 : skew) < entrance.requestClock();
     }
     CrossingRecord answer = exit.transport.isRequest() ? positions.outcomeOf(exit) : null;
-    return answer != null && answer.record.clock + skew < entrance.record.clock;
+    return answer != null
+        && (answer.record.clock + skew < entrance.record.clock
+            // A server that gives up on a slow handler answers for it, but not with a success.
+            || (answer.number("success") != 0 && wasOpenAt(entrance, answer.record.clock + skew)));
+  }
+
+  /** Whether a server had surely not begun its response to a request by some time. */
+  private boolean wasOpenAt(CrossingRecord request, long time) {
+    if (request.call() == 0
+        || graph.coverage.hasLost(request.record.node(), request.call(), time)) {
+      return false;
+    }
+    long key = CrossingRecord.exitsKey(Transport.HTTP_RESPONSE);
+    long last = Math.min(until + Timing.RETRY, Slices.lastMicro(graph.moment.lastSlice()));
+    if (responses == null) {
+      responses =
+          records.around(key, since, last).stream()
+              .map(CrossingRecord::new)
+              .collect(Collectors.groupingBy(CrossingRecord::call));
+    }
+    return request.call() >= since
+        && time <= Math.min(last, graph.moment.frontier())
+        && !records.isPartial(key, since, last)
+        && responses.getOrDefault(request.call(), List.of()).stream()
+            .filter(request::isOfSameCall)
+            .allMatch(response -> response.record.clock > time);
   }
 
   /** A write to Kafka mostly learns its position within moments, so a verdict waits for that. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param refused the actors that have failed, each with a no or an unknown
  */
 record OwnActors(Map<Home, Answer> refused) {
+  static final OwnActors ON_TRUST = new OwnActors(Map.of());
+
   private static final int SEARCHES_MAX = 4;
 
   /** One actor in one actor system. */
@@ -43,7 +45,7 @@ record OwnActors(Map<Home, Answer> refused) {
       Vertex to,
       @Nullable Through through,
       Function<OwnActors, Order> search) {
-    OwnActors own = new OwnActors(Map.of());
+    OwnActors own = ON_TRUST;
     for (int left = SEARCHES_MAX; left > 0; left--) {
       Order order = search.apply(own);
       OwnActors next =

@@ -1,6 +1,8 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Mark;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,12 +18,19 @@ final class Reached {
     final Vertex record;
     final @Nullable Visit from;
 
+    /** Going back: the nearest write on the way here that was reached from a read. */
+    final @Nullable Visit lastCrossed;
+
     /** Going forward: the last slice that has been asked what follows the record. */
     long askedThrough;
+
+    ThreadStretches.State stretch = ThreadStretches.State.FREE;
 
     Visit(Vertex record, @Nullable Visit from) {
       this.record = record;
       this.from = from;
+      lastCrossed =
+          from == null ? null : crossesBack(from.record, record) ? this : from.lastCrossed;
     }
 
     /** The records from this one back to the side's own end. */
@@ -47,6 +56,13 @@ final class Reached {
     this.direction = direction;
   }
 
+  /** Whether a step back from one record to another takes a crossing. */
+  static boolean crossesBack(Vertex later, Vertex earlier) {
+    return earlier.type.mark() == Mark.WRITE
+        && CrossingRecord.isUnstampedRead(later)
+        && later.previous != earlier.id;
+  }
+
   Visit add(Vertex record, @Nullable Visit from) {
     Visit visit = new Visit(record, from);
     inOrder.add(visit);
@@ -55,6 +71,27 @@ final class Reached {
     if (best == null || direction * Vertex.BY_CLOCK.compare(record, best.record) < 0) {
       byActor.put(record.namesakes(), visit);
     }
+    return visit;
+  }
+
+  /**
+   * Goes back to a record, unless the step is refused or the record has been reached on terms that
+   * are as good. Returns the new visit.
+   */
+  @Nullable Visit addUnlessKnown(
+      Vertex record,
+      Visit via,
+      ThreadStretches.@Nullable State stretch,
+      SearchCrossings crossings) {
+    Visit known = of(record.id);
+    if (stretch != null && known != null) {
+      crossings.reachAgain(known, via);
+    }
+    if (stretch == null || (known != null && known.stretch.compareTo(stretch) >= 0)) {
+      return null;
+    }
+    Visit visit = add(record, via);
+    visit.stretch = stretch;
     return visit;
   }
 

@@ -55,7 +55,11 @@ public final class Search {
   private record Key(long a, long b, @Nullable Through through, OwnActors own) {}
 
   /** A record that the backward side has yet to reach, from one that it has. */
-  record Link(long record, Reached.Visit from) {}
+  record Link(long record, Reached.Visit from, boolean crosses) {
+    Link(long record, Reached.Visit from) {
+      this(record, from, from.record.cause == record && CrossingRecord.isRead(from.record.type));
+    }
+  }
 
   /**
    * Two namesakes' records in different actor systems, which join the sides if they are in order.
@@ -82,6 +86,7 @@ public final class Search {
   private final SearchCrossings crossings;
   private final Passage passage;
   private final ElementPaths elements;
+  private final ThreadStretches stretches;
   private final Cone forward;
   private final Reached backward = new Reached(-1);
   private final ArrayDeque<Link> links = new ArrayDeque<>();
@@ -100,6 +105,7 @@ public final class Search {
   private int rounds;
   private int oldRecordsAsked;
   private boolean pastIsWhole = true;
+  private boolean forwardIsSure = true;
 
   /** A record could not be fetched, though no loss is known that it could lie in. */
   private boolean lostLink;
@@ -118,6 +124,7 @@ public final class Search {
     fall = graph.fallSince(Math.min(begins, to.clock));
     passage = new Passage(graph, from, to, through, own);
     elements = new ElementPaths(from, to, through);
+    stretches = new ThreadStretches(graph, from, to, through, own);
     since = begins - skew;
     earliest = begins - fall;
     old = graph.isOld(since);
@@ -135,12 +142,12 @@ public final class Search {
             since,
             to.clock + skew,
             this::reachForward,
-            (write, read) -> links.add(new Link(write, read)));
+            (write, read) -> links.add(new Link(write, read, true)));
     Reached.Visit first = forward.reached.inOrder.get(0);
     persisted.sure().forEach(read -> reachForward(read, first));
     persisted.possible().forEach(read -> crossings.addPossibleRead(read, first));
     seeForward();
-    reachBack(to, null);
+    goOnFrom(backward.add(to, null));
   }
 
   /**
@@ -235,7 +242,7 @@ public final class Search {
       links.remove();
       Vertex record = graph.peek(link.record);
       if (link.record == from.id) {
-        reachBack(from, link.from);
+        reachBack(from, link);
       } else if (place == Graph.Place.ELSEWHERE) {
         elsewhere.add(link);
       } else if (record == null) {
@@ -244,17 +251,22 @@ public final class Search {
         elements.noteEarlyCauseOf(link.from.record);
       } else if (record.clock < earliest || isBeforeFirst(graph, from, record)) {
         elements.noteEarlyCauseOf(link.from.record);
-      } else if (passage.admits(record) && elements.admitsBackward(record, link.from)) {
-        reachBack(record, link.from);
+      } else if (passage.admits(record) && elements.admitsBackward(record, link)) {
+        reachBack(record, link);
       }
     }
   }
 
-  private void reachBack(Vertex record, Reached.@Nullable Visit via) {
-    if (backward.of(record.id) != null) {
-      return;
+  private void reachBack(Vertex record, Link link) {
+    ThreadStretches.State stretch = stretches.stepBack(link.from.stretch, record, link.crosses);
+    Reached.Visit visit = backward.addUnlessKnown(record, link.from, stretch, crossings);
+    if (visit != null) {
+      goOnFrom(visit);
     }
-    Reached.Visit visit = backward.add(record, via);
+  }
+
+  private void goOnFrom(Reached.Visit visit) {
+    Vertex record = visit.record;
     meet(visit, forward.reached, false);
     crossings.noteIfRead(visit);
     if (record.takesOverSince(since)) {
@@ -290,6 +302,11 @@ public final class Search {
   }
 
   private void join(Meeting meeting) {
+    if (!stretches.allows(meeting.forward, meeting.backward)) {
+      // The forward side keeps one way to each record, so the other must look for a better one.
+      forwardIsSure = false;
+      return;
+    }
     LongArrayList path = meeting.forward.trace();
     LongArrays.reverse(path.elements(), 0, path.size());
     path.size(path.size() - (path.topLong() == meeting.backward.record.id ? 1 : 0));
@@ -392,7 +409,7 @@ public final class Search {
       }
       // With a loss, only the backward side can show that no exit follows the first event.
       if ((crossings.mayJoinSides() || (!nothingLost && latestEntrance() != Long.MIN_VALUE))
-          && crossings.guess()) {
+          && crossings.guessBackward()) {
         return result;
       }
     }
@@ -400,9 +417,10 @@ public final class Search {
       if (mayPassUnmonitoredJvm(pastHasEnded)) {
         return Order.unknown(graph.coverage.doubtOfJournal(from.clock));
       }
+      Doubt refused = Doubt.first(passage.doubt, stretches.doubt());
       return handOffInDoubt || mayHaveMissedTwin(pastHasEnded)
           ? Order.unknown(Doubt.HAND_OFF)
-          : passage.doubt != null ? Order.unknown(passage.doubt) : Order.NO;
+          : refused != null ? Order.unknown(refused) : Order.NO;
     }
     Doubt missing =
         old && (lostLink || forward.partial) && !graph.coverage.lacksLinks(from.clock, to.clock)
@@ -423,7 +441,9 @@ public final class Search {
       return Order.unknown(nothingLost ? Doubt.SEARCH : missing);
     }
     boolean mayEndWithNoWrite = noLoss && !crossings.metWrite && forwardFront() != Long.MAX_VALUE;
-    return !noPath && !(exhausted && mayEndWithNoWrite) && (exhausted || (crossed && !pastIsWhole))
+    return !noPath
+            && !(exhausted && mayEndWithNoWrite)
+            && (exhausted || (crossed && !pastIsWhole && (!noLoss || lostWrite)))
         ? Order.unknown(missing)
         : null;
   }
@@ -483,6 +503,9 @@ public final class Search {
   }
 
   private long forwardFront() {
+    if (!forwardIsSure) {
+      return earliest;
+    }
     return Math.min(
         Math.min(forward.front(), elements.enteredAt),
         edgeClocks(true).min().orElse(Long.MAX_VALUE));

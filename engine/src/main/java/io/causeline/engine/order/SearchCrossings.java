@@ -8,6 +8,7 @@ import io.causeline.wire.Transport;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ final class SearchCrossings {
   /** The exits and entrances that something may fit, and that have not been followed. */
   private final List<End> unlinked = new ArrayList<>(0);
 
+  /** The entrances that have been followed to only some of the exits that they fit. */
+  private final List<End> narrowed = new ArrayList<>(0);
+
+  private final ServedCalls served = new ServedCalls();
   private final List<Runnable> unsureLinks = new ArrayList<>(0);
   private final IntSet nodesReached = new IntArraySet(0);
   private long latestEntrance = Long.MIN_VALUE;
@@ -90,6 +95,13 @@ final class SearchCrossings {
       CrossingRecord read = new CrossingRecord(visit.record);
       metJournalRead |= read.transport == Transport.JOURNAL;
       unasked.add(new End(visit, read, false));
+    }
+  }
+
+  /** Notes that the side that goes back has come to a record again, by another way. */
+  void reachAgain(Reached.Visit known, Reached.Visit via) {
+    if (served.reachAgain(known, via)) {
+      narrowed.removeIf(end -> end.visit.lastCrossed == known.lastCrossed && unlinked.add(end));
     }
   }
 
@@ -188,7 +200,11 @@ final class SearchCrossings {
   @Nullable Doubt sidesMayMeet() {
     Doubt found = null;
     for (End exit : side(unlinked, true).toList()) {
-      if (side(unlinked, false).anyMatch(entrance -> exits.fits(exit.fields, entrance.fields))) {
+      if (side(unlinked, false)
+          .anyMatch(
+              entrance ->
+                  served.allows(exit.fields, entrance.fields, entrance.visit)
+                      && exits.fits(exit.fields, entrance.fields))) {
         found = Doubt.first(found, exits.doubtOf(exit.fields));
       }
     }
@@ -207,20 +223,36 @@ final class SearchCrossings {
    * throws while it waits.
    */
   boolean guess() {
-    if (unsureLinks.isEmpty() && unlinked.isEmpty()) {
+    return guess(List.copyOf(unlinked));
+  }
+
+  /**
+   * The same, but for the exits. One side must make all guesses of a path, to keep them in step.
+   */
+  boolean guessBackward() {
+    return guess(side(unlinked, false).toList());
+  }
+
+  private boolean guess(List<End> ends) {
+    if (unsureLinks.isEmpty() && ends.isEmpty()) {
       return false;
     }
     List<List<CrossingRecord>> partners =
-        unlinked.stream().map(end -> exits.partnersOf(end.fields)).toList();
+        ends.stream().map(end -> exits.partnersOf(end.fields)).toList();
     doubt = Doubt.first(doubt, Doubt.CROSSING);
-    List<End> ends = List.copyOf(unlinked);
     List<Runnable> links = List.copyOf(unsureLinks);
-    unlinked.clear();
+    unlinked.removeAll(new HashSet<>(ends));
     unsureLinks.clear();
     links.forEach(Runnable::run);
     for (int at = 0; at < ends.size(); at++) {
       End end = ends.get(at);
       for (CrossingRecord partner : partners.get(at)) {
+        if (!end.isWrite && !served.allows(partner, end.fields, end.visit)) {
+          if (!narrowed.contains(end)) {
+            narrowed.add(end);
+          }
+          continue;
+        }
         doubt = Doubt.first(doubt, exits.doubtOf(end.isWrite ? end.fields : partner));
         if (end.isWrite) {
           ahead.reachRead(partner.record, end.visit);

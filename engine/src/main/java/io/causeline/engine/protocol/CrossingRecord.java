@@ -104,6 +104,21 @@ public final class CrossingRecord {
     return number("requestClock");
   }
 
+  /** Whether both are surely parts of one end of one call. */
+  public boolean isOfSameCall(CrossingRecord other) {
+    return record.node() == other.record.node() && call() != 0 && call() == other.call();
+  }
+
+  public boolean mayBeOfSameCall(CrossingRecord other) {
+    return record.node() == other.record.node()
+        && (call() == 0 || other.call() == 0 || call() == other.call());
+  }
+
+  /** What tells one end of a call from the others of its node; 0 if that is unknown. */
+  public long call() {
+    return mark == Mark.WRITE ? requestClock() : number("offset");
+  }
+
   /** Of a read: whether its age shows that it was written before a time. */
   public boolean wasWrittenBefore(long time) {
     long writtenBy = JournalAge.writtenBy(record.clock, number("age"));
