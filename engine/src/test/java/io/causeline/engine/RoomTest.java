@@ -122,7 +122,7 @@ class RoomTest {
     assertThat(first.arrays().stream().filter(second.arrays()::contains)).hasSizeGreaterThan(10);
     assertThat(scene.adopt(0, List.of(second.toArray()))).isTrue();
     scene.pass(ofHours(2));
-    assertThat(scene.reports()).hasSize(10_000);
+    assertThat(scene.reports()).hasSize(20_000);
   }
 
   @Test
