@@ -14,7 +14,7 @@ class RareCrossingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {130020054889L, 130020072791L})
+  @ValueSource(longs = {130020054889L, 130020072791L, 130020076147L})
   void aChainLacksNothing(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }

@@ -42,9 +42,6 @@ final class Placement {
    */
   private final IntSet causes = new IntOpenHashSet();
 
-  /** Of a thread's equal waits, a chain may show only the latest. */
-  private final IntSet nearestCauses = new IntOpenHashSet();
-
   private static final class Slot {
     final Event described;
     final List<Link> links = new ArrayList<>();
@@ -97,11 +94,23 @@ final class Placement {
                             || run.kind(event) == EventKind.ASIDE
                             || (run.kind(event) == EventKind.JOIN && !causes.contains((int) event)))
                 .thenComparing(
-                    event ->
-                        run.kind(event) == EventKind.JOIN && !nearestCauses.contains((int) event))
+                    event -> run.kind(event) == EventKind.JOIN && !isLatestWait(slot, event))
                 .thenComparingLong(event -> Math.abs(run.time(event) - time)))
         .mapToInt(event -> event)
         .toArray();
+  }
+
+  /** Of a thread's equal waits before an event, a chain may show only the latest. */
+  private boolean isLatestWait(Slot slot, int wait) {
+    return slot.links.stream()
+        .filter(link -> link.from().equals(slot.described.id()))
+        .flatMapToInt(link -> slot(link.to()).options.intStream())
+        .anyMatch(
+            later -> {
+              var nearestFirst = new IntArrayList();
+              run.forEachCause(later, nearestFirst::add);
+              return nearestFirst.indexOf(wait) == 0;
+            });
   }
 
   /** Two equal sends of one step differ only in who received them. */
@@ -149,9 +158,7 @@ final class Placement {
     while (!pending.isEmpty()) {
       int event = pending.popInt();
       if (causes.add(event)) {
-        int first = pending.size();
         run.forEachCause(event, pending::add);
-        nearestCauses.addAll(pending.subList(first, Math.min(first + 1, pending.size())));
       }
     }
   }
