@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
-/** Everything that the ledger stores or sends is JSON. */
+/** Everything that the ledger stores or sends is JSON, but for {@link StoredTotals}. */
 final class Codec {
   private Codec() {}
 

@@ -4,9 +4,10 @@ import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Keeps each rule's counts, which are the sum of its partitions' totals, and its meter. */
 final class CountWriter {
@@ -28,12 +29,12 @@ final class CountWriter {
         .totals()
         .forEach(
             (partition, stated) -> {
-              String key = Layout.TOTALS + partition;
               Totals stored =
-                  byPartition.computeIfAbsent(partition, unused -> writing.get(key, Totals.class));
-              Totals before = current(Objects.requireNonNullElse(stored, Totals.NONE), installedAt);
+                  byPartition.computeIfAbsent(
+                      partition, unused -> StoredTotals.readToReplace(partition, writing));
+              Totals before = current(stored, installedAt);
               Totals after = before.then(current(stated, installedAt));
-              writing.put(key, after);
+              StoredTotals.write(partition, after, writing);
               byPartition.put(partition, after);
               add(after.beyond(before), counts, meters);
             });
@@ -88,10 +89,13 @@ final class CountWriter {
 
   /** Leaves out the rules that have been removed, or whose counts have begun anew. */
   private static Totals current(Totals totals, Map<String, Long> installedAt) {
-    return new Totals(
-        totals.through(),
-        totals.shares().stream()
-            .filter(share -> Objects.equals(installedAt.get(share.rule()), share.installedAt()))
-            .toList());
+    List<Totals.Share> kept = new ArrayList<>(totals.shares().size());
+    for (Totals.Share share : totals.shares()) {
+      Long since = installedAt.get(share.rule());
+      if (since != null && since == share.installedAt()) {
+        kept.add(share);
+      }
+    }
+    return new Totals(totals.through(), kept);
   }
 }

@@ -251,6 +251,10 @@ final class Database implements AutoCloseable {
       change(key, Codec.write(value));
     }
 
+    void putBytes(String key, byte[] value) {
+      change(key, value);
+    }
+
     /** Stores a key with no value. */
     void mark(String key) {
       change(key, NO_VALUE);

@@ -74,6 +74,9 @@ final class Head implements Cloneable {
   /** Null until the first entry of format 5. */
   @Nullable ViolatedMarks violated;
 
+  /** The time of the oldest list of marks, if this process has read it. None goes before that. */
+  @JsonIgnore long oldestMarksAt = Long.MIN_VALUE;
+
   Map<String, Meter> meters = Map.of();
   Map<String, Long> cursors = Map.of();
   Map<String, View.Missed> missed = Map.of();

@@ -27,8 +27,11 @@ final class Layout {
   static final String GROUPS = "group/";
   static final String CATALOG = "catalog/";
 
-  /** By partition, what it has counted. */
-  static final String TOTALS = "totals/";
+  /** By partition, what it has counted, as {@link StoredTotals}. */
+  static final String TOTALS = "counted/";
+
+  /** The same in formats 3 to 5. */
+  static final String JSON_TOTALS = "totals/";
 
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";

@@ -80,12 +80,16 @@ record ViolatedMarks(ViolatedCounts counts, long oldestList, long nextList, long
   /** Age goes by {@code checkedThrough}, since a replay follows an outage of any length. */
   private ViolatedMarks withoutOld(Head head, Database.Writing writing) {
     long cutOff = Collections.min(head.checkedThrough) - KEPT_MICROS;
+    if (head.oldestMarksAt >= cutOff) {
+      return this;
+    }
     long oldest = oldestList;
     long unmarked = unmarkedThrough;
     for (int dropped = 0; oldest < nextList && dropped < DROPS_PER_COMMAND; oldest++) {
       String key = Layout.violatedList(oldest);
       MarkList list = Objects.requireNonNull(writing.get(key, MarkList.class));
       if (list.latestSettledAt >= cutOff) {
+        head.oldestMarksAt = list.latestSettledAt;
         break;
       }
       list.codes.forEach(code -> writing.delete(Layout.violated(code)));
