@@ -76,7 +76,7 @@ final class RunningStages implements AutoCloseable {
           () -> {
             network.follow(peers.members(), peer -> peers.live(peer) != null);
             stages.tick();
-            transport.readInRounds(stages.mayReadInRounds());
+            transport.readInRounds(stages.mayReadInRounds(), clock.now());
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);

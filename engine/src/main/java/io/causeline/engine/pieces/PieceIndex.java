@@ -2,11 +2,8 @@ package io.causeline.engine.pieces;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
-import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * may call it.
  */
 public final class PieceIndex {
-  /** Each slice's are in the order of node and number. */
-  private final NavigableMap<Long, Long2ObjectMap<Piece>> bySlice = new TreeMap<>();
+
+  private final NavigableMap<Long, SlicePieces> bySlice = new TreeMap<>();
 
   /** By node, and then by the first slice that each covers. */
   private final Int2ObjectMap<NavigableMap<Long, Piece>> spans = new Int2ObjectOpenHashMap<>();
@@ -31,16 +28,14 @@ public final class PieceIndex {
   private long spansAdded;
 
   public synchronized boolean has(BatchHeader header) {
-    Long2ObjectMap<Piece> pieces = bySlice.get(header.slice());
-    return pieces != null && pieces.containsKey(key(header));
+    SlicePieces pieces = bySlice.get(header.slice());
+    return pieces != null && pieces.has(header);
   }
 
   /** Adds a piece, in place of any other copy of it. */
   public synchronized void add(Piece piece) {
     BatchHeader header = piece.header();
-    bySlice
-        .computeIfAbsent(header.slice(), unused -> new Long2ObjectAVLTreeMap<>())
-        .put(key(header), piece);
+    bySlice.computeIfAbsent(header.slice(), unused -> new SlicePieces()).put(piece);
     if (header.spansSlices()) {
       spans
           .computeIfAbsent(header.node(), unused -> new TreeMap<>())
@@ -55,16 +50,16 @@ public final class PieceIndex {
 
   /** Forgets a piece whose bytes are gone, so that it is fetched again. */
   public synchronized void forget(BatchHeader header) {
-    Long2ObjectMap<Piece> pieces = bySlice.get(header.slice());
+    SlicePieces pieces = bySlice.get(header.slice());
     if (pieces != null) {
-      pieces.remove(key(header));
+      pieces.remove(header);
     }
   }
 
   /** The pieces that belong to a slice, by node and number. */
   public synchronized List<Piece> of(long slice) {
-    Long2ObjectMap<Piece> held = bySlice.get(slice);
-    return held == null ? List.of() : new ArrayList<>(held.values());
+    SlicePieces held = bySlice.get(slice);
+    return held == null ? List.of() : held.copy();
   }
 
   /** The largest error of a clock that the slice's pieces state, up to a limit. */
@@ -78,7 +73,7 @@ public final class PieceIndex {
 
   /** A number that changes whenever more may be known of a slice. */
   public synchronized long changes(long slice) {
-    Long2ObjectMap<Piece> pieces = bySlice.get(slice);
+    SlicePieces pieces = bySlice.get(slice);
     return spansAdded + (pieces == null ? 0 : pieces.size());
   }
 
@@ -119,9 +114,5 @@ public final class PieceIndex {
     spans.values().forEach(own -> own.values().removeIf(piece -> old.test(piece.header())));
     spans.values().removeIf(Map::isEmpty);
     newest.values().removeIf(old);
-  }
-
-  private static long key(BatchHeader header) {
-    return Stamp.record(header.node(), header.number());
   }
 }

@@ -11,14 +11,18 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each batch to its holders, and keeps it until enough of them have confirmed it. A link
@@ -32,17 +36,16 @@ public final class Relay {
   /** Roughly what an unconfirmed batch takes beside its bytes. */
   private static final int OVERHEAD_BYTES = 400;
 
-  private static final Progress NO_PROGRESS = new Progress(0, Long.MIN_VALUE);
-
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
   private final NodeMarks marks;
   private final Holder holder;
   private final long bytesMax;
-  private final Map<Integer, ArrayDeque<Unconfirmed>> byNode = new HashMap<>();
-  private final Map<Long, Unconfirmed> byKey = new HashMap<>();
+  private final Int2ObjectMap<ArrayDeque<Unconfirmed>> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Unconfirmed> byKey = new Long2ObjectOpenHashMap<>();
   private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
-  private final Map<String, Progress> progress = new HashMap<>();
+  private final Map<String, Link> links = new HashMap<>();
+  private @Nullable Order latestOrder;
   private long bytes;
   private long copiesSent;
   private boolean congested;
@@ -53,21 +56,86 @@ public final class Relay {
     boolean hold(BatchHeader header, byte[] batch);
   }
 
-  /** One sending of a batch. They are numbered across all peers. */
-  private record Copy(long number, long sentAt, boolean repeated) {}
+  /** The way to one holder. */
+  private static final class Link {
+    final String name;
 
-  /** The latest copy that a peer has confirmed, and when. */
-  private record Progress(long number, long at) {}
+    /** The latest copy that it has confirmed, and when. */
+    long confirmed;
+
+    long confirmedAt = Long.MIN_VALUE;
+
+    /** Both are as of the latest tick. */
+    boolean isLive;
+
+    boolean isBackedUp;
+
+    Link(String name) {
+      this.name = name;
+    }
+  }
+
+  /** The latest sending of a batch to one holder. They are numbered across all holders. */
+  private static final class Copy {
+    final Link to;
+    long number;
+    long sentAt;
+    int sendings;
+    boolean isHeld;
+
+    Copy(Link to) {
+      this.to = to;
+    }
+
+    boolean isOvertaken() {
+      return number < to.confirmed;
+    }
+
+    boolean isHeldOrOnItsWay(long now) {
+      boolean moves = now - Math.max(sentAt, to.confirmedAt) < CONFIRM_MICROS || to.isBackedUp;
+      return isHeld || (to.isLive && moves && !isOvertaken());
+    }
+  }
+
+  /** A slice's holders. Most batches are of the same slice as the one before. */
+  private record Order(Assignment assignment, long slice, List<Link> holders) {}
 
   private static final class Unconfirmed {
     final BatchHeader header;
     final byte[] batch;
-    final Map<String, Copy> sent = new HashMap<>(2 * Standing.COPIES);
-    final List<String> heldBy = new ArrayList<>(Standing.COPIES);
+    final List<Copy> copies = new ArrayList<>(Standing.COPIES);
+    int held;
 
     Unconfirmed(BatchHeader header, byte[] batch) {
       this.header = header;
       this.batch = batch;
+    }
+
+    @Nullable Copy copyFor(Link holder) {
+      for (int at = 0; at < copies.size(); at++) {
+        if (copies.get(at).to == holder) {
+          return copies.get(at);
+        }
+      }
+      return null;
+    }
+
+    Copy addCopy(Link holder) {
+      copies.add(new Copy(holder));
+      return copies.get(copies.size() - 1);
+    }
+
+    void markHeld(Copy copy) {
+      copy.isHeld = true;
+      held++;
+    }
+
+    int copiesLacking(long now) {
+      int lacking = Standing.COPIES;
+      for (int at = 0; at < copies.size(); at++) {
+        lacking -= copies.get(at).isHeldOrOnItsWay(now) ? 1 : 0;
+      }
+      return lacking;
     }
   }
 
@@ -95,17 +163,17 @@ public final class Relay {
   }
 
   public void confirmed(String peer, byte[] keys) {
-    long latest = progress.getOrDefault(peer, NO_PROGRESS).number;
+    Link link = links.computeIfAbsent(peer, Link::new);
     for (ByteReader in = new ByteReader(keys); in.remaining() > 0; ) {
       Unconfirmed piece = byKey.get(in.varint());
-      Copy copy = piece == null ? null : piece.sent.get(peer);
-      if (piece != null && copy != null && !piece.heldBy.contains(peer)) {
-        piece.heldBy.add(peer);
-        // This may confirm the earlier sending, which says nothing of those that followed that.
-        latest = copy.repeated ? latest : Math.max(latest, copy.number);
+      Copy copy = piece == null ? null : piece.copyFor(link);
+      if (piece != null && copy != null && !copy.isHeld) {
+        piece.markHeld(copy);
+        // This may confirm an earlier sending, which says nothing of those that followed that.
+        link.confirmed = copy.sendings > 1 ? link.confirmed : Math.max(link.confirmed, copy.number);
       }
     }
-    progress.put(peer, new Progress(latest, around.monotonic().getAsLong()));
+    link.confirmedAt = around.monotonic().getAsLong();
   }
 
   /** Confirms what has come, moves the nodes' marks on, and sends again what is overdue. */
@@ -116,12 +184,16 @@ public final class Relay {
       confirmations.clear();
     }
     long now = around.monotonic().getAsLong();
+    for (Link link : links.values()) {
+      link.isLive = around.peers().live(link.name) != null;
+      link.isBackedUp = around.links().isBackedUp(link.name);
+    }
     for (ArrayDeque<Unconfirmed> pieces : byNode.values()) {
       while (!pieces.isEmpty() && isSafe(pieces.element())) {
         finish(pieces.remove());
       }
       for (Unconfirmed piece : pieces) {
-        if (!isSafe(piece) && !isOnItsWay(piece, now)) {
+        if (!isSafe(piece) && piece.copiesLacking(now) > 0) {
           send(piece, now);
         }
       }
@@ -160,48 +232,51 @@ public final class Relay {
   }
 
   private void send(Unconfirmed piece, long now) {
-    List<String> holders = assignment.get().holders(piece.header.slice());
-    int others = holders.size();
-    holders.removeIf(to -> !piece.heldBy.contains(to) && isOnItsWay(piece, to, now));
-    int wanted = Standing.COPIES - piece.heldBy.size() - (others - holders.size());
-    holders.removeAll(piece.heldBy);
-    // A holder that has stopped answering is passed over at first.
-    holders.sort(Comparator.comparing(to -> piece.sent.containsKey(to) && !isOvertaken(piece, to)));
-    wanted = piece.header.spansSlices() ? holders.size() : Math.min(wanted, holders.size());
-    for (String to : holders.subList(0, Math.max(0, wanted))) {
-      if (!to.equals(around.peers().self())) {
-        piece.sent.put(to, new Copy(++copiesSent, now, piece.sent.containsKey(to)));
-        around.links().send(to, Topic.PIECE, piece.batch);
+    List<Link> holders = holdersOf(piece.header.slice());
+    holders = piece.copies.isEmpty() ? holders : stillToReach(holders, piece, now);
+    int wanted = piece.header.spansSlices() ? holders.size() : piece.copiesLacking(now);
+    for (int at = 0; at < Math.min(wanted, holders.size()); at++) {
+      Link to = holders.get(at);
+      if (!to.name.equals(around.peers().self())) {
+        Copy earlier = piece.copyFor(to);
+        Copy copy = earlier != null ? earlier : piece.addCopy(to);
+        copy.number = ++copiesSent;
+        copy.sentAt = now;
+        copy.sendings++;
+        around.links().send(to.name, Topic.PIECE, piece.batch);
       } else if (holder.hold(piece.header, piece.batch)) {
-        piece.heldBy.add(to);
+        piece.markHeld(piece.addCopy(to));
       }
     }
   }
 
-  private boolean isOnItsWay(Unconfirmed piece, long now) {
-    int copies = piece.heldBy.size();
-    for (String to : piece.sent.keySet()) {
-      copies += !piece.heldBy.contains(to) && isOnItsWay(piece, to, now) ? 1 : 0;
+  private static List<Link> stillToReach(List<Link> holders, Unconfirmed piece, long now) {
+    List<Link> first = new ArrayList<>();
+    List<Link> notAnswering = new ArrayList<>();
+    for (Link holder : holders) {
+      Copy copy = piece.copyFor(holder);
+      if (copy == null || !copy.isHeldOrOnItsWay(now)) {
+        (copy == null || copy.isOvertaken() ? first : notAnswering).add(holder);
+      }
     }
-    return copies >= Standing.COPIES;
+    first.addAll(notAnswering);
+    return first;
   }
 
-  private boolean isOnItsWay(Unconfirmed piece, String to, long now) {
-    Copy copy = piece.sent.get(to);
-    if (copy == null || isOvertaken(piece, to) || around.peers().live(to) == null) {
-      return false;
+  private List<Link> holdersOf(long slice) {
+    Assignment current = assignment.get();
+    if (latestOrder == null || latestOrder.assignment != current || latestOrder.slice != slice) {
+      List<Link> holders =
+          current.holders(slice).stream()
+              .map(name -> links.computeIfAbsent(name, Link::new))
+              .toList();
+      latestOrder = new Order(current, slice, holders);
     }
-    long movedAt = Math.max(copy.sentAt, progress.getOrDefault(to, NO_PROGRESS).at);
-    return now - movedAt < CONFIRM_MICROS || around.links().isBackedUp(to);
-  }
-
-  private boolean isOvertaken(Unconfirmed piece, String to) {
-    Copy copy = piece.sent.get(to);
-    return copy != null && copy.number < progress.getOrDefault(to, NO_PROGRESS).number;
+    return latestOrder.holders;
   }
 
   private boolean isSafe(Unconfirmed piece) {
-    return piece.heldBy.size() >= Math.min(Standing.COPIES, around.peers().majority());
+    return piece.held >= Math.min(Standing.COPIES, around.peers().majority());
   }
 
   private void finish(Unconfirmed piece) {

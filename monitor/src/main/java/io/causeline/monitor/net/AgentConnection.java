@@ -5,11 +5,10 @@ import io.causeline.monitor.intake.Intake;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.causeline.wire.protocol.Frame;
 import io.causeline.wire.protocol.Frames;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.Arrays;
 
 /** Joins one agent's socket to the intake. It is used only on the exchange thread. */
 public final class AgentConnection implements AgentLink, FrameListener {
@@ -43,9 +42,12 @@ public final class AgentConnection implements AgentLink, FrameListener {
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
     if (channel.isWritable() || frames[0] instanceof Frame.Refused) {
-      byte[][] encoded = new byte[frames.length][];
-      Arrays.setAll(encoded, at -> Frames.encode(frames[at]));
-      transport.write(channel, Unpooled.wrappedBuffer(encoded));
+      ByteBuf bytes = channel.alloc().directBuffer();
+      for (Frame frame : frames) {
+        bytes.writeBytes(Frames.encode(frame));
+      }
+      transport.write(channel, bytes);
+
     } else {
       transport.fail(channel, new IOException("the agent does not read"));
       ended = true;

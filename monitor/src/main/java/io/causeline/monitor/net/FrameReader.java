@@ -18,17 +18,22 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   record Frame(int type, byte[] body) {}
 
   private final int lengthMax;
+
+  private final Patience patience;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private byte @Nullable [] body;
   private int filled;
   private boolean broken;
 
-  FrameReader(int lengthMax) {
+  FrameReader(int lengthMax, Patience patience) {
+
+    this.patience = patience;
     this.lengthMax = lengthMax;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    patience.bytesCame();
     while (bytes.isReadable() && !broken) {
       if (body == null) {
         body = readHeader(bytes);
@@ -44,6 +49,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
         header.clear();
         body = null;
         filled = 0;
+        patience.frameCame();
         context.fireChannelRead(frame);
       }
     }

@@ -2,76 +2,92 @@ package io.causeline.monitor.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.causeline.wire.Slices;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategy;
-import io.netty.channel.SelectStrategyFactory;
+import io.netty.util.IntSupplier;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Lets the threads that read sockets sleep until the next round, in place of waking for each frame.
- * A waking costs more than most frames do. See journal/reading-in-rounds.md.
+ * Lets the sockets' threads sleep, in place of waking for each frame. Frames then share wakings,
+ * reads and writes, which cost more than most frames do. See journal/reading-in-rounds.md.
  *
- * <p>Clocks are set by their quickest round trips, and a ping that waits for a round is a slow one.
- * So in each cycle the threads wake for each frame, for long enough to hear every agent and peer.
+ * <p>Monitors write to each other and read in rounds, which cluster time keeps in step. A clock can
+ * be off unnoticed by as much as its readings are delayed. So nothing waits for a round at the
+ * moment when all send their heartbeats, and agents never do.
  */
 final class ReadingRounds {
-  static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+  private static final long WRITTEN_AHEAD_NANOS = MILLISECONDS.toNanos(3);
+  private static final long SLICE_NANOS = Slices.MICROS * 1_000;
+  private static final long AROUND_HEARTBEATS_NANOS = MILLISECONDS.toNanos(3);
 
-  /** A busy agent pings, and a peer sends a heartbeat, every 100 ms. */
-  static final long PROMPT_NANOS = MILLISECONDS.toNanos(100);
+  /** All agents ping as a slice ends, so a ping waits about this long behind the others anyway. */
+  private static final long AGENTS_GATHER_NANOS = MILLISECONDS.toNanos(1);
 
-  /** An idle agent pings every 250 ms, which must not always miss the prompt part. */
-  static final long CYCLE_NANOS = MILLISECONDS.toNanos(400);
+  private static final SelectStrategy PROMPT =
+      DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
 
-  /** A handshake, a welcome and the first setting of a clock take a dozen round trips. */
-  private static final long AFTER_CONNECTING_NANOS = MILLISECONDS.toNanos(500);
-
-  private final long origin;
   private volatile boolean allowed;
-  private volatile long promptUntil;
 
-  ReadingRounds(long now) {
-    origin = now;
-    promptUntil = now;
+  /** A time at which heartbeats were due: in the middle of a slice, when agents are quiet. */
+  private volatile long origin;
+
+  void allow(boolean allowing, long clusterMicros, long now) {
+    origin = now - clusterMicros * 1_000 + SLICE_NANOS / 2;
+    allowed = allowing;
   }
 
-  void allow(boolean now) {
-    allowed = now;
+  /** A tick that has just run is not repeated because cluster time was set back a little. */
+  long nanosToNextTick(long period, long now) {
+    return period / 4 + nanosToNext(period, now + period / 4);
   }
 
-  void connected(long now) {
-    promptUntil = now + AFTER_CONNECTING_NANOS;
+  /** For how long a thread for peers may sleep; 0 if it must wake for each frame. */
+  long sleepNanos(boolean writes, long now) {
+    long untilPrompt = nanosToNext(SLICE_NANOS, now + AROUND_HEARTBEATS_NANOS);
+    if (!allowed || untilPrompt > SLICE_NANOS - 2 * AROUND_HEARTBEATS_NANOS) {
+      return 0;
+    }
+    return Math.min(
+        untilPrompt, nanosToNext(ROUND_NANOS, writes ? now + WRITTEN_AHEAD_NANOS : now));
   }
 
-  /** The time until the next multiple of a period, counted from where the rounds begin. */
-  long nanosToNext(long period, long now) {
+  SelectStrategy forReading() {
+    return (poll, hasTasks) -> await(sleepNanos(false, System.nanoTime()), poll, hasTasks);
+  }
+
+  SelectStrategy forWriting() {
+    return (poll, hasTasks) -> await(sleepNanos(true, System.nanoTime()), poll, hasTasks);
+  }
+
+  /** The first frame after a lull wakes the thread, and those that follow it are gathered. */
+  SelectStrategy forAgents() {
+    return new SelectStrategy() {
+      private boolean isLull;
+
+      @Override
+      public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
+        int ready = await(allowed && !isLull ? AGENTS_GATHER_NANOS : 0, poll, hasTasks);
+        isLull = ready == 0;
+        return ready;
+      }
+    };
+  }
+
+  private static int await(long sleepNanos, IntSupplier poll, boolean hasTasks) throws Exception {
+    if (hasTasks || sleepNanos == 0) {
+      return PROMPT.calculateStrategy(poll, hasTasks);
+    }
+    int ready = poll.get();
+    if (ready > 0) {
+      return ready;
+    }
+    LockSupport.parkNanos(sleepNanos);
+    return poll.get();
+  }
+
+  private long nanosToNext(long period, long now) {
     return period - Math.floorMod(now - origin, period);
-  }
-
-  /** For how long a thread that has nothing to read may sleep; 0 if it must watch its sockets. */
-  long sleepNanos(long now) {
-    boolean prompt =
-        !allowed
-            || now - promptUntil < 0
-            || Math.floorMod(now - origin, CYCLE_NANOS) < PROMPT_NANOS;
-    return prompt ? 0 : nanosToNext(ROUND_NANOS, now);
-  }
-
-  /** For a thread whose rounds begin this much later. */
-  SelectStrategyFactory strategy(long laterNanos) {
-    SelectStrategy prompt = DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
-    return () ->
-        (poll, hasTasks) -> {
-          long sleep = hasTasks ? 0 : sleepNanos(System.nanoTime() - laterNanos);
-          if (sleep == 0) {
-            return prompt.calculateStrategy(poll, hasTasks);
-          }
-          int ready = poll.get();
-          if (ready > 0) {
-            return ready;
-          }
-          LockSupport.parkNanos(sleep);
-          return poll.get();
-        };
   }
 }

@@ -17,7 +17,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -26,7 +25,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -48,10 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transport implements Executor, AutoCloseable {
   private static final int CONNECT_MILLIS = 1_000;
-  private static final int SILENCE_SECONDS = 20;
-
-  /** Enough for the largest frame at 14 kB a second. It ends a trickle that is never silent. */
-  private static final int FRAME_SECONDS = 300;
 
   private static final int LAST_WRITES_SECONDS = 3;
 
@@ -61,14 +55,10 @@ public final class Transport implements Executor, AutoCloseable {
   /** Set on a connection whose end is decided, so that what follows from it is not counted. */
   private static final AttributeKey<Boolean> ENDING = AttributeKey.valueOf("causeline.ending");
 
-  /** What a network thread hands over in a round is taken in that same round. */
-  private static final long EXCHANGE_LATER_NANOS = 2_000_000;
-
-  private final ReadingRounds rounds = new ReadingRounds(System.nanoTime());
+  private final ReadingRounds rounds = new ReadingRounds();
   private final EventLoopGroup readers;
   private final EventLoopGroup writers;
-  private final EventLoop exchange =
-      threads(1, "causeline-exchange", rounds.strategy(EXCHANGE_LATER_NANOS)).next();
+  private final EventLoop exchange = threads(1, "causeline-exchange", rounds::forAgents).next();
   private final AtomicLong handedOverBytes = new AtomicLong();
   private final Strangers strangers = new Strangers();
   private final Expiries agents = new Expiries();
@@ -90,9 +80,8 @@ public final class Transport implements Executor, AutoCloseable {
     clients = new ClientLookUps(handshakes, LocalUser::usersOfClients);
     this.credentials = credentials == null ? null : new Tls(credentials);
     this.counters = counters;
-    readers = threads(networkThreads, "causeline-network-in", rounds.strategy(0));
-    writers =
-        threads(networkThreads, "causeline-network-out", DefaultSelectStrategyFactory.INSTANCE);
+    readers = threads(networkThreads, "causeline-network-in", rounds::forReading);
+    writers = threads(networkThreads, "causeline-network-out", rounds::forWriting);
   }
 
   /**
@@ -127,14 +116,14 @@ public final class Transport implements Executor, AutoCloseable {
   /** It keeps in step with the rounds, and does not make up for the periods of a pause. */
   private void runAndRepeat(long periodNanos, Runnable task) {
     task.run();
-    long delay = rounds.nanosToNext(periodNanos, System.nanoTime());
+    long delay = rounds.nanosToNextTick(periodNanos, System.nanoTime());
     var unused =
         exchange.schedule(() -> runAndRepeat(periodNanos, task), delay, TimeUnit.NANOSECONDS);
   }
 
-  /** Says whether frames may wait for up to 20 ms, to be read together. */
-  public void readInRounds(boolean allowed) {
-    rounds.allow(allowed);
+  /** Says whether frames may wait for their {@link ReadingRounds round}. Call it often. */
+  public void readInRounds(boolean allowed, long clusterTime) {
+    rounds.allow(allowed, clusterTime, System.nanoTime());
   }
 
   void execute(EventLoop thread, long delayMillis, Runnable task) {
@@ -184,7 +173,7 @@ public final class Transport implements Executor, AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    rounds.connected(System.nanoTime());
+
                     accept(
                         channel,
                         role,
@@ -201,12 +190,9 @@ public final class Transport implements Executor, AutoCloseable {
   }
 
   void accept(Channel channel, Access role, int frameBytesMax, ChannelHandler handler) {
-    channel.pipeline().addLast(new ReadTimeoutHandler(SILENCE_SECONDS));
     secure(channel, false, role);
 
-    channel
-        .pipeline()
-        .addLast(new FrameReader(frameBytesMax), new ReadTimeoutHandler(FRAME_SECONDS), handler);
+    channel.pipeline().addLast(new FrameReader(frameBytesMax, new Patience(channel)), handler);
   }
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */

@@ -2,39 +2,62 @@ package io.causeline.monitor.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
+import io.netty.channel.SelectStrategy;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadingRoundsTest {
   private static final long MILLI = 1_000_000;
 
-  private final ReadingRounds rounds = new ReadingRounds(0);
+  /** The local time at which a slice begins. */
+  private static final long START = -777 * MILLI;
+
+  private final ReadingRounds rounds = new ReadingRounds();
+
+  ReadingRoundsTest() {
+    rounds.allow(true, 1_800_000_000_000_000L, START);
+  }
 
   @Test
-  void threadsSleepOnlyWhenAllowedAndNotJustAfterAConnection() {
-    assertThat(millisAsleep(0, 2_000)).isZero();
-    rounds.allow(true);
-    assertThat(millisAsleep(0, 2_000)).isEqualTo(1_500);
-    rounds.connected(2_000 * MILLI);
-    assertThat(millisAsleep(2_000, 2_500)).isZero();
+  void peersAreWrittenToJustBeforeTheyReadAndNobodySleepsThroughHeartbeats() {
+    assertThat(rounds.nanosToNextTick(100 * MILLI, START)).isEqualTo(50 * MILLI);
+    assertThat(millisAwake(true))
+        .containsExactly(0L, 7L, 27L, 47L, 48L, 49L, 50L, 51L, 52L, 53L, 67L, 87L);
+    assertThat(millisAwake(false))
+        .containsExactly(0L, 10L, 30L, 47L, 48L, 49L, 50L, 51L, 52L, 53L, 70L, 90L);
   }
 
-  @ParameterizedTest(name = "of pings {0} ms apart, one in each {1} ms")
-  @CsvSource({"100, 400", "250, 1250"})
-  void somePingsAreAnsweredAtOnceWhateverTheirPhase(int every, int waitMax) {
-    rounds.allow(true);
-    for (int phase = 0; phase < every; phase++) {
-      long promptAt = phase;
-      for (long at = phase; at < 10_000; at += every) {
-        assertThat(at - promptAt).isLessThanOrEqualTo(waitMax);
-        promptAt = rounds.sleepNanos(at * MILLI) == 0 ? at : promptAt;
-      }
+  @Test
+  void nobodySleepsUnlessThatIsAllowed() throws Exception {
+    rounds.allow(false, 0, START);
+
+    assertThat(millisAwake(false)).hasSize(100);
+    assertThat(rounds.forAgents().calculateStrategy(() -> 0, false))
+        .isEqualTo(SelectStrategy.SELECT);
+  }
+
+  @Test
+  void aTickThatRanJustTooEarlyIsNotRepeated() {
+    assertThat(rounds.nanosToNextTick(100 * MILLI, START + 49 * MILLI)).isEqualTo(101 * MILLI);
+  }
+
+  @Test
+  void theAgentsThreadStopsPollingOnceASleepHasBroughtNothing() throws Exception {
+    SelectStrategy strategy = rounds.forAgents();
+
+    assertThat(strategy.calculateStrategy(() -> 2, false)).isEqualTo(2);
+    assertThat(strategy.calculateStrategy(() -> 0, false)).isZero();
+    assertThat(strategy.calculateStrategy(() -> 0, false)).isEqualTo(SelectStrategy.SELECT);
+  }
+
+  private List<Long> millisAwake(boolean writes) {
+    List<Long> awake = new ArrayList<>();
+    for (long at = 0;
+        at < 100 * MILLI;
+        at += Math.max(MILLI, rounds.sleepNanos(writes, START + at))) {
+      awake.add(at / MILLI);
     }
-  }
-
-  private long millisAsleep(long from, long to) {
-    return LongStream.range(from, to).filter(at -> rounds.sleepNanos(at * MILLI) > 0).count();
+    return awake;
   }
 }
