@@ -51,7 +51,10 @@ class LinksIT {
     String word = "nothing yet";
     for (BatchHeader batch : monitor.transcript(node).headers()) {
       for (Notice notice : batch.notices()) {
-        if (notice instanceof Notice.Ties) {
+        if (notice instanceof Notice.Ties ties) {
+          word =
+              ties.removed().runs() > 0 ? "removed" : ties.parted().runs() > 0 ? "parted" : "none";
+        } else if (notice instanceof Notice.Associated) {
           word = "none";
         } else if (notice instanceof Notice.Parted parted) {
           word = parted.removed() ? "removed" : "parted";

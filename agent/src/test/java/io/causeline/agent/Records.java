@@ -32,6 +32,7 @@ final class Records {
           .filter(
               it ->
                   !(it instanceof Notice.Ties
+                      || it instanceof Notice.Associated
                       || it instanceof Notice.Parted
                       || it instanceof Notice.CanPersist
                       || it instanceof Notice.OwnNames

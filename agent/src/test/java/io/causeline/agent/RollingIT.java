@@ -195,8 +195,10 @@ class RollingIT {
         assertThat(monitor.transcript(name).notices())
             .anyMatch(
                 notice ->
-                    notice instanceof Notice.Ties ties
-                        && IntStream.of(ties.peers()).anyMatch(peer -> peer == other));
+                    (notice instanceof Notice.Ties ties
+                            && IntStream.of(ties.peers()).anyMatch(peer -> peer == other))
+                        || (notice instanceof Notice.Associated news
+                            && news.peers().contains(other)));
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Node;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The west node falls silent and is removed from its cluster. It may run on, and join again. */
 class RemovedNodeTest {
   private static final String PAID = "must be preceded by any sends Ack(shipment: s) within 2s";
+  private static final String UNTIL =
+      "history from any sends Release(shipment: s) until any sends Confirm(shipment: s)";
 
   @ParameterizedTest
   @ValueSource(strings = {PAID, "must be followed by any sends Ack(shipment: s) within 2s"})
@@ -26,6 +29,34 @@ class RemovedNodeTest {
     Scene scene = removed(clause);
     assertReported(scene);
     assertThat(scene.isUnderGap(scene.west, "r", 2, scene.now())).as("its own triggers").isTrue();
+  }
+
+  @Test
+  void aMatchThatAnUntilEndsUnansweredIsReported() throws RuleException {
+    Scene scene = removed(UNTIL, "must be followed by any sends Ack(shipment: s)");
+    Entity dock = scene.east.start("Dock", 9).wakes();
+    dock.sends(new Release(1));
+    scene.pass(ofSeconds(3));
+    dock.wakes().sends(new Confirm(1));
+    scene.pass(ofSeconds(6));
+    assertThat(scene.reports()).hasSize(1);
+  }
+
+  @Test
+  void itIsASuspectThatNamesTheLossIfItsTriggerLeadsToAWrite() throws RuleException {
+    Scene scene = removed(UNTIL, "must be followed by any sends Ack(shipment: s)");
+    Entity dock = scene.east.start("Dock", 9).wakes();
+    dock.sends(new Release(1));
+    dock.writes(1, 1);
+    scene.pass(ofSeconds(3));
+    dock.wakes().sends(new Confirm(1));
+    scene.pass(ofSeconds(6));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps())
+        .filteredOn(gap -> !gap.suspects().isEmpty())
+        .singleElement()
+        .matches(gap -> gap.reason().contains("west fell silent"));
   }
 
   @Test
@@ -166,13 +197,22 @@ class RemovedNodeTest {
   }
 
   private static Scene cluster(String clause) throws RuleException {
-    Scene scene = new Scene("rule r { when Dock sends Release(shipment: s) " + clause + " }");
+    return cluster("", clause);
+  }
+
+  private static Scene cluster(String history, String clause) throws RuleException {
+    Scene scene =
+        new Scene("rule r { " + history + " when Dock sends Release(shipment: s) " + clause + " }");
     scene.east.associatesWith(scene.west);
     return scene;
   }
 
   private static Scene removed(String clause) throws RuleException {
-    Scene scene = cluster(clause);
+    return removed("", clause);
+  }
+
+  private static Scene removed(String history, String clause) throws RuleException {
+    Scene scene = cluster(history, clause);
     remove(scene);
     return scene;
   }

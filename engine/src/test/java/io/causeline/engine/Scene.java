@@ -412,6 +412,16 @@ final class Scene {
       state = new NodeState(state.id(), state.name(), state.joinedAt(), Status.EXITED, watermark);
     }
 
+    /** Its container is killed. After some time a successor ships its ring and ends it. */
+    void isKilledAndShipped(Duration after, Runnable meanwhile) {
+      agent.kill();
+      meanwhile.run();
+      pass(after);
+      agent.finishKilled();
+      sendsItsSpool();
+      becomes(Status.GONE);
+    }
+
     void losesItsHashKey() {
       agent.dropHashKey();
       takePlan();

@@ -5,8 +5,10 @@ import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Expiry {
   private static final int IDS_MAX = 5_000;
+
+  /** With no retention, a node is forgotten once so many have ended since, and it is this old. */
+  static final int ENDED_NODES_KEPT = 4_096;
+
+  static final long ENDED_NODES_KEPT_MICROS = 48 * 3_600_000_000L;
 
   private Expiry() {}
 
@@ -87,14 +94,36 @@ final class Expiry {
         cutOff == Long.MIN_VALUE
             ? cutOff
             : cutOff - (view.rosterTime() - view.overallCheckedThrough());
-    return view.roster().stream()
-        .filter(node -> node.since() < before)
+    Stream<NodeState> tooOld =
+        view.roster().stream()
+            .filter(node -> node.since() < before)
+            .filter(
+                node ->
+                    node.status() == NodeState.Status.EXITED
+                        || (node.status() == NodeState.Status.GONE && node.since() < oldestRule));
+    return Stream.concat(tooOld, tooMany(view.roster(), view.overallCheckedThrough()))
+        .map(NodeState::id)
+        .distinct()
+        .limit(IDS_MAX)
+        .toList();
+  }
+
+  /** Every slice goes through the roster, so deploys must not make it grow for ever. */
+  static Stream<NodeState> tooMany(List<NodeState> roster, long checkedThrough) {
+    // A silent node's return starts a late pass, which must find every later death.
+    long firstSilence =
+        roster.stream()
+            .filter(node -> node.status() == NodeState.Status.SILENT)
+            .mapToLong(NodeState::since)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return roster.stream()
         .filter(
             node ->
                 node.status() == NodeState.Status.EXITED
-                    || (node.status() == NodeState.Status.GONE && node.since() < oldestRule))
-        .map(NodeState::id)
-        .limit(IDS_MAX)
-        .toList();
+                    || (node.status() == NodeState.Status.GONE && node.since() < firstSilence))
+        .sorted(Comparator.comparingLong(NodeState::since).reversed())
+        .skip(ENDED_NODES_KEPT)
+        .filter(node -> node.since() < checkedThrough - ENDED_NODES_KEPT_MICROS);
   }
 }

@@ -299,7 +299,7 @@ final class Encoder {
     boolean whole =
         begun && !losses.areUndeclared() && HalfWrittenSlots.blank(segment, watermark + 1);
     if (whole) {
-      losses.killed();
+      losses.killed(Math.max(stoppedBy, watermark + 1));
     }
     stopWaitingForHolds();
     drain(courtesy);

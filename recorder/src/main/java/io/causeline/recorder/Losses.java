@@ -36,6 +36,8 @@ final class Losses {
   private static final int OTHER_SINCE = Segment.LOSSES + 8;
 
   private static final int LOST_SIGHT = Segment.LOSSES + 9;
+
+  /** A time by which the application had been killed, or 0. */
   private static final int KILLED = Segment.LOSSES + 10;
 
   /** The sender has lowered a flag, and has not yet saved the batch that says so. */
@@ -206,9 +208,9 @@ final class Losses {
     return isRaised(LOWERED) || isRaised(MISSED);
   }
 
-  /** From now on, each batch owns up to what a killed JVM may have owed. */
-  void killed() {
-    raise(KILLED);
+  /** Up to this time, each batch owns up to what a killed JVM may have owed. */
+  void killed(long by) {
+    memory.setVolatile(KILLED, by);
   }
 
   /** Declares a peer with no agent once more, after the batches that did so were dropped. */
@@ -245,8 +247,9 @@ final class Losses {
       LossCause cause = LossCause.of(LossCause.Kind.CANNOT_RECORD, read(BLIND_TEXT));
       notices.add(new Notice.Loss(from, to, Scope.ALL, cause));
     }
-    if (isRaised(KILLED)) {
-      notices.add(new Notice.Loss(from, to, Scope.OWED, LossCause.KILLED));
+    long killedBy = memory.getVolatile(KILLED);
+    if (killedBy != 0 && killedBy >= from) {
+      notices.add(new Notice.Loss(from, killedBy, Scope.OWED, LossCause.KILLED));
     }
     if (present || departed || lostSight) {
       notices.add(

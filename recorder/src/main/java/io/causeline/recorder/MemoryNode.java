@@ -91,6 +91,17 @@ public final class MemoryNode {
     finish(false);
   }
 
+  /** From now on it makes no batch, until {@link #finishKilled}. */
+  public synchronized void kill() {
+    closed = true;
+  }
+
+  /** Does what the sender does that finds it killed. */
+  public synchronized void finishKilled() {
+    setClock();
+    encoder.finishKilled(clock.latestPossible(), new Courtesy());
+  }
+
   private synchronized void finish(boolean last) {
     if (!closed) {
       closed = last;

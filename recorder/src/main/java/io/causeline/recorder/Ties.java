@@ -38,8 +38,15 @@ final class Ties {
   private volatile Memory memory;
   private volatile ClusterMembers members;
 
-  private long changesSaid = -1;
-  private long periodSaid;
+  // The rest is the sender's.
+  private final PeerNews news = new PeerNews();
+  private long factsSaid = -1;
+  private long peerChangesRead;
+  private long memberChangesSaid;
+  private long saidThrough;
+
+  /** The period in which a parting last brought a summary forward. */
+  private long hastenedIn = -1;
 
   /** Stands for the time of a parting that came before the node had a clock. */
   private long registeredBy;
@@ -130,43 +137,65 @@ final class Ties {
     return at;
   }
 
-  private IntStream peers(long count) {
-    return IntStream.range(0, (int) Math.min(count, PEERS_MAX))
-        .map(at -> (int) memory.getVolatile(PEERS + at));
+  static long timeOf(long parting) {
+    return parting >>> FLAG_BITS;
+  }
+
+  static boolean isRemoval(long parting) {
+    return (parting & REMOVED) != 0;
+  }
+
+  /** Returns whether there is a new parting. */
+  private boolean readPeers(long count) {
+    boolean parted = false;
+    for (int at = 0; at < Math.min(count, PEERS_MAX); at++) {
+      int peer = (int) memory.getVolatile(PEERS + at);
+      parted |= news.note(at, peer, memory.getVolatile(PARTINGS + at), registeredBy);
+    }
+    return parted;
   }
 
   /** For the sender: what the batch with this watermark must say. */
   List<Notice> take(long watermark, boolean last) {
+    long since = saidThrough + 1;
+    long period = watermark / Notice.Ties.REPEAT_MICROS;
+    boolean periodIsNew = period != saidThrough / Notice.Ties.REPEAT_MICROS;
+    saidThrough = watermark;
     long count = memory.getVolatile(PEERS_EVER);
+    long peerChanges = count + memory.getVolatile(PARTINGS_EVER);
+    long memberChanges = members.changes();
     long hosts = memory.getVolatile(HOSTS_ENTITIES);
     long canPersist = memory.getVolatile(CAN_PERSIST);
     long names = memory.getVolatile(NAMES_EVER);
-    long changes =
-        count + hosts + names + memory.getVolatile(PARTINGS_EVER) + canPersist + members.changes();
-    long period = watermark / Notice.Ties.REPEAT_MICROS;
-    if (memory.getVolatile(WATCHED) == 0
-        || (changes == changesSaid && period == periodSaid && !last)) {
+    boolean sumsUp = periodIsNew || last || hosts + canPersist + names != factsSaid;
+    boolean hasNews =
+        peerChanges != peerChangesRead
+            || memberChanges != memberChangesSaid
+            || news.hasFreshPartings();
+    if (memory.getVolatile(WATCHED) == 0 || !(sumsUp || hasNews)) {
       return List.of();
     }
-    changesSaid = changes;
-    periodSaid = period;
-    List<Notice> notices = new ArrayList<>();
-    notices.add(new Notice.Ties(peers(count).sorted().toArray(), hosts != 0));
-    notices.addAll(members.notices());
     registeredBy = registeredBy != 0 ? registeredBy : watermark + Notice.Ties.REPEAT_MICROS;
-    for (int at = 0; at < Math.min(count, PEERS_MAX); at++) {
-      int peer = (int) memory.getVolatile(PEERS + at);
-      long word = memory.getVolatile(PARTINGS + at);
-      if (word != 0) {
-        long time = word >>> FLAG_BITS;
-        notices.add(
-            new Notice.Parted(peer, time != 0 ? time : registeredBy, (word & REMOVED) != 0));
-      }
+    // A dead peer is cut off only by a summary. In a deploy, not every parting needs one at once.
+    if (peerChanges != peerChangesRead && readPeers(count) && hastenedIn != period) {
+      hastenedIn = period;
+      sumsUp = true;
     }
-    if (canPersist != 0) {
+    List<Notice> notices = new ArrayList<>();
+    if (sumsUp) {
+      notices.add(news.summary(hosts != 0));
+    }
+    if (sumsUp || memberChanges != memberChangesSaid) {
+      notices.addAll(members.notices());
+    }
+    news.addChanges(since, notices);
+    factsSaid = hosts + canPersist + names;
+    peerChangesRead = peerChanges;
+    memberChangesSaid = memberChanges;
+    if (sumsUp && canPersist != 0) {
       notices.add(new Notice.CanPersist());
     }
-    if (names != 0) {
+    if (sumsUp && names != 0) {
       notices.add(new Notice.OwnNames(names(names)));
     }
     return notices;

@@ -24,13 +24,14 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.lang.management.ManagementFactory;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecorderTest {
@@ -271,9 +272,41 @@ class RecorderTest {
     tickAndFlush();
 
     assertThat(transcript.notices())
-        .map(Notice.Ties.class::cast)
-        .map(ties -> Arrays.toString(ties.peers()) + " " + ties.hostsEntities())
-        .containsExactly("[] false", "[8, 900] false", "[8, 900] true", "[8, 900] true");
+        .containsExactly(
+            new Notice.Ties(NodeRanges.NONE, NodeRanges.NONE, NodeRanges.NONE, false),
+            new Notice.Associated(nodes(8, 900)),
+            new Notice.Ties(nodes(8, 900), NodeRanges.NONE, NodeRanges.NONE, true),
+            new Notice.Ties(nodes(8, 900), NodeRanges.NONE, NodeRanges.NONE, true));
+  }
+
+  @Test
+  void tellsEachPartingOfADeployOnlyWhileItIsNews() {
+    recorder.watchesPeers();
+    IntStream.range(100, 300).forEach(recorder::associated);
+    for (int peer = 100; peer < 300; peer++) {
+      recorder.associated(peer + 200);
+      recorder.parted(peer, true);
+      tickAndFlush();
+    }
+    for (int period = 0; period < 3; period++) {
+      nanos.addAndGet(Notice.Ties.REPEAT_MICROS * 1_000);
+      tickAndFlush();
+    }
+
+    List<Notice> all = transcript.notices();
+    assertThat(all).filteredOn(Notice.Parted.class::isInstance).hasSizeBetween(200, 3 * 200);
+    assertThat(all).filteredOn(Notice.Ties.class::isInstance).hasSizeLessThan(8);
+    assertThat(transcript.headers().get(transcript.headers().size() - 1).notices())
+        .containsExactly(
+            new Notice.Ties(
+                NodeRanges.of(IntStream.range(300, 500)),
+                NodeRanges.NONE,
+                NodeRanges.of(IntStream.range(100, 300)),
+                false));
+  }
+
+  private static NodeRanges nodes(int... ids) {
+    return NodeRanges.of(IntStream.of(ids));
   }
 
   @Test

@@ -65,6 +65,19 @@ public record BatchHeader(
   }
 
   public BatchHeader withClockError(int micros) {
+    return with(micros, notices);
+  }
+
+  /** For an index, which keeps a header for minutes. Only the slice's linker needs the rest. */
+  public BatchHeader withLossesOnly() {
+    return notices.isEmpty()
+        ? this
+        : with(
+            clockErrorMicros,
+            List.copyOf(notices.stream().filter(Notice.Loss.class::isInstance).toList()));
+  }
+
+  private BatchHeader with(int micros, List<Notice> notices) {
     return new BatchHeader(
         node,
         number,

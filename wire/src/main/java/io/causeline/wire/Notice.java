@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a node says in a batch beside its records. Times are microseconds of cluster time. */
 public sealed interface Notice {
@@ -16,39 +17,37 @@ public sealed interface Notice {
   record Gone(int node, long clock) implements Notice {}
 
   /**
-   * All that could carry an order between this node and others. A node says it in its first batch,
-   * in any batch whose watermark passes a change, and in any whose watermark passes a multiple of
-   * {@link #REPEAT_MICROS}. A node that never says it counts as tied to every other.
+   * A summary of all that could carry an order between this node and others. A node says it in its
+   * first batch, and in any whose watermark passes a multiple of {@link #REPEAT_MICROS}. A batch
+   * whose watermark passes a change has this, or an {@link Associated} or a {@link Parted}. A node
+   * that never says it counts as tied to every other.
    *
-   * @param peers the nodes that it has ever been associated with, in rising order
+   * @param inTouch the peers that may still be, unless the batch has a {@link Parted} of them
+   * @param parted the former peers, but for those that their cluster has {@code removed}
    * @param hostsEntities it has run an entity or a persistent actor, which could be handed off
    */
-  record Ties(int[] peers, boolean hostsEntities) implements Notice {
+  record Ties(NodeRanges inTouch, NodeRanges parted, NodeRanges removed, boolean hostsEntities)
+      implements Notice {
     public static final long REPEAT_MICROS = 5_000_000;
 
+    /** The nodes that it has ever been associated with, in rising order. */
+    public int[] peers() {
+      return Stream.of(inTouch, parted, removed).flatMapToInt(NodeRanges::ids).sorted().toArray();
+    }
+
     private void write(ByteWriter out) {
-      out.int8(hostsEntities ? 1 : 0).varint(peers.length);
-      for (int at = 0; at < peers.length; at++) {
-        out.varint(peers[at] - (at == 0 ? 0 : peers[at - 1]));
-      }
+      List.of(inTouch, parted, removed).forEach(peers -> peers.write(out));
+      out.int8(hostsEntities ? 1 : 0);
     }
 
     private static Ties read(ByteReader in) {
-      boolean hostsEntities = in.int8() != 0;
-      int count = in.count();
-      if (count > in.remaining()) {
-        throw new WireException("a node names more peers than its batch can hold");
-      }
-      int[] peers = new int[count];
-      for (int at = 0; at < count; at++) {
-        peers[at] = in.count() + (at == 0 ? 0 : peers[at - 1]);
-        if (peers[at] < 1 || peers[at] > Stamp.NODE_MAX) {
-          throw new WireException("a peer's id is out of range");
-        }
-      }
-      return new Ties(peers, hostsEntities);
+      return new Ties(
+          NodeRanges.read(in), NodeRanges.read(in), NodeRanges.read(in), in.int8() != 0);
     }
   }
+
+  /** The node has these new peers, or is in touch with them again. */
+  record Associated(NodeRanges peers) implements Notice {}
 
   /** Archived batches of format 2 say which shards a node hosted. */
   record Unused() implements Notice {
@@ -72,8 +71,8 @@ public sealed interface Notice {
   record Cluster(int home, List<Long> members) implements Notice {}
 
   /**
-   * No message passes between this node and one of its peers since the time {@code by}. A batch
-   * that says its {@link Ties} says all of these, so any other peer may still be in touch.
+   * No message passes between this node and one of its peers since the time {@code by}. Every batch
+   * says so, up to one that begins after that time.
    *
    * @param removed the peer's cluster has removed it
    */
@@ -110,7 +109,9 @@ public sealed interface Notice {
     } else if (notice instanceof Gone gone) {
       out.int8(1).varint(gone.node()).varint(gone.clock());
     } else if (notice instanceof Ties ties) {
-      ties.write(out.int8(2));
+      ties.write(out.int8(8));
+    } else if (notice instanceof Associated news) {
+      news.peers().write(out.int8(9));
     } else if (notice instanceof Parted parted) {
       out.int8(5).varint(parted.peer()).varint(parted.by()).int8(parted.removed() ? 1 : 0);
     } else if (notice instanceof Cluster cluster) {
@@ -128,12 +129,14 @@ public sealed interface Notice {
     return switch (in.int8()) {
       case 0 -> OldFormats.readLoss(in);
       case 1 -> new Gone(in.count(), in.varint());
-      case 2 -> Ties.read(in);
+      case 2 -> OldFormats.readTies(in);
       case 3 -> Unused.skip(in);
       case 4 -> new Cluster(in.count(), in.list(ByteReader::varint));
       case 5 -> new Parted(in.count(), in.varint(), in.int8() != 0);
       case 6 -> new CanPersist();
       case 7 -> new Loss(in.varint(), in.varint(), in.oneOf(Scope.values()), LossCause.read(in));
+      case 8 -> Ties.read(in);
+      case 9 -> new Associated(NodeRanges.read(in));
       case 16 -> new OwnNames(in.list(ByteReader::int64));
       default -> throw new WireException("unknown notice");
     };

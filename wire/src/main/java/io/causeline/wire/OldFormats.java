@@ -2,6 +2,7 @@ package io.causeline.wire;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Gives types to what batches of formats 2 and 3 say only in words. Those words are fixed for ever,
@@ -32,6 +33,21 @@ final class OldFormats {
 
   private static Shape builtIn(String name, List<String> fields) {
     return new Shape(name, List.of(), fields, 0);
+  }
+
+  /** Such a batch lists every peer, and has a {@link Notice.Parted} for each former one. */
+  static Notice.Ties readTies(ByteReader in) {
+    boolean hostsEntities = in.int8() != 0;
+    IntStream.Builder peers = IntStream.builder();
+    for (int left = in.count(), peer = 0; left > 0; left--) {
+      peer += in.count();
+      if (peer < 1 || peer > Stamp.NODE_MAX) {
+        throw new WireException("a peer's id is out of range");
+      }
+      peers.add(peer);
+    }
+    return new Notice.Ties(
+        NodeRanges.of(peers.build()), NodeRanges.NONE, NodeRanges.NONE, hostsEntities);
   }
 
   static Notice.Loss readLoss(ByteReader in) {

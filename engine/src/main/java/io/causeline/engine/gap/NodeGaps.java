@@ -81,6 +81,8 @@ final class NodeGaps {
       return;
     }
     followed = roster.all();
+    holes.keySet().removeIf(id -> roster.get(id) == null);
+    silences.keySet().removeIf(id -> roster.get(id) == null);
     for (NodeState node : followed) {
       boolean silent = node.status() == NodeState.Status.SILENT;
       Silence known = silences.get(node.id());

@@ -64,10 +64,7 @@ public final class Coverage {
           addLoss(Loss.ofNode(Hidden.EVENTS, remark.node(), from, to));
       case UNMONITORED_PEER -> addLoss(Loss.ofNode(Hidden.EVENTS, Loss.PEER, from, to));
       case LOST_STEPS -> addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
-      case LOST_OWED -> {
-        addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
-        addLoss(Loss.ofNode(Hidden.OWED_EVENTS, remark.node(), from, to));
-      }
+      case LOST_OWED -> addLoss(Loss.ofNode(Hidden.OWED, remark.node(), from, to));
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
       case CLUSTER -> {
@@ -102,7 +99,7 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED, PARTED, UNRECORDED_UNLESS_OWN, OWN_NAME -> {}
+      case UNREADABLE_VALUE, MATCHED, IN_TOUCH, PARTED, UNRECORDED_UNLESS_OWN, OWN_NAME -> {}
     }
   }
 
@@ -128,6 +125,7 @@ public final class Coverage {
   public boolean anyNodeLacksRecords(long from, long to) {
     return anyNodeLostEvents(from, to)
         || known.losses.hide(Hidden.STEPS, from, to)
+        || known.losses.hide(Hidden.OWED, from, to)
         || known.losses.hide(Hidden.SLICES, from, to);
   }
 
@@ -142,7 +140,7 @@ public final class Coverage {
   }
 
   private boolean touchesOwed(Slot slot, int seer, long from, long to) {
-    return slot.mayBeOwed && touches(Hidden.OWED_EVENTS, seer, from, to);
+    return slot.mayBeOwed && touches(Hidden.OWED, seer, from, to);
   }
 
   private boolean anyNodeLostEvents(long from, long to) {
@@ -217,7 +215,7 @@ public final class Coverage {
    * Whether an incarnation may have started on a node, in this time, with no record that says so.
    */
   public boolean mayHideStart(int node, long from, long to) {
-    return hasLost(node, 0, to)
+    return hasLostWritten(node, 0, to)
         || known.withUnseenStarts.contains(node)
         || idsHideHandOff(from, to);
   }
@@ -334,9 +332,16 @@ public final class Coverage {
 
   /** Whether one node may have lost a record of any kind. */
   public boolean hasLost(int node, long from, long to) {
-    IntPredicate own = other -> other == node || other == NodeLosses.ANY;
-    return known.losses.hide(Hidden.EVENTS, from, to, own)
-        || known.losses.hide(Hidden.STEPS, from, to, own);
+    return hasLostWritten(node, from, to) || known.losses.hide(Hidden.OWED, from, to, mayBe(node));
+  }
+
+  private boolean hasLostWritten(int node, long from, long to) {
+    return known.losses.hide(Hidden.EVENTS, from, to, mayBe(node))
+        || known.losses.hide(Hidden.STEPS, from, to, mayBe(node));
+  }
+
+  private static IntPredicate mayBe(int node) {
+    return other -> other == node || other == NodeLosses.ANY;
   }
 
   /**
@@ -348,7 +353,7 @@ public final class Coverage {
     BiPredicate<Integer, Long> counted =
         (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start);
     Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
-    Loss owed = owedToo ? known.losses.latest(Hidden.OWED_EVENTS, from, to, counted) : null;
+    Loss owed = owedToo ? known.losses.latest(Hidden.OWED, from, to, counted) : null;
     return owed != null && (any == null || any.to() < owed.to()) ? owed : any;
   }
 
@@ -377,9 +382,11 @@ public final class Coverage {
       Supplier<@Nullable List<@Nullable Object>> key) {
     // A key whose history began unseen looks back to before its rule, but the loss is to blame.
     long since = Math.max(from, blindThrough(check.installed.since()) + 1);
+    // Only the end of a history needs no order. One that is unseen just closes its window sooner.
+    int seer = check.relation.forward() && slot.needsOrder() ? node : viewerFor(check, node);
     Doubt doubt =
-        touches(Hidden.EVENTS, viewerFor(check, node), since, to)
-                || touchesOwed(slot, viewerFor(check, node), since, to)
+        touches(Hidden.EVENTS, seer, since, to)
+                || touchesOwed(slot, seer, since, to)
                 || mayHaveRacedUnheard(check, slot, since, to)
             ? Doubt.LOSS
             : unreadOrDropped(slot, since, to, key);
@@ -455,6 +462,10 @@ public final class Coverage {
 
   /** Whether a record of any kind may be missing. */
   public boolean lacksRecords(long from, long to) {
+    return lacksWrittenRecords(from, to) || touches(Hidden.OWED, viewer, from, to);
+  }
+
+  private boolean lacksWrittenRecords(long from, long to) {
     return touches(Hidden.EVENTS, viewer, from, to)
         || touches(Hidden.STEPS, viewer, from, to)
         || known.losses.hide(Hidden.SLICES, from, to);
@@ -463,7 +474,8 @@ public final class Coverage {
   /** Whether a record may be missing of any node but these. */
   public boolean lacksRecordsOfOthers(IntPredicate nodes, long from, long to) {
     return known.losses.hide(Hidden.EVENTS, from, to, nodes.negate())
-        || known.losses.hide(Hidden.STEPS, from, to, nodes.negate());
+        || known.losses.hide(Hidden.STEPS, from, to, nodes.negate())
+        || known.losses.hide(Hidden.OWED, from, to, nodes.negate());
   }
 
   /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */
@@ -482,7 +494,19 @@ public final class Coverage {
 
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
-    return lacksCauses(from, to)
+    return lacksWrittenLinks(from, to) || touches(Hidden.OWED, viewer, from, to);
+  }
+
+  /** The losses of killed nodes, if what those still owed is all that a path of this time lacks. */
+  public List<Loss> onlyOwed(long from, long to) {
+    return known.losses.hide(Hidden.OWED, from, to) && !lacksWrittenLinks(from, to)
+        ? known.losses.ofEachNode(Hidden.OWED, from, to)
+        : List.of();
+  }
+
+  private boolean lacksWrittenLinks(long from, long to) {
+    return lacksWrittenRecords(from, to)
+        || known.losses.hide(Hidden.CAUSES, from, to)
         || known.losses.hide(Hidden.STOPS, from, to - 1)
         || idsHideHandOff(from, to);
   }

@@ -20,8 +20,10 @@ public enum Hidden {
   STATE,
   /** The same, of the subject's slot alone. */
   STATE_OF_SLOT,
-  /** Those of a node's events that are recorded after the fact. */
-  OWED_EVENTS;
+  /**
+   * What a killed node still owed: steps that no rule names, and events recorded after the fact.
+   */
+  OWED;
 
   /** Whether open matches must be held against a new loss. The others only weaken searches. */
   boolean touchesOpenMatches() {

@@ -4,6 +4,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ final class LossStore {
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
-        case EVENTS, STEPS, OWED_EVENTS -> byNode.put(hidden, new NodeLosses(hidden));
+        case EVENTS, STEPS, OWED -> byNode.put(hidden, new NodeLosses(hidden));
         case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
         default -> fleetWide.put(hidden, new Intervals());
       }
@@ -57,12 +58,19 @@ final class LossStore {
   }
 
   boolean anyIsOfNode() {
-    return !ofNodes(Hidden.EVENTS).isEmpty() || !ofNodes(Hidden.STEPS).isEmpty();
+    return !ofNodes(Hidden.EVENTS).isEmpty()
+        || !ofNodes(Hidden.STEPS).isEmpty()
+        || !ofNodes(Hidden.OWED).isEmpty();
   }
 
   @Nullable Loss latest(
       Hidden hidden, long from, long to, BiPredicate<Integer, Long> nodeAndStart) {
     return ofNodes(hidden).latest(from, to, nodeAndStart);
+  }
+
+  /** Of each node that has such a loss in this time, the last. */
+  List<Loss> ofEachNode(Hidden hidden, long from, long to) {
+    return ofNodes(hidden).ofEach(from, to);
   }
 
   private NodeLosses ofNodes(Hidden hidden) {

@@ -113,6 +113,20 @@ final class NodeLosses {
     return latest;
   }
 
+  List<Loss> ofEach(long from, long to) {
+    List<Loss> losses = new ArrayList<>();
+    for (OfNode own : latestFirst()) {
+      if (own.times.latest() < from) {
+        break;
+      }
+      Map.Entry<Long, Long> span = own.times.lastBy(to);
+      if (span != null && span.getValue() >= from) {
+        losses.add(Loss.ofNode(hides, own.node, span.getKey(), span.getValue()));
+      }
+    }
+    return losses;
+  }
+
   void write(ByteWriter out) {
     out.varint(byNode.size());
     latestFirst().forEach(own -> own.times.write(out.signed(own.node)));

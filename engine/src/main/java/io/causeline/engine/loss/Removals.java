@@ -76,19 +76,47 @@ final class Removals {
    *     #NEVER}
    */
   long take(long start, List<Remark> remarks, IntPredicate isLive, IntPredicate hasEnded) {
-    listeningSince = listeningSince == 0 ? start : listeningSince;
+    boolean hasSkipped = listeningSince == 0;
+    listeningSince = hasSkipped ? start : listeningSince;
     IntSet silent = noteRemarks(start, remarks, isLive);
     long withdrawn = NEVER;
+    IntSet returned = new IntOpenHashSet(0);
     for (var each = absences.int2ObjectEntrySet().iterator(); each.hasNext(); ) {
       var entry = each.next();
       int node = entry.getIntKey();
       if (!silent.contains(node) && !hasEnded.test(node)) {
         withdrawn = Math.min(withdrawn, cutOffAt(node));
         words.putIfAbsent(node, IN_TOUCH);
+        returned.add(node);
         each.remove();
       }
     }
-    return silent.isEmpty() ? withdrawn : Math.min(withdrawn, review(start, silent, hasEnded));
+    if (silent.isEmpty()) {
+      return withdrawn;
+    }
+    withdrawn = Math.min(withdrawn, review(start, silent, hasEnded));
+    missPartings(silent, node -> hasSkipped, start);
+    returned.forEach((int node) -> missPartings(silent, ofGroup(node), start));
+    for (Remark hole : remarks) {
+      if (hole.kind() == Remark.Kind.MISSING_PIECES && !silent.contains(hole.node())) {
+        missPartings(silent, ofGroup(hole.node()), hole.to());
+      }
+    }
+    return withdrawn;
+  }
+
+  /** A summary does not say when a node parted, so one that was not heard may have until now. */
+  private void missPartings(IntSet silent, IntPredicate concerned, long until) {
+    for (int node : silent) {
+      if (concerned.test(node)) {
+        Absence absence = absences.get(node);
+        absence.lastTouch = Math.max(absence.lastTouch, until);
+      }
+    }
+  }
+
+  private IntPredicate ofGroup(int node) {
+    return other -> ties.groupOf(other) == ties.groupOf(node);
   }
 
   /** Returns the nodes that are silent in this slice. */
@@ -97,6 +125,8 @@ final class Removals {
     for (Remark remark : remarks) {
       if (remark.kind() == Remark.Kind.TIES_SAID) {
         words.put(remark.node(), remark.number() == 0 ? start : IN_TOUCH);
+      } else if (remark.kind() == Remark.Kind.IN_TOUCH) {
+        words.put(remark.node(), IN_TOUCH);
       }
     }
     for (Remark remark : remarks) {

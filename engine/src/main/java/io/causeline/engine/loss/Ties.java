@@ -42,7 +42,7 @@ final class Ties {
 
   void drop(IntPredicate nodes) {
     doubt(nodes);
-    groups.followers().removeIf(nodes);
+    groups.drop(nodes);
   }
 
   void write(ByteWriter out) {

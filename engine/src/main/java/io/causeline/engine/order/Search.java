@@ -2,6 +2,7 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
@@ -105,6 +106,10 @@ public final class Search {
   private int rounds;
   private int oldRecordsAsked;
   private boolean pastIsWhole = true;
+
+  /** An earlier incarnation of each of these records' actors may lie in whatever was lost. */
+  private final List<Vertex> takingOver = new ArrayList<>(0);
+
   private boolean forwardIsSure = true;
 
   /** A record could not be fetched, though no loss is known that it could lie in. */
@@ -270,8 +275,7 @@ public final class Search {
     meet(visit, forward.reached, false);
     crossings.noteIfRead(visit);
     if (record.takesOverSince(since)) {
-      // An earlier incarnation may lie in whatever was lost.
-      pastIsWhole = false;
+      takingOver.add(record);
       edges.add(visit);
     }
     if (elements.followsCause(record)) {
@@ -397,8 +401,14 @@ public final class Search {
       writes.clear();
       return null;
     }
+    List<Loss> killed = noLoss || lostLink ? List.of() : graph.coverage.onlyOwed(begins, to.clock);
+    boolean mayBeWhole =
+        pastIsWhole
+            && (takingOver.isEmpty()
+                || (!killed.isEmpty()
+                    && (!exhausted || KilledHosts.hadNoneOf(graph, killed, takingOver))));
     boolean noPath =
-        (exhausted && !lostWrite && (pastIsWhole || noLoss)) || (crossed && nothingLost);
+        (exhausted && !lostWrite && (mayBeWhole || noLoss)) || (crossed && nothingLost);
     if (noPath) {
       if (elements.guess(backward, links)) {
         return null;
@@ -443,7 +453,7 @@ public final class Search {
     boolean mayEndWithNoWrite = noLoss && !crossings.metWrite && forwardFront() != Long.MAX_VALUE;
     return !noPath
             && !(exhausted && mayEndWithNoWrite)
-            && (exhausted || (crossed && !pastIsWhole && (!noLoss || lostWrite)))
+            && (exhausted || (crossed && !mayBeWhole && (!noLoss || lostWrite)))
         ? Order.unknown(missing)
         : null;
   }

@@ -61,11 +61,13 @@ final class Overlaps {
     long later = question.subjects()[1];
     int earlierNode = (int) question.subjects()[2];
     Coverage coverage = pass.scope.coverage.seenFrom(Stamp.node(later));
+    boolean startSeen = later == Question.SEEN_START;
     boolean laterStartMayBeUnseen =
-        coverage.lacksRecords(question.from(), question.to())
-            || mayHideStart(pass, Stamp.node(later), question.to());
+        !startSeen
+            && (coverage.lacksRecords(question.from(), question.to())
+                || mayHideStart(pass, Stamp.node(later), question.to()));
     return pass.residences.hasOverlapped(actor)
-        || mayHideStart(pass, earlierNode, question.from())
+        || mayHideStart(pass, earlierNode, startSeen ? question.to() : question.from())
         || pass.scope.coverage.idsHideHandOff(joinedAt(pass, earlierNode), question.to())
         || coverage.lacksState(0, question.to())
         || (laterStartMayBeUnseen && !pass.residences.hasLivedSince(actor, later));

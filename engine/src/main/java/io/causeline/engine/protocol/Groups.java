@@ -4,7 +4,9 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
 
 /** Sorts nodes into groups that no order passes between. A group is known by its lowest member. */
 public final class Groups {
@@ -12,6 +14,9 @@ public final class Groups {
   public static final int HOSTS = 0;
 
   private final Int2IntMap byNode = new Int2IntOpenHashMap(0);
+
+  /** The lowest members of the groups that have others. */
+  private final IntSet leaders = new IntOpenHashSet(0);
 
   public int of(int node) {
     return byNode.getOrDefault(node, node);
@@ -21,17 +26,28 @@ public final class Groups {
   public boolean tie(int one, int other) {
     int kept = Math.min(of(one), of(other));
     int merged = Math.max(of(one), of(other));
-    if (kept != merged) {
-      byNode.put(merged, merged);
+    if (kept == merged) {
+      return false;
+    }
+    if (leaders.remove(merged)) {
       byNode
           .int2IntEntrySet()
           .forEach(
               entry -> entry.setValue(entry.getIntValue() == merged ? kept : entry.getIntValue()));
     }
-    return kept != merged;
+    byNode.put(merged, kept);
+    leaders.add(kept);
+    return true;
   }
 
-  /** The nodes that are not the lowest of their group. Removing one leaves the others tied. */
+  /** Forgets these nodes, and leaves the others tied. */
+  public void drop(IntPredicate nodes) {
+    byNode.keySet().removeIf(nodes);
+    leaders.clear();
+    leaders.addAll(byNode.values());
+  }
+
+  /** The nodes that are not the lowest of their group. */
   public IntSet followers() {
     return byNode.keySet();
   }
@@ -45,5 +61,6 @@ public final class Groups {
     for (int left = in.count(); left > 0; left--) {
       byNode.put(in.count(), in.count());
     }
+    leaders.addAll(byNode.values());
   }
 }

@@ -34,6 +34,9 @@ public record Question(
     }
   }
 
+  /** In an {@link Kind#OVERLAP}, in place of the entity's record: the asker has seen its start. */
+  public static final long SEEN_START = 0;
+
   private static final Kind[] KINDS = Kind.values();
   private static final Walk[] WALKS = Walk.values();
 

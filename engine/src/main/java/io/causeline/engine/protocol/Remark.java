@@ -65,6 +65,8 @@ public record Remark(
      * if it may be in touch with a node whose pieces are missing.
      */
     TIES_SAID,
+    /** The node has just been associated with one whose pieces are missing. */
+    IN_TOUCH,
     /**
      * Some node had parted by this time from this one, whose pieces are missing. The number is 1 if
      * this one's cluster has removed it.

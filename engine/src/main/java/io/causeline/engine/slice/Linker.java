@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.plan.Identities;
@@ -103,7 +104,14 @@ final class Linker {
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.foretold().forEach(remarks::add);
-    sealed.pieces().forEach(piece -> remarks.addHeader(piece.header(), plan.edition().version()));
+    for (Piece piece : sealed.pieces()) {
+      BatchHeader whole = piece.wholeHeader();
+      if (whole == null) {
+        source.index().forget(piece.header());
+        return null;
+      }
+      remarks.addHeader(whole, plan.edition().version());
+    }
     for (int piece = 0; piece < table.pieces.length; piece++) {
       BatchHeader header = table.pieces[piece].header();
       byte[] batch = table.pieces[piece].bytes();

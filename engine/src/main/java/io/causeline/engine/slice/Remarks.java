@@ -1,20 +1,16 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.protocol.Groups;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what a slice's outline must say, in few remarks. */
@@ -48,15 +44,13 @@ final class Remarks {
   private final List<Remark> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
   private final LongArrayList unknownCauses = new LongArrayList();
-  private final IntSet missing = new IntOpenHashSet();
-  private final Groups groups = new Groups();
-  private long tiedAt = Long.MAX_VALUE;
+  private final TieRemarks ties = new TieRemarks();
 
   /** A slice's holes are added before its headers. */
   void add(Remark remark) {
     single.add(remark);
     if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-      missing.add(remark.node());
+      ties.missing.add(remark.node());
     }
   }
 
@@ -111,14 +105,6 @@ final class Remarks {
     for (Notice notice : header.notices()) {
       if (notice instanceof Notice.Loss loss) {
         add(Remark.of(node, loss));
-      } else if (notice instanceof Notice.Ties ties) {
-        tiedAt = Math.min(tiedAt, header.since());
-        long inTouch = addPartings(header, ties) ? 1 : 0;
-        add(new Remark(Remark.Kind.TIES_SAID, node, 0, 0, "", "", inTouch, List.of()));
-        IntStream.of(ties.peers()).forEach(peer -> groups.tie(node, peer));
-        if (ties.hostsEntities()) {
-          groups.tie(node, Groups.HOSTS);
-        }
       } else if (notice instanceof Notice.CanPersist) {
         add(Remark.of(Remark.Kind.CAN_PERSIST, node, 0, 0));
       } else if (notice instanceof Notice.OwnNames names) {
@@ -126,6 +112,8 @@ final class Remarks {
       } else if (notice instanceof Notice.Cluster cluster) {
         List<@Nullable Object> members = new ArrayList<>(cluster.members());
         add(new Remark(Remark.Kind.CLUSTER, node, 0, 0, "", "", cluster.home(), members));
+      } else {
+        ties.add(header, notice);
       }
     }
     if (header.abandonsEntities()) {
@@ -139,29 +127,11 @@ final class Remarks {
     }
   }
 
-  /** Returns whether some missing peer is left from which the node has not parted. */
-  private boolean addPartings(BatchHeader header, Notice.Ties ties) {
-    IntSet peers = IntOpenHashSet.toSet(IntStream.of(ties.peers()).filter(missing::contains));
-    for (Notice notice : header.notices()) {
-      if (notice instanceof Notice.Parted parted && peers.remove(parted.peer())) {
-        long removed = parted.removed() ? 1 : 0;
-        widen(
-            new Subject(Remark.Kind.PARTED, parted.peer(), "", "", removed, List.of()),
-            parted.by());
-      }
-    }
-    return !peers.isEmpty();
-  }
-
   List<Remark> all() {
     List<Remark> all = new ArrayList<>(single);
     journals.addTo(all);
     crossings.addTo(all);
-    // One remark for each node says as much as all its associations do.
-    for (int node : groups.followers()) {
-      all.add(
-          new Remark(Remark.Kind.TIED, node, tiedAt, tiedAt, "", "", groups.of(node), List.of()));
-    }
+    ties.addTo(all);
     spans.forEach(
         (of, span) -> {
           boolean counted =

@@ -47,6 +47,7 @@ final class Agents {
   /** The node that dies or is held up, if the twists have one. */
   final int faulty;
 
+  final KilledContainer container;
   final Leaps leaps;
   final @Nullable Edits edits;
 
@@ -118,10 +119,17 @@ final class Agents {
           .forEach(e -> e.values.replaceAll(value -> dice.percent(3) ? Values.UNREADABLE : value));
     }
     all.forEach(e -> e.values.replaceAll(value -> value instanceof Entry of ? of.clock : value));
+    container =
+        twists.containsAll(Set.of(Twist.REMOVED_NODE, Twist.KILLED_CONTAINER))
+            ? KilledContainer.draw(recording, removalTime(), tickMicros, new Dice(seed, "owed"))
+            : KilledContainer.NONE;
     for (int node = 1; node <= recording.nodes.size(); node++) {
       dropRecords(node);
     }
-    removedAt = twists.contains(Twist.REMOVED_NODE) ? removalTime() : Long.MAX_VALUE;
+    removedAt =
+        container.node() != 0
+            ? container.foundAt()
+            : twists.contains(Twist.REMOVED_NODE) ? removalTime() : Long.MAX_VALUE;
     int drawn = 1 + dice.below(recording.nodes.size());
     faulty = Collections.disjoint(twists, STRIKE_LAST_NODE) ? drawn : recording.nodes.size();
     leaps = new Leaps(clocks);
@@ -139,7 +147,7 @@ final class Agents {
                     ? sent
                     : new Arrival(Math.max(sent.at, resumed), sent.node, sent.batch));
       }
-      if (node == recording.nodes.size() && removedAt != Long.MAX_VALUE) {
+      if (node == recording.nodes.size() && removedAt != Long.MAX_VALUE && container.node() == 0) {
         long unsentFrom = removedAt - tickMicros * dice.pick(0, 10, 40);
         batches.removeIf(sent -> sent.at > unsentFrom || BatchHeader.read(sent.batch).last());
       }
@@ -208,7 +216,10 @@ final class Agents {
       boolean droppable =
           twists.contains(Twist.LOST_RECORDS)
               || (twists.contains(Twist.LOST_STEPS) && plain(entry));
-      entry.sentAs = burst > 0 && droppable ? Stamp.UNKNOWN : Stamp.record(node, seq++);
+      entry.sentAs =
+          (burst > 0 && droppable) || container.owed().contains(entry)
+              ? Stamp.UNKNOWN
+              : Stamp.record(node, seq++);
     }
   }
 
@@ -233,7 +244,10 @@ final class Agents {
     int next = 0;
     // Real agents cut where slices end, but nothing may rely on that.
     boolean cutsAtSlices = dice.percent(60);
-    for (long watermark = JOINED_AT; watermark < end; ) {
+    boolean killed = node == container.node();
+    long until = killed ? container.vouchedThrough() : end;
+    for (long watermark = JOINED_AT; watermark < until; ) {
+      long since = watermark + 1;
       int version =
           edits != null
               ? edits.followedBy(node, watermark + 1 - 2L * clockError).version()
@@ -244,7 +258,7 @@ final class Agents {
           cutsAtSlices && !idle ? watermark + 1 : watermark + dice.between(stride / 20, stride);
       watermark =
           Math.min(
-              end, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
+              until, cutsAtSlices ? Slices.lastMicro(Slices.of(leaps.cut(cut))) : leaps.cut(cut));
       int error = skews.errorOf(node);
       for (; earliestFrom[next] <= watermark; next++) {
         error = Math.max(error, skews.errorOf(entries.get(next)));
@@ -253,15 +267,23 @@ final class Agents {
       if (twists.contains(Twist.TIES)) {
         associations.tellIfDue(writer, watermark);
       }
-      byte[] batch = writer.finish(watermark, error, version, watermark == end);
-      batches.add(new Arrival(watermark + clockError, node, batch));
+      boolean bySuccessor = killed && watermark > container.shippedThrough();
+      if (bySuccessor && since <= container.foundAt()) {
+        writer.notice(
+            new Notice.Loss(since, container.foundAt(), Notice.Scope.OWED, LossCause.KILLED));
+      }
+      byte[] batch = writer.finish(watermark, error, version, watermark == end && !killed);
+      long leaves = Math.max(watermark, bySuccessor ? container.foundAt() : 0);
+      batches.add(new Arrival(leaves + clockError, node, batch));
     }
     return batches;
   }
 
   private void write(BatchWriter writer, int node, Entry entry, Systems systems) {
     boolean oldPlan = entry.clock <= oldPlanUntil[node];
-    if (entry.sentAs == Stamp.UNKNOWN) {
+    if (container.owed().contains(entry)) {
+      return;
+    } else if (entry.sentAs == Stamp.UNKNOWN) {
       Notice.Scope scope = plain(entry) ? Notice.Scope.STEPS : Notice.Scope.ALL;
       LossCause cause = LossCause.of(LossCause.Kind.RING_FULL, "ring full");
       writer.notice(new Notice.Loss(entry.clock, entry.clock, scope, cause));

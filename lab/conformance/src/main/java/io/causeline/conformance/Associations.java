@@ -2,10 +2,12 @@ package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What one node says of the nodes that it has talked to. It says each as late as it may. */
 final class Associations {
@@ -15,6 +17,7 @@ final class Associations {
   private final Removal removal;
   private int peersTold = -1;
   private long toldThrough;
+  private boolean repeatsParting;
 
   Associations(Recording recording, int node, Systems systems, Removal removal) {
     this.systems = systems;
@@ -40,15 +43,21 @@ final class Associations {
             .mapToInt(Map.Entry::getKey)
             .toArray();
     long period = Notice.Ties.REPEAT_MICROS;
-    boolean parted = removal.holdsAt(watermark);
-    if (peers.length != peersTold
-        || watermark / period != toldThrough / period
-        || parted != removal.holdsAt(toldThrough)) {
-      writer.notice(new Notice.Ties(peers, hostsEntities));
+    boolean knowsRemoved = since.getOrDefault(removal.node(), Long.MAX_VALUE) <= watermark;
+    boolean parted = knowsRemoved && removal.holdsAt(watermark);
+    boolean hasJustParted = parted && !removal.holdsAt(toldThrough);
+    NodeRanges inTouch =
+        NodeRanges.of(IntStream.of(peers).filter(it -> !parted || it != removal.node()));
+    if (peersTold < 0 || watermark / period != toldThrough / period || hasJustParted) {
+      NodeRanges removed = parted ? NodeRanges.of(IntStream.of(removal.node())) : NodeRanges.NONE;
+      writer.notice(new Notice.Ties(inTouch, NodeRanges.NONE, removed, hostsEntities));
       systems.tell(writer);
-      if (parted && since.getOrDefault(removal.node(), Long.MAX_VALUE) <= watermark) {
-        writer.notice(new Notice.Parted(removal.node(), removal.from(), true));
-      }
+    } else if (peers.length != peersTold || (!parted && removal.holdsAt(toldThrough))) {
+      writer.notice(new Notice.Associated(inTouch));
+    }
+    if (parted && (hasJustParted || repeatsParting)) {
+      writer.notice(new Notice.Parted(removal.node(), removal.from(), true));
+      repeatsParting = removal.from() > toldThrough;
     }
     peersTold = peers.length;
     toldThrough = watermark;

@@ -62,6 +62,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addActorsFoundGone(seed, twists);
     Twist.addCrossings(seed, twists);
     Twist.addUnequalClocks(seed, twists);
+    Twist.addKilledContainer(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -170,7 +171,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()
-        .filter(gap -> isNeedless(gap, ruleSet))
+        .filter(
+            gap -> isNeedless(gap, ruleSet) || agents.container.isNeedless(gap, ruleSet, twists))
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);

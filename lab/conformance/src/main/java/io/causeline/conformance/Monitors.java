@@ -233,7 +233,10 @@ final class Monitors {
         setStatus(node.id(), Status.SILENT, watermarks[node.id() - 1]);
       }
     }
-    if (now > agents.removedAt && dice.percent(30)) {
+    int killed = agents.container.node();
+    if (killed != 0
+        ? watermarks[killed - 1] == agents.container.vouchedThrough()
+        : now > agents.removedAt && dice.percent(30)) {
       setStatus(roster.size(), Status.GONE, agents.removedAt);
     }
     changeRules();

@@ -127,7 +127,9 @@ enum Twist {
   /** Timers repeat, and each run comes after the one before. Some have no set-up. */
   PERIODIC_TASKS(false),
   /** A failure, in a step or a set-up, may shut its node's workers and entities down. */
-  FATAL_ERRORS(false);
+  FATAL_ERRORS(false),
+  /** The node that is removed was a container, and its successor ships all but what it owed. */
+  KILLED_CONTAINER(true);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
@@ -340,6 +342,20 @@ enum Twist {
     if (seed >= FIRST_GONE && dice.percent(40)) {
       twists.add(FOUND_GONE);
       twists.add(dice.pick(List.of(FOUND_GONE, FORGOTTEN_ENDS)));
+    }
+  }
+
+  /**
+   * Seeds whose billions end in 6 draw these. Half have no other fault, so a needless gap shows.
+   */
+  static void addKilledContainer(long seed, Set<Twist> twists) {
+    if (seed / 1_000_000_000 % 10 == 6) {
+      if (new Dice(seed, "container").percent(50)) {
+        twists.retainAll(HARMLESS);
+      }
+      // These give the last node another part.
+      twists.removeAll(Set.of(OTHER_SERVICE, RUNS_ON, UNRELATED_DEATH, NEIGHBOUR_DEATH));
+      twists.addAll(List.of(REMOVED_NODE, KILLED_CONTAINER));
     }
   }
 

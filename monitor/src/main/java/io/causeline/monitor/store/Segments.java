@@ -78,9 +78,11 @@ final class Segments {
     private final Segment segment;
     private final int offset;
     private final int length;
+    private final boolean lacksNotices;
 
     Stored(BatchHeader header, Segment segment, int offset, int length) {
-      this.header = header;
+      this.header = header.withLossesOnly();
+      lacksNotices = this.header.notices().size() < header.notices().size();
       this.segment = segment;
       this.offset = offset;
       this.length = length;
@@ -89,6 +91,15 @@ final class Segments {
     @Override
     public BatchHeader header() {
       return header;
+    }
+
+    @Override
+    public @Nullable BatchHeader wholeHeader() {
+      if (!lacksNotices) {
+        return header;
+      }
+      byte[] batch = bytes();
+      return batch == null ? null : BatchHeader.read(batch);
     }
 
     @Override
