@@ -33,6 +33,17 @@ public final class BatchValues {
         : Long.reverseBytes((long) ByteReader.WORDS.get(others, (int) word));
   }
 
+  /** The value if it is a whole number of 64 bits. It makes no object of a text. */
+  public long whole(int place, long otherwise) {
+    long word = words[place];
+    if (word >= 0) {
+      return word;
+    }
+    return !Values.beginsText(others[start(word)]) && get(place) instanceof Long whole
+        ? whole
+        : otherwise;
+  }
+
   public @Nullable Object get(int place) {
     long word = words[place];
     return word >= 0

@@ -222,6 +222,10 @@ public final class Values {
     return all >= 0 && !mayBeNumber;
   }
 
+  static boolean beginsText(byte first) {
+    return first == TEXT;
+  }
+
   public static void skip(ByteReader in) {
     long tag = in.varint();
     if ((tag & 1) != 0) {

@@ -88,10 +88,10 @@ public final class ReferenceCommand implements Callable<Integer> {
     RuleSet rules = RuleCompiler.compile("bench.rules", text);
     Path file =
         tapes.resolve(
-            "%s-%08x-%d-%d-%d-%d-%d-%d.tape"
+            "%s-v%d-%08x-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
                     flood != null ? flood : awkward ? "awkward" : "reference",
-                    text.hashCode(),
+                    BatchHeader.FORMAT_VERSION, text.hashCode(),
                     rate,
                     nodes,
                     seconds,

@@ -203,6 +203,10 @@ public final class RecordType {
 
   /** The address of an actor by one of its kinds. An entity's identity is made from it. */
   public static long address(String kind, long idCode) {
-    return Keys.combine(Keys.code(kind), idCode);
+    return address(Keys.code(kind), idCode);
+  }
+
+  public static long address(long kindCode, long idCode) {
+    return Keys.combine(kindCode, idCode);
   }
 }

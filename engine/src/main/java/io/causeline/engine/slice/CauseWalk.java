@@ -1,9 +1,6 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.CrossingRecord;
-import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 
 /**
@@ -18,10 +15,8 @@ final class CauseWalk {
   /** An event with no parent among so many causes in one slice goes without one. */
   private static final int CAUSES_MAX = 32;
 
-  /** So many walks are read ahead together, each for so many causes. */
-  static final int READ_AHEAD = 64;
-
-  private static final int CAUSES_READ_AHEAD = 8;
+  /** So many walks are read ahead together. */
+  static final int READ_AHEAD = 256;
 
   final long[] senders = new long[2 * Cell.SENDERS_MAX];
   int senderCount;
@@ -37,28 +32,35 @@ final class CauseWalk {
   /** Of an unfinished walk: the last actor on the way, or 0 if that was a continuation. */
   long lastActor;
 
-  private long key;
+  private int mark;
   private int senderRoom;
 
   /**
-   * Reads the causes of some records, a hop at a time, so that their cache misses overlap. It
-   * overwrites the positions.
+   * Reads the hops of some walks, one of each at a time, so that their cache misses overlap. Each
+   * is given as its key's mark above a position, and is overwritten.
    */
-  void readAhead(Records records, int[] positions, int count) {
+  static void readAhead(Hops hops, long[] walks, int count) {
     int walking = count;
-    for (int hop = 0; hop < CAUSES_READ_AHEAD && walking > 0; hop++) {
+    for (int step = 0; step < CAUSES_MAX && walking > 0; step++) {
+      int atFirst = step == 0 ? 1 : 0;
       int next = 0;
       for (int at = 0; at < walking; at++) {
-        int cause = records.causeAt(positions[at]);
-        positions[next] = cause;
-        next += ~cause >>> 31;
+        int mark = (int) (walks[at] >>> Integer.SIZE);
+        long hop = hops.hop((int) walks[at]);
+        int stops = (Hops.unlikeKey(hop, mark) | atFirst) - 1;
+        walks[at] = (long) mark << Integer.SIZE | Integer.toUnsignedLong(Hops.causeAt(hop) | stops);
       }
-      walking = 0;
-      for (int at = 0; at < next; at++) {
-        positions[walking] = positions[at];
-        walking += records.mark(positions[at]) - 1 >>> 31;
+      for (int at = 0; at < walking; at++) {
+        long walk = walks[at];
+        walks[next] = walk;
+        next += ~(int) walk >>> 31;
       }
+      walking = next;
     }
+  }
+
+  static long toReadAhead(long key, int position) {
+    return (long) Hops.markOf(key) << Integer.SIZE | position;
   }
 
   void begin(Records records, int position, long ofKey, int room) {
@@ -69,15 +71,15 @@ final class CauseWalk {
   /** Goes on at the parent of an unfinished walk. It lists only the senders that are new. */
   void resume(Records records, int position, long ofKey, long flagsSoFar, long actor, int room) {
     reset(ofKey, flagsSoFar & FLAGS, room);
-    parent = records.id(position);
-    boolean sameActor = records.actor(position) == actor && !records.onStrand(position);
-    if (!endsAt(records, position, sameActor)) {
+    long hop = records.hops.hop(position);
+    boolean sameActor = records.hops.actor(position) == actor && (hop & Hops.ON_STRAND) == 0;
+    if (!endsAt(records, position, hop, sameActor)) {
       follow(records, position, false);
     }
   }
 
   void reset(long ofKey, long firstFlags, int room) {
-    key = ofKey;
+    mark = Hops.markOf(ofKey);
     flags = firstFlags;
     senderRoom = room;
     senderCount = 0;
@@ -87,45 +89,44 @@ final class CauseWalk {
   }
 
   private void follow(Records records, int from, boolean fromIsTheEvent) {
+    Hops hops = records.hops;
     int child = from;
-    for (int left = CAUSES_MAX; left > 0 && Stamp.isRecord(records.cause(child)); left--) {
-      RecordKind kind = records.kind(child);
-      if (kind == RecordKind.OVERRUN
-          || (kind == RecordKind.JOIN && CrossingRecord.isUntracedRead(records.type(child)))
-          || (kind == RecordKind.WAIT && !(fromIsTheEvent && child == from))) {
+    // What a wait reads causes that read, but nothing after it.
+    long hop = hops.hop(from) & ~(fromIsTheEvent ? Hops.WAIT : 0);
+    for (int left = CAUSES_MAX; left > 0 && (hop & Hops.HAS_CAUSE) != 0; left--) {
+      if ((hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
       // Until the parent's kind is known, only a receive is sure to be its effect.
-      setCaused(records.causeIndex(child) == 0);
-      parent = records.cause(child);
-      int at = records.table.position(parent);
-      if (at == PieceTable.ELSEWHERE || !records.has(at)) {
+      setCaused((hop & Hops.RECEIVES_CAUSE) != 0);
+      int at = Hops.causeAt(hop);
+      long next = at == PieceTable.ELSEWHERE ? 0 : hops.hop(at);
+      if ((next & Hops.PRESENT) == 0) {
+        parent = records.cause(child);
         unfinished = records.table.isEarlier(parent);
-        lastActor = records.onStrand(child) ? 0 : records.actor(child);
+        lastActor = (hop & Hops.ON_STRAND) != 0 ? 0 : hops.actor(child);
         return;
-      }
-      boolean sameActor =
-          records.actorNumber(at) == records.actorNumber(child)
-              && records.onStrand(at) == records.onStrand(child);
-      if (endsAt(records, at, sameActor)) {
+      } else if (endsAt(records, at, next, (hop & Hops.CAUSE_IS_OWN) != 0)) {
         return;
       }
       child = at;
+      hop = next;
     }
     parent = Stamp.NONE;
     flags = 0;
   }
 
-  private boolean endsAt(Records records, int position, boolean sameActor) {
-    RecordType type = records.type(position);
-    flags &= type.hidesCauses() ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
-    if (Events.seemsOfKey(records, position, key)) {
+  private boolean endsAt(Records records, int position, long hop, boolean sameActor) {
+    flags &= (hop & Hops.HIDES_CAUSES) != 0 ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
+    if (Hops.seemsOfKey(hop, mark)) {
+      parent = records.id(position);
       parentAt = position;
-      setCaused((flags & Cell.CAUSED_BY_PARENT) != 0 || type.causesWhatFollows());
+      setCaused(((flags & Cell.CAUSED_BY_PARENT) | (hop & Hops.CAUSES_WHAT_FOLLOWS)) != 0);
       return true;
     } else if (!sameActor && senderCount < senderRoom) {
-      senders[2 * senderCount] = records.onStrand(position) ? -parent : parent;
-      senders[2 * senderCount++ + 1] = records.actor(position);
+      long id = records.id(position);
+      senders[2 * senderCount] = (hop & Hops.ON_STRAND) != 0 ? -id : id;
+      senders[2 * senderCount++ + 1] = records.hops.actor(position);
     } else if (!sameActor) {
       flags &= ~Cell.LISTS_ALL_SENDERS;
     }

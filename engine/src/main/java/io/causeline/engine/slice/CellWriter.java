@@ -32,7 +32,6 @@ final class CellWriter {
   private static final long NEEDS_STEPS = 1L << 35;
   private static final long NEEDS_VALUES = 1L << 36;
   private static final long NEEDS_OWN_STEP = 1L << 37;
-  private static final int RECEIVE_WORDS = 3;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -40,11 +39,9 @@ final class CellWriter {
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
-  private final int[] warmed = new int[CauseWalk.READ_AHEAD];
-
-  /** For each receive of a send that has a record of its own: that, its own, and its actor. */
-  private final LongArrayList receives = new LongArrayList();
-
+  private final long[] ahead = new long[CauseWalk.READ_AHEAD];
+  private final int[] receivesAhead = new int[CauseWalk.READ_AHEAD];
+  final Receivers receivers = new Receivers();
   private Plan plan = new Plan();
 
   /** By the slot's id. */
@@ -52,9 +49,6 @@ final class CellWriter {
 
   private long[] drafts = new long[1024];
   private int draftsEnd;
-
-  /** By position, good only for an event: the end of its first receive's words, or 0. */
-  private int[] firstReceives = new int[0];
 
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
@@ -66,14 +60,14 @@ final class CellWriter {
     Arrays.setAll(incarnations, unused -> new LongArrayList());
   }
 
-  void reset(Plan rules, int records) {
+  void reset(Plan rules, int records, long sliceEnd) {
     plan = rules;
     needsOfSlots = new long[rules.slots().size() + 1];
     rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
     Arrays.fill(ends, 0);
     draftsEnd = 0;
-    receives.clear();
-    firstReceives = firstReceives.length < records ? new int[records + records / 8] : firstReceives;
+    stepsBack.sliceEnd = sliceEnd;
+    receivers.beginSlice(records, sliceEnd);
     open = new OpenWitnesses();
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
@@ -91,12 +85,6 @@ final class CellWriter {
   void addIncarnationEdge(Records records, int position) {
     long namesakes = Identities.namesakes(records.actor(position));
     Edges.add(incarnations[Keys.partition(namesakes)], namesakes, records, position);
-  }
-
-  void addReceive(Records records, int position) {
-    receives.add(records.cause(position));
-    receives.add(records.id(position));
-    receives.add(records.actor(position));
   }
 
   void draft(Records records, int position, long key, long[] uses, int useCount) {
@@ -133,7 +121,6 @@ final class CellWriter {
       out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
     }
     Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
-    firstReceives[position] = 0;
   }
 
   /**
@@ -141,10 +128,9 @@ final class CellWriter {
    *
    * @param earlierThrough no record of an earlier slice has a later clock
    */
-  void complete(Records records, long earlierThrough, long sliceEnd) {
+  void complete(Records records, long earlierThrough) {
     stepsBack.earlierThrough = earlierThrough;
-    stepsBack.sliceEnd = sliceEnd;
-    findFirstReceives(records.table);
+    receivers.find(records, open);
     for (int cell = DRAFT_CELL; cell < draftsEnd; ) {
       for (int end = warm(records, cell); cell < end; cell = nextDraft(cell)) {
         complete(records, cell);
@@ -163,15 +149,21 @@ final class CellWriter {
   /** Reads ahead for some drafts, and returns the first that it has left out. */
   private int warm(Records records, int first) {
     int walking = 0;
+    int receiving = 0;
     int cell = first;
-    for (; cell < draftsEnd && walking < warmed.length; cell = nextDraft(cell)) {
-      warmed[walking] = (int) drafts[cell - 2];
-      walking += (drafts[cell - 2] & NEEDS_PARENT) == 0 ? 0 : 1;
+    for (int left = ahead.length; left > 0 && cell < draftsEnd; left--, cell = nextDraft(cell)) {
+      long needs = drafts[cell - 2];
+      ahead[walking] = CauseWalk.toReadAhead(drafts[cell - 1], (int) needs);
+      walking += Long.bitCount(needs & NEEDS_PARENT);
+      receivesAhead[receiving] = (int) needs;
+      receiving += Long.bitCount(needs & NEEDS_FIRST_RECEIVE);
     }
-    for (int at = 0; at < walking; at++) {
-      warmth += records.mark(warmed[at]) + firstReceives[warmed[at]];
+    long read = 0;
+    for (int at = 0; at < receiving; at++) {
+      read += records.hops.actor(Math.max(0, receivers.firstOf(receivesAhead[at])));
     }
-    walk.readAhead(records, warmed, walking);
+    warmth += read;
+    CauseWalk.readAhead(records.hops, ahead, walking);
     return cell;
   }
 
@@ -182,19 +174,6 @@ final class CellWriter {
   /** By partition: its entities' {@link Edges}. */
   long[][] edges() {
     return Stream.of(incarnations).map(LongArrayList::toLongArray).toArray(long[][]::new);
-  }
-
-  private void findFirstReceives(PieceTable table) {
-    long[] words = receives.elements();
-    for (int end = receives.size(); end > 0; end -= RECEIVE_WORDS) {
-      long send = words[end - 3];
-      int position = table.position(send);
-      if (position != PieceTable.ELSEWHERE) {
-        firstReceives[position] = end;
-      } else if (table.isEarlier(send) && WitnessExchange.mayFind(table, send)) {
-        open.addReceive(send, words[end - 2], words[end - 1]);
-      }
-    }
   }
 
   private void complete(Records records, int draft) {
@@ -215,13 +194,14 @@ final class CellWriter {
     boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
     int senderCount = goesOn ? senderRoom : walk.senderCount;
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
-    int receive = needsReceive ? firstReceives[position] : 0;
+    int receive = needsReceive ? receivers.firstOf(position) : PieceTable.ELSEWHERE;
+    boolean received = receive != PieceTable.ELSEWHERE;
     boolean awaitsReceive =
-        needsReceive && receive == 0 && records.kind(position).event() == EventKind.SEND;
+        needsReceive && !received && records.kind(position).event() == EventKind.SEND;
     if (awaitsReceive) {
       keysOfUnreceived.put(from[draft + Cell.ID], key);
     }
-    long flags = walk.flags | (receive != 0 || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
+    long flags = walk.flags | (received || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
     long head = bare | Cell.head(0, 0, 0, senderCount, flags);
 
     int partition = Keys.partition(key);
@@ -240,8 +220,8 @@ final class CellWriter {
     }
     at += beforeWitnesses;
     if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
-      out[at++] = receive == 0 ? Stamp.NONE : receives.getLong(receive - 2);
-      out[at++] = receive == 0 ? 0 : receives.getLong(receive - 1);
+      out[at++] = received ? records.id(receive) : Stamp.NONE;
+      out[at++] = received ? records.hops.actor(receive) : 0;
     }
     for (int sender = 0; sender < senderCount; sender++) {
       // A sender that is still to be found stands as the event's own actor, which proves nothing.

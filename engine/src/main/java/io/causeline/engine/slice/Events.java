@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the patterns that a record fits. A record is one event for each key that it has. */
 final class Events {
-  private static final int SEVERAL_KEYS = 1;
-  private static final int MARK_MASK = (1 << 11) - 1;
-
   private final CellWriter cells;
   private final AtHand atHand = new AtHand();
   private long[] possible = new long[0];
@@ -41,7 +38,7 @@ final class Events {
 
     @Override
     public long whole(int place) {
-      return get(place) instanceof Long whole ? whole : NOT_WHOLE;
+      return records.whole(position, place, NOT_WHOLE);
     }
 
     @Override
@@ -57,19 +54,6 @@ final class Events {
 
   Events(CellWriter cells) {
     this.cells = cells;
-  }
-
-  /**
-   * Whether a record is an event of a key. It says yes for any record with several keys, and for
-   * one other key in 2,000. That costs an event its witness, and nothing more.
-   */
-  static boolean seemsOfKey(Records records, int position, long key) {
-    int mark = records.mark(position);
-    return mark == SEVERAL_KEYS || mark == markOf(key);
-  }
-
-  private static int markOf(long key) {
-    return Math.max(SEVERAL_KEYS + 1, (int) (key >>> 20) & MARK_MASK);
   }
 
   void match(Records records, int position, Handling handling, Remarks remarks) {
@@ -98,7 +82,7 @@ final class Events {
       }
     }
     if (count > 0) {
-      records.mark(position, file(records, position) > 1 ? SEVERAL_KEYS : markOf(keys[0]));
+      records.hops.mark(position, keys[0], file(records, position));
     }
   }
 

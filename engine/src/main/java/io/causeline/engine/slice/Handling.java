@@ -6,11 +6,29 @@ import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.RouteTable;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.ThreadKeys;
+import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import java.util.Arrays;
 
 /** What is done with the records of one type in one slice, and what has been seen of them. */
 final class Handling {
+  // The numbers of the bits of its traits.
+  static final int STEP = 0;
+  static final int COUNTED_STEP = 1;
+  static final int SETTLED = 2;
+  static final int OUTLIVES = 3;
+  static final int EVENT = 4;
+
+  /** Such records have keys or remarks of their own. */
+  static final int SPECIAL = 5;
+
+  /** The rest of the traits are the flags of {@link Hops}. */
+  static final long HOP_FLAGS = -1L << Integer.SIZE;
+
+  /** All that {@link PieceScan} needs. It is never 0. */
+  final long traits;
+
   final RecordType type;
   final Route[] routes;
 
@@ -19,9 +37,10 @@ final class Handling {
 
   final RouteTable table;
   final String[] steppedKinds;
+  final long[] steppedKindCodes;
+  final boolean hasStepsWithoutId;
   final boolean boundsIncarnation;
   final boolean isOfName;
-  final boolean outlivesIncarnations;
   final boolean isOfCrossing;
   final boolean isOfThread;
   final boolean isWaitWithValues;
@@ -32,7 +51,7 @@ final class Handling {
   /** Whether these are undecided records, or outcomes. */
   final boolean tellsFate;
 
-  long firstClock = Long.MAX_VALUE;
+  long firstClock;
   long lastClock;
 
   Handling(RecordType type, Plan plan) {
@@ -43,7 +62,6 @@ final class Handling {
     tellsFate = type.isUndecided() || type.kind.isOutcome();
     isOfName = type.isOfName();
     boundsIncarnation = type.boundsIncarnation();
-    outlivesIncarnations = type.role.outlivesIncarnations();
     isOfCrossing = CrossingRecord.isIndexed(type);
     isOfThread = ThreadKeys.isOfThread(type);
     isWaitWithValues = ThreadKeys.isWaitWithValues(type);
@@ -56,6 +74,37 @@ final class Handling {
         type.role.kinds().stream()
             .filter(kind -> type.mayBeStep() && plan.steppedKinds().contains(kind))
             .toArray(String[]::new);
+    steppedKindCodes = Arrays.stream(steppedKinds).mapToLong(Keys::code).toArray();
+    hasStepsWithoutId = steppedKinds.length > 0 && !type.role.idComparable();
+    traits =
+        Hops.flagsOf(type)
+            | bit(STEP, type.mayBeStep())
+            | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
+            | bit(SETTLED, !type.isTentative())
+            | bit(OUTLIVES, type.role.outlivesIncarnations())
+            | bit(EVENT, routes.length > 0)
+            | bit(SPECIAL, isSpecial());
+  }
+
+  private boolean isSpecial() {
+    return tellsFate
+        || hasStepsWithoutId
+        || boundsIncarnation
+        || type.mark().hasJournalState()
+        || isOfName
+        || isOfCrossing
+        || isOfThread
+        || hidesStart;
+  }
+
+  private static long bit(int number, boolean isSet) {
+    return isSet ? 1L << number : 0;
+  }
+
+  void beginSlice() {
+    Arrays.fill(matched, false);
+    firstClock = Long.MAX_VALUE;
+    lastClock = 0;
   }
 
   void noteClock(long clock) {

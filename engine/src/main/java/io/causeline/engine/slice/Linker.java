@@ -7,7 +7,6 @@ import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
-import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
@@ -29,8 +28,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,41 +39,19 @@ final class Linker {
   private final CellWriter cells = new CellWriter();
   private final Events events = new Events(cells);
   private final ByteWriter values = new ByteWriter();
-  private final LongArrayList indexKeys = new LongArrayList();
-  private final IntArrayList indexPositions = new IntArrayList();
-
-  /** The keys of the index that are about other slices: their records, and entities. */
-  private final LongArrayList farKeys = new LongArrayList();
-
+  private final IndexKeys index = new IndexKeys();
+  private final Handlings handlings;
+  private final PieceScan scan;
   private final IntArrayList stepped = new IntArrayList();
-  private final List<Handling> typesSeen = new ArrayList<>();
-
-  /** By the type's number, for the slice at hand. */
-  private @Nullable Handling[] handlings = new Handling[0];
-
-  /** By the actor's number: whether its last step has been indexed. */
-  private final BitSet lastStepSeen = new BitSet();
-
-  /** The same for its last record of any kind. */
-  private final BitSet lastRecordSeen = new BitSet();
 
   /** The journals' marks, as {@link Edges}. */
   private final LongArrayList marks = new LongArrayList();
 
   private final List<Fate> fates = new ArrayList<>();
   private Remarks remarks = new Remarks();
-  private long messages;
-  private boolean archives;
 
   /** If false, only the index of what it gives is of use. That takes half the time. */
   private boolean withCells;
-
-  /**
-   * A send is sought only a few slices back, so this keeps to {@link Cell#FIRST_RECEIVE_WITHIN}.
-   */
-  private long latestWitness;
-
-  private int planVersionNeeded;
 
   /** Once a slice's cells take more, its further pieces count as lost. */
   long cellBytesMax = Long.MAX_VALUE;
@@ -84,6 +59,8 @@ final class Linker {
   Linker(RecordTypes types, long searchMicros) {
     this.searchMicros = searchMicros;
     decoder = new Decoder(types);
+    handlings = new Handlings(types);
+    scan = new PieceScan(handlings, index);
   }
 
   /**
@@ -98,9 +75,9 @@ final class Linker {
       PieceSource source,
       boolean withCells) {
     this.withCells = withCells;
-    begin(table, records, plan);
-    archives = withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
-    latestWitness = Slices.lastMicro(sealed.extent().slice()) + Cell.FIRST_RECEIVE_WITHIN / 2;
+    begin(table, records, plan, Slices.lastMicro(sealed.extent().slice()));
+    boolean archives =
+        withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
     IntList lacking = new IntArrayList(sealed.extent().lacking());
     sealed.holes().forEach(remarks::add);
     sealed.foretold().forEach(remarks::add);
@@ -119,6 +96,7 @@ final class Linker {
         source.index().forget(header);
         return null;
       }
+      int firstActor = records.actorCount();
       String problem;
       if (header.records() > 0 && cells.draftBytes() > cellBytesMax) {
         problem = "there was no room for so many at once";
@@ -127,12 +105,13 @@ final class Linker {
         problem = decoder.decode(records, piece, batch);
       }
       if (problem == null) {
-        read(records, table.starts[piece], table.starts[piece + 1], plan);
-      } else if (Decoder.isMisdated(header)) {
-        // Its header's remark is the loss.
-        lacking.add(header.node());
-      } else {
-        lacking.add(header.node());
+        read(records, piece, firstActor);
+        continue;
+      }
+      records.hops.putMissing(table.starts[piece], table.starts[piece + 1]);
+      lacking.add(header.node());
+      // A misdated piece has the remark of its header.
+      if (!Decoder.isMisdated(header)) {
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
         LossCause cause =
             LossCause.of(
@@ -140,19 +119,21 @@ final class Linker {
         remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, cause));
       }
     }
-    if (planVersionNeeded > plan.edition().version()) {
+    if (handlings.planVersionNeeded() > plan.edition().version()) {
       return null;
     }
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
-    cells.complete(records, earlierThrough, Slices.lastMicro(sealed.extent().slice()));
-    RecordIndex index = index(table);
+    cells.complete(records, earlierThrough);
+    RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
     var falls = new ClockFalls(sealed, lacking, remarks.clockErrors, source.index(), edges, marks);
     return new Linked(
         records,
-        index,
-        archives ? ArchivedSlice.describe(sealed.extent(), lacking, table, index, farKeys) : null,
+        built,
+        archives
+            ? ArchivedSlice.describe(sealed.extent(), lacking, table, built, index.far())
+            : null,
         outline,
         cells.cells(),
         edges,
@@ -160,113 +141,97 @@ final class Linker {
         falls,
         cells.keysOfUnreceived,
         lacking,
-        messages);
+        scan.messages);
   }
 
   /** Makes only the index of a slice whose pieces are all at hand, and under no rule. */
   RecordIndex indexAgain(PieceTable table, Records records) {
     Plan none = new Plan();
-    begin(table, records, none);
+    begin(table, records, none, 0);
     for (int piece = 0; piece < table.pieces.length; piece++) {
+      int firstActor = records.actorCount();
       if (decoder.decode(records, piece, Objects.requireNonNull(table.pieces[piece].bytes()))
           == null) {
-        read(records, table.starts[piece], table.starts[piece + 1], none);
+        read(records, piece, firstActor);
       }
     }
-    return index(table);
+    return index.toIndex(table.size());
   }
 
-  private RecordIndex index(PieceTable table) {
-    return new RecordIndex(
-        indexKeys.elements(), indexPositions.elements(), indexKeys.size(), table.size());
-  }
-
-  private void begin(PieceTable table, Records records, Plan plan) {
+  private void begin(PieceTable table, Records records, Plan plan, long sliceEnd) {
     records.reset(table, 0, table.pieces.length);
-    cells.reset(plan, table.size());
-    indexKeys.clear();
-    indexPositions.clear();
-    farKeys.clear();
+    records.hops.makeRoom(table.size());
+    cells.reset(plan, table.size(), sliceEnd);
+    handlings.beginSlice(plan);
+    index.clear();
     stepped.clear();
-    typesSeen.clear();
-    lastStepSeen.clear();
-    lastRecordSeen.clear();
     marks.clear();
     fates.clear();
-    Arrays.fill(handlings, null);
     remarks = new Remarks();
-    messages = 0;
-    planVersionNeeded = 0;
+    scan.beginSlice(table);
   }
 
-  /** Goes through a piece from its end, so that each actor's last step is met first. */
-  private void read(Records records, int start, int end, Plan plan) {
-    long firstId = records.id(start);
-    for (int position = end - 1; position >= start; position--) {
-      Handling handling = handling(records, position, plan);
-      long cause = records.cause(position);
-      long previous = records.previous(position);
-      if (Stamp.isRecord(cause) && cause != previous) {
-        index(cause, position);
-        if (archives && records.table.position(cause) == PieceTable.ELSEWHERE) {
-          farKeys.add(cause);
-        }
-      }
-      if (Stamp.isRecord(previous) && previous < firstId) {
-        index(previous, position);
-        farKeys.add(previous);
-        if (handling.isOfThread) {
-          indexFar(ThreadKeys.ofThread(records.vertex(position, values)), position);
-        }
-      }
-      if (handling.isWaitWithValues) {
-        indexWait(records, position);
-      }
-      // An unknown previous record lies in a declared loss, which may be hours earlier.
-      if (cause == Stamp.UNKNOWN) {
-        remarks.unknownCause(records.clock(position));
-      }
-      if (withCells
-          && Stamp.isRecord(cause)
-          && records.causeIndex(position) == 0
-          && !records.onStrand(position)
-          && !handling.type.isTentative()
-          && records.clock(position) <= latestWitness) {
-        cells.addReceive(records, position);
-      }
-      if (handling.type.mayBeStep()) {
-        messages++;
-      }
-      if (handling.tellsFate) {
-        fates.add(fateIn(records, position));
-      }
-      if (handling.steppedKinds.length > 0) {
-        indexStep(records, position, handling);
-      } else if (handling.boundsIncarnation) {
-        handling.noteClock(records.clock(position));
-        indexFar(Identities.livesKey(records.actor(position)), position);
-        cells.addIncarnationEdge(records, position);
-      } else if (handling.type.mark().hasJournalState()) {
-        indexMark(records, position, handling);
-      } else if (handling.isOfName) {
-        indexName(records, position, handling.type);
-      }
-      if (handling.outlivesIncarnations && !records.onStrand(position)) {
-        indexActivity(records, position);
-      }
-      if (handling.isOfCrossing) {
-        indexCrossing(records, position);
-      }
-      if (handling.hidesStart) {
-        remarks.unseenStart(Stamp.node(firstId));
-      }
-      if (!Stamp.isRecord(previous) && !records.onStrand(position)) {
-        // Steps are found by going back from the last, so those before a break need their own.
-        lastStepSeen.clear(records.actorNumber(position));
-      }
-      if (withCells && handling.routes.length > 0) {
-        events.match(records, position, handling, remarks);
-      }
+  /** Cells travel latest first. */
+  private void read(Records records, int piece, int firstActor) {
+    scan.read(records, piece, firstActor, cells.receivers);
+    for (int at = scan.special.count - 1; at >= 0; at--) {
+      readSpecial(records, scan.special.at[at], records.table.starts[piece]);
+    }
+    for (int at = 0; at < scan.lastSteps.count; at++) {
+      indexStep(records, scan.lastSteps.at[at]);
+    }
+    for (int at = 0; at < scan.lastRecords.count; at++) {
+      // An incarnation that neither starts nor stops in some time is found by what it does.
+      int position = scan.lastRecords.at[at];
+      index.addFar(Identities.activityKey(records.actor(position)), position);
+    }
+    for (int at = scan.events.count - 1; withCells && at >= 0; at--) {
+      int position = scan.events.at[at];
+      events.match(records, position, handlings.of(records.typeNumber(position)), remarks);
+    }
+  }
+
+  private void readSpecial(Records records, int position, int pieceStart) {
+    Handling handling = handlings.of(records.typeNumber(position));
+    if (handling.isOfThread) {
+      indexThread(records, position, handling, pieceStart);
+    }
+    // An unknown previous record lies in a declared loss, which may be hours earlier.
+    if (records.cause(position) == Stamp.UNKNOWN) {
+      remarks.unknownCause(records.clock(position));
+    }
+    if (handling.tellsFate) {
+      fates.add(fateIn(records, position));
+    }
+    if (handling.hasStepsWithoutId) {
+      handling.noteClock(records.clock(position));
+    } else if (handling.boundsIncarnation) {
+      handling.noteClock(records.clock(position));
+      index.addFar(Identities.livesKey(records.actor(position)), position);
+      cells.addIncarnationEdge(records, position);
+    } else if (handling.type.mark().hasJournalState()) {
+      indexMark(records, position, handling);
+    } else if (handling.isOfName) {
+      indexName(records, position, handling.type);
+    }
+    if (handling.isOfCrossing) {
+      indexCrossing(records, position);
+    }
+    if (handling.hidesStart
+        || (records.previous(position) == Stamp.UNKNOWN
+            && handling.type.role.outlivesIncarnations()
+            && !records.onStrand(position))) {
+      remarks.unseenStart(Stamp.node(records.id(position)));
+    }
+  }
+
+  private void indexThread(Records records, int position, Handling handling, int pieceStart) {
+    long previous = records.previous(position);
+    if (Stamp.isRecord(previous) && previous < records.id(pieceStart)) {
+      index.addFar(ThreadKeys.ofThread(records.vertex(position, values)), position);
+    }
+    if (handling.isWaitWithValues) {
+      indexWait(records, position);
     }
   }
 
@@ -279,44 +244,6 @@ final class Linker {
       case WITHDRAWN -> new Fate(records.cause(position), clock, Fate.State.WITHDRAWN, null);
       default -> new Fate(records.id(position), clock, Fate.State.OPEN, null);
     };
-  }
-
-  private Handling handling(Records records, int position, Plan plan) {
-    int number = records.typeNumber(position);
-    Handling handling = number < handlings.length ? handlings[number] : null;
-    return handling != null ? handling : addHandling(records.type(position), plan);
-  }
-
-  private Handling addHandling(RecordType type, Plan plan) {
-    if (type.number >= handlings.length) {
-      handlings = Arrays.copyOf(handlings, 2 * type.number);
-    }
-    Handling handling = new Handling(type, plan);
-    handlings[type.number] = handling;
-    typesSeen.add(handling);
-    planVersionNeeded = Math.max(planVersionNeeded, type.planVersion());
-    return handling;
-  }
-
-  private void index(long key, int position) {
-    indexKeys.add(key);
-    indexPositions.add(position);
-  }
-
-  private void indexFar(long key, int position) {
-    index(key, position);
-    farKeys.add(key);
-  }
-
-  /** An incarnation that neither starts nor stops in some time is found by what it does. */
-  private void indexActivity(Records records, int position) {
-    if (!lastRecordSeen.get(records.actorNumber(position))) {
-      lastRecordSeen.set(records.actorNumber(position));
-      indexFar(Identities.activityKey(records.actor(position)), position);
-    }
-    if (records.previous(position) == Stamp.UNKNOWN) {
-      remarks.unseenStart(Stamp.node(records.id(position)));
-    }
   }
 
   private void indexMark(Records records, int position, Handling handling) {
@@ -332,52 +259,44 @@ final class Linker {
     if (state == Keys.UNREADABLE) {
       remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
     } else {
-      indexFar(state, position);
+      index.addFar(state, position);
       Edges.add(marks, state, records, position);
     }
     if (handling.type.describesLife()) {
-      indexFar(Identities.livesKey(records.actor(position)), position);
+      index.addFar(Identities.livesKey(records.actor(position)), position);
     }
   }
 
   private void indexCrossing(Records records, int position) {
     CrossingRecord crossing = new CrossingRecord(records.vertex(position, values));
     remarks.crossings.add(crossing);
-    int first = farKeys.size();
-    crossing.addKeys(farKeys);
-    for (int at = first; at < farKeys.size(); at++) {
-      index(farKeys.getLong(at), position);
-    }
+    LongArrayList keys = new LongArrayList(4);
+    crossing.addKeys(keys);
+    keys.forEach((long key) -> index.addFar(key, position));
   }
 
   private void indexWait(Records records, int position) {
     ThreadKeys.ofValues(records.vertex(position, values))
-        .forEach((long key) -> indexFar(key, position));
+        .forEach((long key) -> index.addFar(key, position));
   }
 
   private void indexName(Records records, int position, RecordType type) {
     NameRecord.keys(
-        type.freesName(), records.vertex(position, values), key -> indexFar(key, position));
+        type.freesName(), records.vertex(position, values), key -> index.addFar(key, position));
   }
 
-  private void indexStep(Records records, int position, Handling handling) {
-    Role role = handling.type.role;
-    if (!role.idComparable()) {
-      handling.noteClock(records.clock(position));
-    } else if (!lastStepSeen.get(records.actorNumber(position))) {
-      lastStepSeen.set(records.actorNumber(position));
-      for (String kind : handling.steppedKinds) {
-        long address = RecordType.address(kind, records.idCode(position));
-        index(RecordIndex.stepsKey(address), position);
-        stepped.add(Outline.print(address));
-      }
+  private void indexStep(Records records, int position) {
+    for (long kind : handlings.of(records.typeNumber(position)).steppedKindCodes) {
+      long address = RecordType.address(kind, records.idCode(position));
+      index.add(RecordIndex.stepsKey(address), position);
+      stepped.add(Outline.print(address));
     }
   }
 
   private byte[] outline(Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
-    Events.remarkOnMatches(typesSeen, remarks);
+    Events.remarkOnMatches(handlings.seen, remarks);
     List<RecordType> routed = new ArrayList<>();
-    for (Handling handling : typesSeen) {
+    for (Handling handling : handlings.seen) {
       remarkOnIds(handling);
       if (handling.routes.length > 0) {
         routed.add(handling.type);

@@ -67,10 +67,7 @@ final class OpenWitnesses {
   static final class Asked {
     private final long[] walks;
     private final long[] sends;
-    private final int[] ahead = new int[CauseWalk.READ_AHEAD];
-
-    /** It keeps the compiler from dropping the reads that warm the cache. */
-    long warmth;
+    private final long[] ahead = new long[CauseWalk.READ_AHEAD];
 
     Asked(ByteReader in) {
       walks = Messages.words(in);
@@ -82,10 +79,10 @@ final class OpenWitnesses {
       CauseWalk walk = new CauseWalk();
       for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
         if (at / WALK_WORDS % CauseWalk.READ_AHEAD == 0) {
-          readAhead(records, walk, at);
+          readAhead(records, at);
         }
         int position = records.table.position(walks[at + 1]);
-        if (position != PieceTable.ELSEWHERE && records.has(position)) {
+        if (position != PieceTable.ELSEWHERE && (records.hops.hop(position) & Hops.PRESENT) != 0) {
           int room = (int) Math.min(Cell.SENDERS_MAX, walks[at + 2] & ROOM_MASK);
           walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
           out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
@@ -104,17 +101,16 @@ final class OpenWitnesses {
       out.varint(0);
     }
 
-    private void readAhead(Records records, CauseWalk walk, int first) {
+    private void readAhead(Records records, int first) {
       int end = Math.min(walks.length, first + ahead.length * WALK_WORDS);
       int count = 0;
       for (int at = first; at + WALK_WORDS <= end; at += WALK_WORDS) {
-        ahead[count] = records.table.position(walks[at + 1]);
-        count += ahead[count] == PieceTable.ELSEWHERE ? 0 : 1;
+        int position = records.table.position(walks[at + 1]);
+        if (position != PieceTable.ELSEWHERE) {
+          ahead[count++] = CauseWalk.toReadAhead(walks[at], position);
+        }
       }
-      for (int at = 0; at < count; at++) {
-        warmth += records.has(ahead[at]) ? records.actor(ahead[at]) : 0;
-      }
-      walk.readAhead(records, ahead, count);
+      CauseWalk.readAhead(records.hops, ahead, count);
     }
   }
 

@@ -25,6 +25,11 @@ final class PieceTable {
   /** An open-addressed table from a node to its first piece, which is stored plus one. */
   private final int[] byNode;
 
+  /** For each block of positions, the piece of its first. */
+  private final int[] pieceOfBlock;
+
+  private final int blockBits;
+
   PieceTable(List<Piece> byNodeAndNumber) {
     pieces =
         byNodeAndNumber.stream()
@@ -39,6 +44,12 @@ final class PieceTable {
       starts[piece + 1] = Math.addExact(starts[piece], header.records());
       int slot = slotOf(header.node());
       byNode[slot] = byNode[slot] == 0 ? piece + 1 : byNode[slot];
+    }
+    blockBits = Integer.SIZE - Integer.numberOfLeadingZeros(size() / (4 * pieces.length + 1));
+    pieceOfBlock = new int[(size() >>> blockBits) + 1];
+    for (int piece = 0; piece < pieces.length; piece++) {
+      int last = (starts[piece + 1] - 1) >> blockBits;
+      Arrays.fill(pieceOfBlock, ((starts[piece] - 1) >> blockBits) + 1, last + 1, piece);
     }
   }
 
@@ -73,13 +84,21 @@ final class PieceTable {
             <= (starts[piece + 1] - starts[piece] + FEW_RECORDS) * (long) slices;
   }
 
+  long id(int position) {
+    return id(pieceOf(position), position);
+  }
+
   long id(int piece, int position) {
     return firstIds[piece] + position - starts[piece];
   }
 
   int pieceOf(int position) {
-    int found = Arrays.binarySearch(starts, position);
-    return found >= 0 ? found : -found - 2;
+    int piece = pieceOfBlock[position >>> blockBits];
+    piece += (starts[piece + 1] - 1 - position) >>> 31;
+    while (starts[piece + 1] <= position) {
+      piece++;
+    }
+    return piece;
   }
 
   private int slotOf(int node) {

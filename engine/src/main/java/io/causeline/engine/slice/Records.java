@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * 0  clock (52 bits) | cause's index (12)      0 where a piece could not be read
  * 1  cause
  * 2  previous
- * 3  type (20) | actor's number (28) | kind (4) | on a strand | event's mark (11)
+ * 3  type (20) | actor's number (28) | kind (4) | on a strand
  * </pre>
  */
 final class Records {
@@ -29,13 +29,17 @@ final class Records {
   private static final int ACTOR_SHIFT = RecordTypes.BITS;
   private static final int ACTOR_MASK = (1 << 28) - 1;
   private static final int KIND_SHIFT = 48;
-  private static final long ON_STRAND = 1L << 52;
-  private static final int MARK_SHIFT = 53;
+  private static final int STRAND_SHIFT = 52;
+  private static final long ON_STRAND = 1L << STRAND_SHIFT;
   private static final int OFFSET_BITS = 23;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final RecordKind[] KINDS = RecordKind.values();
 
   final RecordTypes types;
+
+  /** Only a linker fills it. */
+  final Hops hops = new Hops();
+
   PieceTable table = new PieceTable(List.of());
 
   /** By piece; null for those that are not decoded here. */
@@ -79,12 +83,16 @@ final class Records {
   }
 
   long heapBytes() {
-    return pieceBytes + 44L * nexts.length + 8L * actors.length;
+    return hops.heapBytes() + pieceBytes + 44L * nexts.length + 8L * actors.length;
   }
 
   void setValues(int piece, BatchValues itsValues) {
     values[piece - firstPiece] = itsValues;
     pieceBytes += itsValues.heapBytes();
+  }
+
+  int actorCount() {
+    return actorCount;
   }
 
   int addActor(long identity, int piece, int idPlace) {
@@ -118,11 +126,6 @@ final class Records {
     nexts[position - first] = next - position;
   }
 
-  /** {@link Events} gives the mark its meaning. It is 0 until this is called. */
-  void mark(int position, int mark) {
-    words[(position - first) * WORDS + 3] |= (long) mark << MARK_SHIFT;
-  }
-
   private long word(int position, int word) {
     return words[(position - first) * WORDS + word];
   }
@@ -153,12 +156,6 @@ final class Records {
     return ahead == 0 ? PieceTable.ELSEWHERE : position + ahead;
   }
 
-  /** The position of the cause, or {@link PieceTable#ELSEWHERE}. */
-  int causeAt(int position) {
-    long cause = cause(position);
-    return Stamp.isRecord(cause) ? table.position(cause) : PieceTable.ELSEWHERE;
-  }
-
   int typeNumber(int position) {
     return Cell.type(word(position, 3));
   }
@@ -175,8 +172,9 @@ final class Records {
     return (word(position, 3) & ON_STRAND) != 0;
   }
 
-  int mark(int position) {
-    return (int) (word(position, 3) >>> MARK_SHIFT);
+  /** Its actor's number, above a bit that is set if it is on a strand. */
+  int order(int position) {
+    return actorNumber(position) << 1 | (int) (word(position, 3) >>> STRAND_SHIFT) & 1;
   }
 
   /** An actor has a number in each piece that it has records in. */
@@ -197,7 +195,7 @@ final class Records {
   }
 
   long id(int position) {
-    return table.id(piece(position), position);
+    return table.id(position);
   }
 
   /** The {@link io.causeline.wire.Keys#code} of the actor's id. */
@@ -207,6 +205,12 @@ final class Records {
 
   long fieldCode(int position, int field) {
     return valuesOf(position).code(fieldsPlace(position) + field);
+  }
+
+  /** The actor's id has the place 0, and the fields follow it. */
+  long whole(int position, int place, long otherwise) {
+    int at = place == 0 ? idPlace(position) : fieldsPlace(position) + place - 1;
+    return valuesOf(position).whole(at, otherwise);
   }
 
   @Nullable Object actorId(int position) {

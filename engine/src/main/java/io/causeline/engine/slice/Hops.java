@@ -1,0 +1,112 @@
+package io.causeline.engine.slice;
+
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.wire.RecordKind;
+import java.util.Arrays;
+
+/**
+ * All that a {@link CauseWalk} reads of a slice's records, so that a hop costs one cache miss.
+ *
+ * <pre>
+ * 0  the hop: the mark of its event's key (22 bits) | flags (10) | its cause's position (32)
+ * 1  its actor
+ * </pre>
+ */
+final class Hops {
+  /** It is not set where a piece could not be read. */
+  static final long PRESENT = 1L << 32;
+
+  static final long ON_STRAND = 1L << 33;
+
+  /** Its cause is a record, here or in another slice. */
+  static final long HAS_CAUSE = 1L << 34;
+
+  /** Its cause is the very send that it receives, and not merely the sender's latest record. */
+  static final long RECEIVES_CAUSE = 1L << 35;
+
+  /** Its cause is of the same actor and piece, and on a strand only if it is itself. */
+  static final long CAUSE_IS_OWN = 1L << 36;
+
+  static final long HIDES_CAUSES = 1L << 37;
+  static final long CAUSES_WHAT_FOLLOWS = 1L << 38;
+
+  /** Whether its cause causes what follows it is unknown. */
+  static final long CAUSE_IN_DOUBT = 1L << 39;
+
+  static final long WAIT = 1L << 40;
+  static final long SEND = 1L << 41;
+
+  private static final int MARK_SHIFT = 42;
+  private static final int SEVERAL_KEYS = 1;
+
+  private long[] words = new long[0];
+
+  /** The flags that a record has by its type. */
+  static long flagsOf(RecordType type) {
+    boolean inDoubt =
+        type.kind == RecordKind.OVERRUN
+            || (type.kind == RecordKind.JOIN && CrossingRecord.isUntracedRead(type));
+    return PRESENT
+        | (type.hidesCauses() ? HIDES_CAUSES : 0)
+        | (type.causesWhatFollows() ? CAUSES_WHAT_FOLLOWS : 0)
+        | (inDoubt ? CAUSE_IN_DOUBT : 0)
+        | (type.kind == RecordKind.WAIT ? WAIT : 0)
+        | (type.kind == RecordKind.SEND ? SEND : 0);
+  }
+
+  /** {@link PieceTable#ELSEWHERE} unless the cause is in this slice. */
+  static int causeAt(long hop) {
+    return (int) hop;
+  }
+
+  static int markOf(long key) {
+    return Math.max(SEVERAL_KEYS + 1, (int) (key >>> MARK_SHIFT));
+  }
+
+  /**
+   * Whether a record is an event of the key with this mark. It says yes for any record with several
+   * keys, and for one other key in millions. That costs an event its witness, and nothing more.
+   */
+  static boolean seemsOfKey(long hop, int mark) {
+    return unlikeKey(hop, mark) == 0;
+  }
+
+  /** 0 if it {@link #seemsOfKey}, and otherwise 1. */
+  static int unlikeKey(long hop, int mark) {
+    int own = (int) (hop >>> MARK_SHIFT);
+    return (-(own ^ mark) & -(own ^ SEVERAL_KEYS)) >>> 31;
+  }
+
+  void makeRoom(int records) {
+    if (words.length < 2L * records) {
+      words = new long[Math.multiplyExact(2, records + records / 8)];
+    }
+  }
+
+  long heapBytes() {
+    return (long) Long.BYTES * words.length;
+  }
+
+  void put(int position, long flags, int causeAt, long actor) {
+    words[2 * position] = flags | Integer.toUnsignedLong(causeAt);
+    words[2 * position + 1] = actor;
+  }
+
+  void putMissing(int from, int to) {
+    Arrays.fill(words, 2 * from, 2 * to, 0);
+  }
+
+  /** Notes that a record is an event of so many keys, of which this is one. */
+  void mark(int position, long key, int keys) {
+    words[2 * position] |= (long) (keys > 1 ? SEVERAL_KEYS : markOf(key)) << MARK_SHIFT;
+  }
+
+  long hop(int position) {
+    return words[2 * position];
+  }
+
+  long actor(int position) {
+    return words[2 * position + 1];
+  }
+}
