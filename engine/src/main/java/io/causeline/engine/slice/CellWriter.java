@@ -2,6 +2,7 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
@@ -10,6 +11,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -32,6 +34,7 @@ final class CellWriter {
   private static final long NEEDS_STEPS = 1L << 35;
   private static final long NEEDS_VALUES = 1L << 36;
   private static final long NEEDS_OWN_STEP = 1L << 37;
+  private static final long IS_SEND = 1L << 38;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -42,6 +45,11 @@ final class CellWriter {
   private final long[] ahead = new long[CauseWalk.READ_AHEAD];
   private final int[] receivesAhead = new int[CauseWalk.READ_AHEAD];
   final Receivers receivers = new Receivers();
+
+  /** For each use of a draft that needs steps, in order: {@link StepsBack#olderStep}. */
+  private final IntArrayList olderSteps = new IntArrayList();
+
+  private int olderStepsTaken;
   private Plan plan = new Plan();
 
   /** By the slot's id. */
@@ -66,6 +74,8 @@ final class CellWriter {
     rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
     Arrays.fill(ends, 0);
     draftsEnd = 0;
+    olderSteps.clear();
+    olderStepsTaken = 0;
     stepsBack.sliceEnd = sliceEnd;
     receivers.beginSlice(records, sliceEnd);
     open = new OpenWitnesses();
@@ -88,12 +98,15 @@ final class CellWriter {
   }
 
   void draft(Records records, int position, long key, long[] uses, int useCount) {
-    boolean undecided = records.type(position).isUndecided();
-    long needs = undecided ? NEEDS_VALUES : 0;
+    RecordType type = records.type(position);
+    boolean undecided = type.isUndecided();
+    long needs =
+        (undecided ? NEEDS_VALUES : 0) | (type.kind.event() == EventKind.SEND ? IS_SEND : 0);
     for (int use = 0; use < useCount; use++) {
       needs |= needsOfSlots[Use.slot(uses[use])];
       needs |= (uses[use] & Use.UNSURE) != 0 ? NEEDS_VALUES : 0;
     }
+    needs &= records.onStrand(position) ? ~NEEDS_STEPS : -1L;
     values.clear();
     if ((needs & NEEDS_VALUES) != 0) {
       records.copyValues(position, values);
@@ -119,6 +132,9 @@ final class CellWriter {
     for (int use = 0; use < useCount; use++) {
       boolean isTrigger = (needsOfSlots[Use.slot(uses[use])] & NEEDS_OWN_STEP) != 0;
       out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
+    }
+    if ((needs & NEEDS_STEPS) != 0) {
+      addStepsBack(records, position, cell);
     }
     Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
   }
@@ -188,16 +204,15 @@ final class CellWriter {
     } else {
       walk.reset(key, 0, 0);
     }
-    if ((needs & NEEDS_STEPS) != 0 && (bare & Cell.ON_STRAND) == 0) {
-      addStepsBack(records, position, draft);
+    if ((needs & NEEDS_STEPS) != 0) {
+      compareOlderSteps(records, draft, walk.parentAt);
     }
     boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
     int senderCount = goesOn ? senderRoom : walk.senderCount;
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
     int receive = needsReceive ? receivers.firstOf(position) : PieceTable.ELSEWHERE;
     boolean received = receive != PieceTable.ELSEWHERE;
-    boolean awaitsReceive =
-        needsReceive && !received && records.kind(position).event() == EventKind.SEND;
+    boolean awaitsReceive = needsReceive && !received && (needs & IS_SEND) != 0;
     if (awaitsReceive) {
       keysOfUnreceived.put(from[draft + Cell.ID], key);
     }
@@ -236,7 +251,19 @@ final class CellWriter {
     for (int at = draft + Cell.USES; at < draft + Cell.firstReceiveAt(drafts[draft]); at++) {
       int steps = plan.slot(Use.slot(drafts[at])).steps;
       if (steps != Clause.NONE) {
-        drafts[at] = stepsBack.addTo(drafts[at], records, position, steps, walk.parentAt);
+        drafts[at] = stepsBack.addTo(drafts[at], records, position, steps);
+      }
+      olderSteps.add(steps == Clause.NONE ? PieceTable.ELSEWHERE : stepsBack.olderStep);
+    }
+  }
+
+  private void compareOlderSteps(Records records, int draft, int parent) {
+    for (int at = draft + Cell.USES; at < draft + Cell.firstReceiveAt(drafts[draft]); at++) {
+      int step = olderSteps.getInt(olderStepsTaken++);
+      if (step != PieceTable.ELSEWHERE
+          && parent != PieceTable.ELSEWHERE
+          && stepsBack.isSurelyNotAfter(records, step, parent)) {
+        drafts[at] |= Use.OLDER_STEPS_NOT_AFTER_PARENT;
       }
     }
   }

@@ -27,20 +27,23 @@ final class StepsBack {
   /** A piece may hold records after this time, and their causes may lie in later slices. */
   long sliceEnd;
 
-  /** Returns the use with its witnesses. {@code parent} is a position, or is elsewhere. */
-  long addTo(long use, Records records, int position, int steps, int parent) {
+  /** Set by {@link #addTo}: the latest step before the window's, if this slice has it. */
+  int olderStep;
+
+  /** Returns the use with its distances. Only the pieces up to the event's need be decoded. */
+  long addTo(long use, Records records, int position, int steps) {
     int at = position;
     int stepsLeft = steps;
     long clock = records.clock(at);
     long id = records.id(at);
-    boolean clearOfParent = false;
+    olderStep = PieceTable.ELSEWHERE;
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
       clock = records.clock(at);
       long previous = records.previous(at);
       // A tentative step that a later record names was handled.
       RecordKind kind = records.kind(at);
       if ((kind == RecordKind.STEP || kind == RecordKind.TENTATIVE) && stepsLeft-- == 0) {
-        clearOfParent = parent != PieceTable.ELSEWHERE && isSurelyNotAfter(records, at, parent);
+        olderStep = at;
         break;
       } else if (!Stamp.isRecord(previous)) {
         break;
@@ -53,12 +56,11 @@ final class StepsBack {
       }
       at = before;
     }
-    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock)
-        | (clearOfParent ? Use.OLDER_STEPS_NOT_AFTER_PARENT : 0);
+    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock);
   }
 
   /** Goes through all of a step's past that is no earlier than the other record. */
-  private boolean isSurelyNotAfter(Records records, int step, int other) {
+  boolean isSurelyNotAfter(Records records, int step, int other) {
     long since = records.clock(other);
     if (records.clock(step) < since) {
       return true;
