@@ -85,11 +85,11 @@ public final class Transport implements Executor, AutoCloseable {
   }
 
   /**
-   * A network thread each way for every eight processors, from one to four. On a busy machine the
+   * One network thread each way, and more only on the largest machines. On a busy machine the
    * exchange thread gets too little time to serve the peers too, and agents would give up on it.
    */
   public static int defaultThreads() {
-    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 8));
+    return Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 24));
   }
 
   private EventLoopGroup threads(int count, String name, SelectStrategyFactory waiting) {
