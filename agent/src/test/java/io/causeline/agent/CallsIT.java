@@ -59,6 +59,10 @@ class CallsIT {
         }
       }
       exits = records.all().stream().filter(entry -> markOf(entry) == Mark.WRITE).toList();
+      assertThat(records.all())
+          .as("the later parts of responses that a pool's stream has read")
+          .filteredOn(it -> markOf(it) == Mark.READ && number(it, "offset") != 0)
+          .anyMatch(it -> number(it, "offset") < number(it, "requestClock"));
       assertThat(records.all().stream().map(entry -> entry.fields().get("place")).distinct())
           .isSubsetOf(null, "127.0.0.1", "localhost");
       Map<String, List<String[]>> byScenario =

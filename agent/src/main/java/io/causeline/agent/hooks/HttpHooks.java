@@ -167,10 +167,11 @@ public final class HttpHooks {
       library = Library.FRAMEWORK_HTTP)
   public static final class ParseResponse {
     @OnMethodExit
-    public static void exit(@This Object response) throws ReflectiveOperationException {
+    public static void exit(@This Object response, @FieldValue("headers") Object headers)
+        throws ReflectiveOperationException {
       HttpConnection connection = Interpreter.runningConnection(response);
       if (connection != null) {
-        connection.readResponse();
+        connection.readResponse(headers);
       }
     }
   }

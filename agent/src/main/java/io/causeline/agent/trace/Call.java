@@ -56,8 +56,8 @@ public final class Call {
   /** A time before the client's request left, or after the server's came. 0 if it is unknown. */
   private final long requestClock;
 
-  /** Whether every part that passes here is surely of this one call. */
-  private final boolean exact;
+  /** That of the one call to which every part here surely belongs; 0 if there is no such call. */
+  private volatile long callsClock;
 
   /** What causes every part of the response: the client's first exit, or a linked redirect. */
   private volatile @Nullable Slot request;
@@ -88,7 +88,7 @@ public final class Call {
       @Nullable String host,
       long requestClock,
       boolean exact) {
-    this.exact = exact;
+    callsClock = exact ? requestClock : 0;
     this.protocol = protocol;
     this.ofClient = ofClient;
     this.host = host;
@@ -211,6 +211,11 @@ public final class Call {
             now, (last, next) -> next > last || next < last - STEPPED_BACK ? next : last + 1);
   }
 
+  /** Says that the parts which pass here are the later ones of another. */
+  void becomePartOf(Call whole) {
+    callsClock = whole.callsClock;
+  }
+
   public void markBlocking() {
     blocking = true;
   }
@@ -234,7 +239,7 @@ public final class Call {
   private Slot recordExitIn(Frame frame) {
     Slot exit = new Slot();
     Transport transport = ofClient ? protocol.request : protocol.response;
-    Crossings.write(frame, transport, host, ofClient && !exact ? 0 : requestClock, exit);
+    Crossings.write(frame, transport, host, ofClient ? callsClock : requestClock, exit);
     lastExit = exit;
     lastExitsTurn = frame.turn();
     return exit;
@@ -247,8 +252,7 @@ public final class Call {
       return;
     }
     Transport transport = ofClient ? protocol.response : protocol.request;
-    Read read =
-        Read.ofCall(transport, host, ofClient ? requestClock : 0).within(exact ? requestClock : 0);
+    Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0).within(callsClock);
     boolean traced = frame.cell == null || frame.cell.role != Cell.Role.OPAQUE;
     Stamped stamp = heard;
     boolean links = link == null;

@@ -21,6 +21,11 @@ public final class HttpConnection {
 
   private static final IdentityTable<Use> USES = new IdentityTable<>();
 
+  /**
+   * The streamed bodies of the pools' responses, by the list of headers that each has to itself.
+   */
+  private static final IdentityTable<Call> POOLED_BODIES = new IdentityTable<>();
+
   private static final ClassFacts<MethodHandle> IS_SERVER =
       ClassFacts.from(HttpConnection::findIsServer);
 
@@ -46,6 +51,7 @@ public final class HttpConnection {
   private @Nullable Object lastHeaders;
   private int openRequests;
   private @Nullable Call answered;
+  private @Nullable Object answersHeaders;
   private @Nullable Call oldestUnanswered;
   private int unanswered;
   private @Nullable Http2Stream @Nullable [] streams;
@@ -61,6 +67,15 @@ public final class HttpConnection {
   private static @Nullable Use use() {
     Cell running = Frames.current().top().cell;
     return running == null ? null : USES.get(running);
+  }
+
+  /** Notes whose response this is, before anybody can read its body. */
+  static void noteCaller(Object response, Call caller) {
+    Call body =
+        POOLED_BODIES.isEmpty() ? null : POOLED_BODIES.get(Reflect.call(response, "headers"));
+    if (body != null) {
+      body.becomePartOf(caller);
+    }
   }
 
   public void noteHandler() {
@@ -123,7 +138,8 @@ public final class HttpConnection {
   }
 
   /** A stream may hold several connections, so the oldest open request stands for this one. */
-  public void readResponse() {
+  public void readResponse(Object headers) {
+    answersHeaders = headers;
     answered = orUnknown(oldestUnanswered);
     unanswered = Math.max(0, unanswered - 1);
     if (!pooled) {
@@ -153,6 +169,9 @@ public final class HttpConnection {
   /** The call whose body comes out of a stage's new outlet, by the framework's name for that. */
   public @Nullable Call incomingBody(Object stage, String outlet) {
     if (outlet.equals("EntitySource")) {
+      if (pooled && answersHeaders != null && !(Boolean) Reflect.call(answersHeaders, "isEmpty")) {
+        POOLED_BODIES.update(answersHeaders, none -> answered);
+      }
       return Framework.nameOf(stage.getClass()).contains(".client.") ? answered : served;
     }
     return callOf(stage, outlet, HTTP2_INCOMING);

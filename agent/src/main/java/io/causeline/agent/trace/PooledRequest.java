@@ -49,6 +49,7 @@ public final class PooledRequest implements InvocationHandler {
       if (!Messages.isFailure(arguments[0])) {
         Object response = Reflect.call(arguments[0], "get");
         call.noteStatus((Integer) Reflect.call(response, "status", "intValue"));
+        HttpConnection.noteCaller(response, call);
         if (call.isStamped()) {
           call.hear(StampHeaders.ofPekko(response));
           arguments[0] = Methods.call(arguments[0], "copy", StampHeaders.inPekko(response, null));

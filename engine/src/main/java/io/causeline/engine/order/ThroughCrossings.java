@@ -60,7 +60,8 @@ final class ThroughCrossings {
             record -> CrossingRecord.isRead(record.type))) {
       return strict;
     }
-    return Order.unknown(Doubt.CROSSING);
+    // A search that passes all keeps one way to each record, and so can rule more guesses out.
+    return search.apply(null).answer() == Answer.NO ? Order.NO : Order.unknown(Doubt.CROSSING);
   }
 
   /** Whether a path goes along a stream that the clause does not name, and takes no crossing. */

@@ -1,6 +1,5 @@
 package io.causeline.conformance;
 
-import io.causeline.engine.loss.Doubt;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -159,15 +158,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
     if (Twist.areHarmlessButForStuckSteps(twists)) {
-      List<String> excused =
-          claims.gaps().stream()
-              .filter(this::mayConfuseThreads)
-              .flatMap(gap -> gap.suspects().stream())
-              .map(Report::id)
-              .toList();
-      monitors.ledger.suspectsLeft().stream()
-          .filter(id -> !excused.contains(id))
-          .forEach(id -> faults.add("still a suspect: " + id));
+      monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     claims.gaps().stream()
@@ -229,23 +220,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     if (twists.contains(Twist.OLD_EVENTS) && gap.reason().contains("ran over its budget")) {
       return false;
     }
-    // A known limit: a path along other threads leaves it unknown whether one of a crossing exists.
-    if (mayConfuseThreads(gap)) {
-      return false;
-    }
     return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());
-  }
-
-  private boolean mayConfuseThreads(Gap gap) {
-    return !STRICT
-        && twists.contains(Twist.WAITS)
-        && gap.reason().equals(Doubt.CROSSING.text)
-        && gap.rules().stream().allMatch(this::hasThrough);
-  }
-
-  private boolean hasThrough(String name) {
-    return rules.stream()
-        .anyMatch(rule -> rule.contains("rule " + name + " ") && rule.contains(" through "));
   }
 
   /** A pattern that expects a plain id cannot tell whether an actor with a hashed one matches. */

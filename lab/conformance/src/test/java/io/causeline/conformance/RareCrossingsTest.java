@@ -14,6 +14,12 @@ class RareCrossingsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {130009000700L, 100000002698L})
+  void anOldMatchOrASlowConfirmationLeavesNoGap(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {130020054889L, 130020072791L, 130020076147L})
   void aChainLacksNothing(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
