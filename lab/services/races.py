@@ -4,7 +4,8 @@
     races.py FOLDER
 
 A stream that has read a shipment's capture puts all that it does later after that capture. If such
-a later shipment gets to their shared dock first, the race is truly ordered.
+a later shipment gets to their shared dock first, the race is truly ordered. A stream logs each event
+a few stages after its source has read it, so the one that it logs next may count or not.
 """
 
 import json
@@ -16,7 +17,16 @@ RULES = ("paid-release", "paid-is-released")
 CAPTURE = "-0@2"
 
 
-def unordered(folder: Path) -> set[str]:
+def captures(entry: list[str]) -> set[str]:
+    _, shipment, place = entry
+    return {shipment} if place.endswith(CAPTURE) else set()
+
+
+def is_of_journal(entry: list[str]) -> bool:
+    return entry[2].startswith("Payment|")
+
+
+def unordered(folder: Path, reads_ahead: int) -> set[str]:
     # For each shipment's news, and for each dock: the shipments whose captures came before it.
     before_news: dict[str, set[str]] = defaultdict(set)
     before_dock: dict[str, set[str]] = defaultdict(set)
@@ -24,13 +34,15 @@ def unordered(folder: Path) -> set[str]:
     for service in ("payments", "docks"):
         before_stream: set[str] = set()
         lines = (folder / f"race-{service}.log").read_text().splitlines()
-        for what, shipment, place in (it.split()[2:] for it in lines if it.startswith("TRUTH ")):
-            if what == "read" and place.startswith("Payment|"):
-                before_stream |= {shipment} if place.endswith(CAPTURE) else set()
+        log = [line.split()[2:] for line in lines if line.startswith("TRUTH ")]
+        for at, (what, shipment, place) in enumerate(log):
+            if is_of_journal(log[at]):
+                before_stream |= captures(log[at])
             elif what == "read":
                 before_stream |= before_news[shipment]
             elif what == "passed":
-                before_news[shipment] = set(before_stream)
+                ahead = list(filter(is_of_journal, log[at:]))[:reads_ahead]
+                before_news[shipment] = before_stream.union(*map(captures, ahead))
             elif what == "DockRelease":
                 before_dock[place] |= before_news[shipment]
                 races |= {shipment} - before_dock[place]
@@ -38,11 +50,12 @@ def unordered(folder: Path) -> set[str]:
 
 
 def main(folder: Path) -> int:
-    owed = {(rule, shipment) for rule in RULES for shipment in unordered(folder)}
+    owed = {(rule, shipment) for rule in RULES for shipment in unordered(folder, 1)}
+    allowed = {(rule, shipment) for rule in RULES for shipment in unordered(folder, 0)}
     reports = map(json.loads, (folder / "race-reports-json.txt").read_text().splitlines())
     made = {(report["rule"], str(report["bindings"]["s"])) for report in reports}
-    print(f"{len(owed)} owed, missed {sorted(owed - made)}, false {sorted(made - owed)}")
-    return 0 if owed and owed == made else 1
+    print(f"{len(owed)} owed, missed {sorted(owed - made)}, false {sorted(made - allowed)}")
+    return 0 if owed and owed <= made <= allowed else 1
 
 
 if __name__ == "__main__":
