@@ -217,6 +217,18 @@ class CrossingsTest {
     assertVerdicts(verdicts);
   }
 
+  @Test
+  void aPersistsMayLeadThroughAStreamThatReadsForNoKnownElement() throws RuleException {
+    begin("persists");
+    Sent write = payment.wakes().records(stores(2));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    Strand stream = scene.west.streamStep();
+    stream.records(polls(event(2, PROOF)));
+    releaseFrom(stream);
+
+    assertVerdicts("H?H??");
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 99, HHHHH", "3, 99, HHHHH", "3, 98, VVVVV", "3, 0, ?????"})
   void aPersistsPrecedesAQueryThatReadItBeforeItWasConfirmed(

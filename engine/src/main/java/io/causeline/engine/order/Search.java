@@ -411,6 +411,8 @@ public final class Search {
         (exhausted && !lostWrite && (mayBeWhole || noLoss)) || (crossed && nothingLost);
     if (noPath) {
       if (elements.guess(backward, links)) {
+        // Only this side knows the reads that a `persists` leads to.
+        persisted.reads().forEach(read -> reachForward(read, forward.reached.inOrder.get(0)));
         return null;
       }
       Doubt unlinked = crossings.sidesMayMeet();
