@@ -1,8 +1,39 @@
 package io.causeline.wire;
 
-/** Changes what a finished batch says of its times. */
+/** Takes a finished batch apart or changes its times, without decoding its records. */
 public final class FinishedBatch {
   private FinishedBatch() {}
+
+  /**
+   * Where a batch has its {@link BatchLegend}. One of an old format, or with no record, has none.
+   */
+  public record Parts(BatchHeader header, int legendAt, int legendBytes) {}
+
+  public static Parts parts(byte[] batch) {
+    ByteReader in = new ByteReader(batch);
+    BatchHeader header = BatchHeader.read(in);
+    int end = in.position();
+    if (header.records() == 0 || BatchHeader.isInRows(batch)) {
+      return new Parts(header, end, 0);
+    }
+    try {
+      int length = in.count();
+      in.skip(length);
+      return new Parts(header, in.position() - length, length);
+    } catch (WireException malformed) {
+      // It is kept like any other, and whoever decodes it declares the loss.
+      return new Parts(header, end, 0);
+    }
+  }
+
+  /** Puts a legend back where it was cut out. */
+  public static byte[] withLegend(byte[] rest, int at, byte[] legend) {
+    return new ByteWriter(rest.length + legend.length)
+        .raw(rest, 0, at)
+        .raw(legend, 0, legend.length)
+        .raw(rest, at, rest.length - at)
+        .bytes();
+  }
 
   /** Returns the same batch, with a clock error of at least this much. */
   public static byte[] withClockError(byte[] batch, int micros) {

@@ -1,7 +1,7 @@
 package io.causeline.bench.engine;
 
 import io.causeline.engine.archive.Archive;
-import io.causeline.engine.archive.Postings;
+import io.causeline.engine.archive.SliceKeys;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.wire.Slices;
@@ -70,7 +70,7 @@ public final class ArchiveCommand implements Callable<Integer> {
       if (isHeld(slice)) {
         var head = new Stored.Head(slice, slice, Slices.firstMicro(slice), IntList.of(), false);
         long[] own = LongStream.range(slice * keys, (slice + 1) * keys).toArray();
-        archive.add(head, Postings.ofSlice(own, keys), List.of());
+        archive.add(head, SliceKeys.of(own, keys), (volume, address) -> List.of());
       }
     }
   }

@@ -91,7 +91,8 @@ public final class ReferenceCommand implements Callable<Integer> {
             "%s-v%d-%08x-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
                     flood != null ? flood : awkward ? "awkward" : "reference",
-                    BatchHeader.FORMAT_VERSION, text.hashCode(),
+                    BatchHeader.FORMAT_VERSION,
+                    text.hashCode(),
                     rate,
                     nodes,
                     seconds,

@@ -6,6 +6,7 @@ import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One monitor's old slices. One thread uses it. Nothing is synced: what a crash or the disk has
@@ -49,6 +52,11 @@ public final class Archive {
   /** Where the next slice goes in the last volume. At 0 it begins a new one. */
   private long address;
 
+  /** Gives a slice's bytes once their place is known. They may refer to earlier ones there. */
+  public interface Content {
+    List<ByteBuffer> at(long volume, long address);
+  }
+
   /** Takes up what an earlier run has left, as far as that is intact. */
   public Archive(ArchiveFiles files, long bytesMax, long heapBytesMax) throws IOException {
     slicesMax = heapBytesMax / HEAP_BYTES_PER_SLICE;
@@ -60,7 +68,7 @@ public final class Archive {
     for (String name : found.keySet()) {
       if (name.matches("\\d{1,18}\\" + Volumes.SUFFIX)) {
         volumes.put(Long.parseLong(name.replace(Volumes.SUFFIX, "")), 0L);
-      } else if (name.endsWith(Catalog.SUFFIX)) {
+      } else if (name.endsWith(Catalog.SUFFIX) && !Volumes.isKeysName(name)) {
         loadCatalog(name, found.get(name));
       }
     }
@@ -70,6 +78,13 @@ public final class Archive {
     }
     catalogs.forEach(catalog -> catalog.slices.forEach(this::noteInVolume));
     dropCatalogsOfLostVolumes();
+    Set<String> unused = new TreeSet<>(sizes.keySet());
+    catalogs.forEach(catalog -> unused.remove(catalog.postings.file()));
+    for (String name : unused) {
+      if (Volumes.isKeysName(name)) {
+        delete(name);
+      }
+    }
   }
 
   private void loadCatalog(String name, long size) throws IOException {
@@ -101,7 +116,9 @@ public final class Archive {
       for (long at = 0; at < end && (next == null || next > nextSerial); serial++) {
         Volumes.Placed placed = Volumes.read(pages, volume, at, serial);
         at = placed.end();
-        if (serial >= nextSerial && at <= end) {
+        Postings own = placed.catalog().postings;
+        boolean hasKeys = Pages.endOf(sizes.getOrDefault(own.file(), 0L)) >= own.bytes();
+        if (serial >= nextSerial && at <= end && hasKeys) {
           catalogs.add(placed.catalog());
         }
       }
@@ -128,7 +145,7 @@ public final class Archive {
   }
 
   /** Stores a slice, unless it is here with all its pieces. */
-  public void add(Stored.Head head, long[] postings, List<byte[]> content) throws IOException {
+  public void add(Stored.Head head, SliceKeys keys, Content content) throws IOException {
     if (holdings(head.slice(), head.lastSlice())
         .cover(head.slice(), head.lastSlice(), anyNode -> true)) {
       return;
@@ -145,8 +162,15 @@ public final class Archive {
     long at = address;
     // If the write fails, nothing more is added to this volume.
     address = 0;
-    Volumes.Placed placed =
-        Volumes.append(pages, volume, at, nextSerial++, head, postings, content);
+    String keysFile = Volumes.keysName(nextSerial);
+    Volumes.Placed placed;
+    try {
+      placed = Volumes.append(pages, volume, at, nextSerial++, head, keys, content);
+    } catch (IOException failure) {
+      delete(keysFile);
+      throw failure;
+    }
+    resize(keysFile, Pages.fileBytes(keys.pages().length));
     address = placed.end();
     resize(Volumes.name(volume), Pages.fileBytes(address));
     catalogs.add(placed.catalog());
@@ -154,7 +178,7 @@ public final class Archive {
     while (!volumes.isEmpty() && fullness() > 1) {
       dropOldest();
     }
-    merge(2 * postings.length / Merge.POSTINGS_PER_STEP + 1);
+    merge(2 * keys.count() / Merge.POSTINGS_PER_STEP + 1);
   }
 
   private void noteInVolume(Stored stored) {
@@ -246,7 +270,7 @@ public final class Archive {
         cancel(merge);
       }
     }
-    if (catalog.level > 0) {
+    if (catalog.postings.file().endsWith(Catalog.SUFFIX)) {
       delete(catalog.postings.file());
     }
   }
@@ -311,19 +335,13 @@ public final class Archive {
     return best;
   }
 
-  /** Reads a part of a slice's content. */
+  /** Reads a part of a slice's content. A negative offset reaches into earlier slices. */
   public byte[] read(Stored slice, long offset, int length) throws IOException {
     return pages.read(Volumes.name(slice.volume()), slice.address() + offset, length);
   }
 
-  /** A slice's postings, as {@link #add} took them. */
-  public long[] postings(Stored slice) throws IOException {
-    Postings own = Volumes.read(pages, slice.volume(), slice.start(), 0).catalog().postings;
-    return own.read(pages, 0, Integer.MAX_VALUE);
-  }
-
-  public byte[] content(Stored slice) throws IOException {
-    return read(slice, 0, Volumes.contentBytes(pages, slice));
+  public int contentBytes(Stored slice) throws IOException {
+    return Volumes.contentBytes(pages, slice);
   }
 
   /** The last that were stored of the wanted slices. */

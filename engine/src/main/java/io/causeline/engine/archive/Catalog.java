@@ -4,18 +4,23 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * Slices that were stored one after the other, and the postings of all their keys. A catalog of
- * level 0 has one slice, and lies beside it. Any other is a file: the postings, the slices, and a
- * last page that says how long those are.
+ * level 0 has one slice, as {@link Volumes} says. Any other is a file: the postings, the slices,
+ * and a last page that says how long those are.
  */
 final class Catalog {
   static final String SUFFIX = ".keys";
-  private static final long FORMAT = 0x434c_4b45_5953_0001L;
-  private static final int TRAILER_WORDS = 6;
+  private static final long FORMAT = 0x434c_4b45_5953_0002L;
+
+  /** Up to release 0.5.0, postings were not packed. */
+  private static final long FORMAT_PLAIN = FORMAT - 1;
+
+  private static final int TRAILER_WORDS = 7;
 
   final int level;
 
@@ -63,28 +68,31 @@ final class Catalog {
   long finish(Pages pages) throws IOException {
     ByteWriter list = new ByteWriter().varint(slices.size());
     slices.forEach(stored -> stored.write(list));
-    long end = pages.append(postings.file(), listAddress(postings.count()), list.toArray());
-    long[] trailer = {FORMAT, level, firstSerial, postings.count(), list.size(), nextSerial};
-    return pages.append(postings.file(), end, Pages.bytesOf(trailer, TRAILER_WORDS));
+    long end =
+        pages.append(postings.file(), postings.bytes(), List.of(ByteBuffer.wrap(list.toArray())));
+    long[] trailer = {
+      FORMAT, level, firstSerial, postings.count(), list.size(), nextSerial, postings.bytes()
+    };
+    return pages.append(postings.file(), end, List.of(Pages.bytesOf(trailer)));
   }
 
   /** It fails if the file was not finished. */
   static Catalog read(Pages pages, String file, long fileBytes) throws IOException {
     long lastPage = Math.max(0, Pages.endOf(fileBytes) - Pages.CONTENT_BYTES);
     long[] trailer = pages.readWords(file, lastPage, TRAILER_WORDS);
-    if (trailer[0] != FORMAT) {
+    if (trailer[0] != FORMAT && trailer[0] != FORMAT_PLAIN) {
       throw new IOException(file + " is unfinished, or of another format");
     }
-    byte[] list = pages.read(file, listAddress(trailer[3]), (int) trailer[4]);
+    Postings postings =
+        trailer[0] == FORMAT
+            ? Postings.packed(file, trailer[3], trailer[6])
+            : Postings.plain(file, 0, trailer[3]);
+    byte[] list = pages.read(file, Pages.roundUp(postings.bytes()), (int) trailer[4]);
     return new Catalog(
         (int) trailer[1],
         trailer[2],
         trailer[5],
         new ByteReader(list).list(Stored::read),
-        new Postings(file, 0, trailer[3]));
-  }
-
-  private static long listAddress(long postings) {
-    return Pages.roundUp(postings * Long.BYTES);
+        postings);
   }
 }

@@ -1,7 +1,10 @@
 package io.causeline.engine.archive;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -10,26 +13,36 @@ import java.util.List;
  */
 final class Merge {
   /** So many postings are sorted within the processor's cache. */
-  static final int POSTINGS_PER_STEP = 1 << 15;
+  static final int POSTINGS_PER_STEP = 1 << 14;
+
+  private static final int PAGES_READ_AT_ONCE = 16;
 
   final List<Catalog> inputs;
   final String file;
   private final Pages pages;
   private final long total;
   private final long width;
-
-  /** By input, how many of its postings have been taken. */
-  private final long[] taken;
-
+  private final List<Reading> readings = new ArrayList<>();
+  private final PostingPages unwritten;
   private long[] gathered = new long[0];
   private int[] table = new int[0];
-
-  /** It begins with the postings that did not fill a page. */
   private long[] sorted = new long[0];
-
-  private int unwritten;
   private long low;
   private long address;
+
+  /** How far one input has been taken. */
+  private static final class Reading {
+    final Postings postings;
+    final int firstNumber;
+    final LongArrayList read = new LongArrayList();
+    int taken;
+    long nextPage;
+
+    Reading(Postings postings, int firstNumber) {
+      this.postings = postings;
+      this.firstNumber = firstNumber;
+    }
+  }
 
   Merge(Pages pages, List<Catalog> inputs) {
     this.pages = pages;
@@ -37,26 +50,27 @@ final class Merge {
     file = inputs.get(0).firstSerial + "-" + inputs.get(0).level + Catalog.SUFFIX;
     total = inputs.stream().mapToLong(input -> input.postings.count()).sum();
     width = Long.MAX_VALUE / (total / POSTINGS_PER_STEP + 1);
-    taken = new long[inputs.size()];
+    int slices = 0;
+    for (Catalog input : inputs) {
+      readings.add(new Reading(input.postings, slices));
+      slices += input.slices.size();
+    }
+    unwritten = new PostingPages(total, slices);
   }
 
   /** Returns whether that was the last step. */
   boolean step() throws IOException {
-    long high = Long.MAX_VALUE - low <= width ? Long.MAX_VALUE : low + width;
+    long high = Long.MAX_VALUE - low <= width ? Long.MAX_VALUE : endOfHash(low + width);
     int count = 0;
-    long firstNumber = 0;
-    for (int input = 0; input < taken.length; input++) {
-      count = gather(input, endOfHash(high), firstNumber, count);
-      firstNumber += inputs.get(input).slices.size();
+    for (Reading input : readings) {
+      count = gather(input, high, count);
     }
-    sorted = LongArrays.grow(sorted, unwritten + count);
-    table = Postings.sort(gathered, count, low, endOfHash(high), table, sorted, unwritten);
+    sorted = LongArrays.grow(sorted, count, 0);
+    table = Postings.sort(gathered, count, low, high, table, sorted);
+    unwritten.add(sorted, count);
     boolean last = high == Long.MAX_VALUE;
-    int all = unwritten + count;
-    unwritten = last ? 0 : all % Pages.CONTENT_WORDS;
-    address = pages.appendWords(file, address, sorted, all - unwritten);
-    System.arraycopy(sorted, all - unwritten, sorted, 0, unwritten);
-    low = last ? high : endOfHash(high) + 1;
+    address = pages.append(file, address, List.of(ByteBuffer.wrap(unwritten.take(last))));
+    low = last ? high : high + 1;
     return last;
   }
 
@@ -66,23 +80,24 @@ final class Merge {
   }
 
   /** Adds an input's postings up to {@code high} after so many, and returns the new count. */
-  private int gather(int input, long high, long firstNumber, int before) throws IOException {
-    Postings postings = inputs.get(input).postings;
-    long expected = postings.count() / (total / POSTINGS_PER_STEP + 1);
-    int count = before;
-    for (boolean more = true; more && taken[input] < postings.count(); ) {
-      int length = (int) Math.min(expected + expected / 8 + 16, postings.count() - taken[input]);
-      gathered = LongArrays.grow(gathered, count + length);
-      pages.readWords(
-          postings.file(), postings.address() + taken[input] * Long.BYTES, gathered, count, length);
-      int first = count;
-      for (; count < first + length && gathered[count] <= high; count++) {
-        gathered[count] += firstNumber;
+  private int gather(Reading input, long high, int before) throws IOException {
+    for (int count = before; ; ) {
+      long[] read = input.read.elements();
+      int size = input.read.size();
+      int at = input.taken;
+      long[] into = LongArrays.grow(gathered, count + size - at);
+      gathered = into;
+      for (; at < size && read[at] <= high; at++) {
+        into[count++] = read[at] + input.firstNumber;
       }
-      taken[input] += count - first;
-      more = count == first + length;
+      input.taken = at;
+      if (at < size || input.nextPage >= input.postings.pageCount()) {
+        return count;
+      }
+      input.postings.read(pages, input.nextPage, PAGES_READ_AT_ONCE, input.read);
+      input.nextPage += PAGES_READ_AT_ONCE;
+      input.taken = 0;
     }
-    return count;
   }
 
   Catalog result() {
@@ -91,6 +106,6 @@ final class Merge {
         inputs.get(0).firstSerial,
         inputs.get(inputs.size() - 1).nextSerial,
         inputs.stream().flatMap(input -> input.slices.stream()).toList(),
-        new Postings(file, 0, total));
+        Postings.packed(file, total, address));
   }
 }

@@ -5,8 +5,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,14 +16,12 @@ import java.util.zip.CRC32C;
  */
 final class Pages {
   static final int CONTENT_BYTES = 504;
-  static final int CONTENT_WORDS = CONTENT_BYTES / Long.BYTES;
   private static final int BYTES = CONTENT_BYTES + Long.BYTES;
   private static final int PAGES_AT_ONCE = 2048;
 
   private final ArchiveFiles files;
   private final CRC32C crc = new CRC32C();
   private byte[] buffer = new byte[0];
-  private byte[] wordBytes = new byte[0];
 
   /** Says that a file could not be read. */
   static final class Damage extends IOException {
@@ -58,22 +56,21 @@ final class Pages {
   }
 
   /** Appends the parts from the start of a page on, and returns the start of the next free page. */
-  long append(String file, long address, byte[]... parts) throws IOException {
-    long total = Arrays.stream(parts).mapToLong(part -> part.length).sum();
+  long append(String file, long address, List<ByteBuffer> parts) throws IOException {
+    long total = parts.stream().mapToLong(ByteBuffer::remaining).sum();
     long page = address / CONTENT_BYTES;
     int part = 0;
-    int taken = 0;
     for (long left = roundUp(total) / CONTENT_BYTES; left > 0; left -= PAGES_AT_ONCE) {
       int count = (int) Math.min(left, PAGES_AT_ONCE);
       ByteBuffer out = bufferFor(count);
       for (int start = 0; start < count * BYTES; start += BYTES) {
         int filled = 0;
-        while (filled < CONTENT_BYTES && part < parts.length) {
-          int length = Math.min(CONTENT_BYTES - filled, parts[part].length - taken);
-          System.arraycopy(parts[part], taken, buffer, start + filled, length);
+        while (filled < CONTENT_BYTES && part < parts.size()) {
+          ByteBuffer from = parts.get(part);
+          int length = Math.min(CONTENT_BYTES - filled, from.remaining());
+          from.get(buffer, start + filled, length);
           filled += length;
-          taken = taken + length == parts[part].length ? 0 : taken + length;
-          part += taken == 0 ? 1 : 0;
+          part += from.hasRemaining() ? 0 : 1;
         }
         Arrays.fill(buffer, start + filled, start + CONTENT_BYTES, (byte) 0);
         out.putLong(start + CONTENT_BYTES, check(start, page++));
@@ -89,16 +86,8 @@ final class Pages {
     return content;
   }
 
-  /** Fills a part of an array. */
-  void readWords(String file, long address, long[] into, int from, int count) throws IOException {
-    int length = count * Long.BYTES;
-    wordBytes = wordBytes.length < length ? new byte[length] : wordBytes;
-    read(file, address, wordBytes, length);
-    wrap(wordBytes).asLongBuffer().get(into, from, count);
-    wordBytes = length > PAGES_AT_ONCE * BYTES ? new byte[0] : wordBytes;
-  }
-
-  private void read(String file, long address, byte[] content, int length) throws IOException {
+  /** Fills the first bytes of an array. */
+  void read(String file, long address, byte[] content, int length) throws IOException {
     long page = address / CONTENT_BYTES;
     int skipped = (int) (address % CONTENT_BYTES);
     for (int filled = 0; filled < length; ) {
@@ -121,31 +110,15 @@ final class Pages {
     }
   }
 
-  /** Appends the first words of an array, which must fill whole pages unless they are the last. */
-  long appendWords(String file, long address, long[] words, int count) throws IOException {
-    long page = address / CONTENT_BYTES;
-    for (int at = 0; at < count; ) {
-      int pages = Math.min(PAGES_AT_ONCE, (count - at + CONTENT_WORDS - 1) / CONTENT_WORDS);
-      ByteBuffer out = bufferFor(pages);
-      LongBuffer outWords = out.asLongBuffer();
-      for (int start = 0; start < pages * BYTES; start += BYTES, at += CONTENT_WORDS) {
-        outWords.put(start / Long.BYTES, words, at, Math.min(CONTENT_WORDS, count - at));
-        out.putLong(start + CONTENT_BYTES, check(start, page++));
-      }
-      files.append(file, buffer, pages * BYTES);
-    }
-    return page * CONTENT_BYTES;
-  }
-
   long[] readWords(String file, long address, int count) throws IOException {
     long[] words = new long[count];
-    readWords(file, address, words, 0, count);
+    wrap(read(file, address, count * Long.BYTES)).asLongBuffer().get(words);
     return words;
   }
 
-  static byte[] bytesOf(long[] words, int count) {
-    byte[] bytes = new byte[count * Long.BYTES];
-    wrap(bytes).asLongBuffer().put(words, 0, count);
+  static ByteBuffer bytesOf(long[] words) {
+    ByteBuffer bytes = wrap(new byte[words.length * Long.BYTES]);
+    bytes.asLongBuffer().put(words);
     return bytes;
   }
 

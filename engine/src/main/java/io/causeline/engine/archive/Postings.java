@@ -1,9 +1,8 @@
 package io.causeline.engine.archive;
 
-import io.causeline.wire.ByteReader;
-import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -11,58 +10,42 @@ import java.util.Arrays;
  * A sorted list of postings in a file. A posting is one word: 39 bits of a key's hash, above the
  * number of a slice in its {@link Catalog}. Hashes are evenly spread, so a posting's place can be
  * guessed, and a list needs no index.
+ *
+ * @param isPacked it is in {@link PostingPages}. Up to release 0.5.0, lists were plain words
  */
-public record Postings(String file, long address, long count) {
+record Postings(String file, long address, long count, long bytes, boolean isPacked) {
   static final int NUMBER_BITS = 24;
   private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
-  private static final int READ_AT_ONCE = 4 * Pages.CONTENT_WORDS;
+
+  /** In pages. */
+  private static final int READ_AT_ONCE = 3;
 
   /** A list that is less even than expected is halved after so many guesses. */
   private static final int GUESSES_MAX = 5;
+
+  static Postings packed(String file, long count, long bytes) {
+    return new Postings(file, 0, count, bytes, true);
+  }
+
+  static Postings plain(String file, long address, long count) {
+    return new Postings(file, address, count, count * Long.BYTES, false);
+  }
 
   /** The posting of a key for the slice with the number 0. */
   static long of(long key) {
     return HashCommon.murmurHash3(key) >>> 1 & ~NUMBER_MASK;
   }
 
-  /** A slice's keys as {@link Archive#add} takes them. It overwrites the array. */
-  public static long[] ofSlice(long[] keys, int count) {
-    for (int at = 0; at < count; at++) {
-      keys[at] = of(keys[at]);
-    }
-    long[] sorted = new long[count];
-    sort(keys, count, 0, Long.MAX_VALUE, new int[0], sorted, 0);
-    return sorted;
-  }
-
-  /** Writes one slice's postings as their differences, which take about half the room. */
-  public static void write(long[] postings, ByteWriter out) {
-    out.varint(postings.length);
-    for (int at = 0; at < postings.length; at++) {
-      out.varint((postings[at] - (at == 0 ? 0 : postings[at - 1])) >>> NUMBER_BITS);
-    }
-  }
-
-  public static long[] read(ByteReader in) {
-    long[] postings = new long[Math.min(in.count(), in.remaining())];
-    for (int at = 0; at < postings.length; at++) {
-      postings[at] = (at == 0 ? 0 : postings[at - 1]) + (in.varint() << NUMBER_BITS);
-    }
-    return postings;
-  }
-
   /**
-   * Sorts the first postings of an array, which are spread evenly over {@code low..high}, into a
-   * part of another. It returns the table that it has used, for the next time.
+   * Sorts the first postings of an array, which are spread evenly over {@code low..high}, into
+   * another. It returns the table that it has used, for the next time.
    */
-  static int[] sort(
-      long[] postings, int count, long low, long high, int[] table, long[] sorted, int from) {
+  static int[] sort(long[] postings, int count, long low, long high, int[] table, long[] sorted) {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(high - low);
     int shift = Math.max(0, bits - (Integer.SIZE - Integer.numberOfLeadingZeros(count)));
     int buckets = (int) ((high - low) >>> shift) + 2;
     int[] starts = table.length < buckets ? new int[buckets] : table;
     Arrays.fill(starts, 0, buckets, 0);
-    starts[0] = from;
     for (int at = 0; at < count; at++) {
       starts[(int) ((postings[at] - low) >>> shift) + 1]++;
     }
@@ -73,10 +56,10 @@ public record Postings(String file, long address, long count) {
       sorted[starts[(int) ((postings[at] - low) >>> shift)]++] = postings[at];
     }
     // Only the few postings within a bucket are still out of order.
-    for (int at = from + 1; at < from + count; at++) {
+    for (int at = 1; at < count; at++) {
       long posting = sorted[at];
       int place = at;
-      for (; place > from && sorted[place - 1] > posting; place--) {
+      for (; place > 0 && sorted[place - 1] > posting; place--) {
         sorted[place] = sorted[place - 1];
       }
       sorted[place] = posting;
@@ -84,41 +67,65 @@ public record Postings(String file, long address, long count) {
     return starts;
   }
 
-  long[] read(Pages pages, long from, int most) throws IOException {
-    return pages.readWords(file, address + from * Long.BYTES, (int) Math.min(most, count - from));
+  long pageCount() {
+    return Pages.roundUp(bytes) / Pages.CONTENT_BYTES;
+  }
+
+  /** Fills a list with the postings of at most so many pages. */
+  void read(Pages pages, long firstPage, int most, LongArrayList into) throws IOException {
+    long offset = firstPage * Pages.CONTENT_BYTES;
+    int length = (int) Math.min((long) most * Pages.CONTENT_BYTES, bytes - offset);
+    if (!isPacked) {
+      into.clear();
+      into.addElements(0, pages.readWords(file, address + offset, length / Long.BYTES));
+      return;
+    }
+    byte[] content = new byte[length + PostingPages.SLACK];
+    pages.read(file, address + offset, content, length);
+    into.size(length / Pages.CONTENT_BYTES * PostingPages.POSTINGS_MAX);
+    int read = 0;
+    for (int start = 0; start < length; start += Pages.CONTENT_BYTES) {
+      read = PostingPages.read(content, start, into.elements(), read);
+    }
+    into.size(read);
   }
 
   /** Adds the numbers of the slices that may have a key. */
   void find(Pages pages, long key, IntCollection numbers) throws IOException {
     long wanted = of(key);
     long low = 0;
-    long high = count;
+    long high = pageCount();
     long lowPosting = 0;
     long highPosting = Long.MAX_VALUE;
-    long[] window = new long[0];
-    for (int guesses = 0; high - low > READ_AT_ONCE && window.length == 0; guesses++) {
+    LongArrayList window = new LongArrayList();
+    boolean isAtLow = false;
+    for (int guesses = 0; high - low > READ_AT_ONCE && !isAtLow; guesses++) {
       double share =
           guesses < GUESSES_MAX ? (double) (wanted - lowPosting) / (highPosting - lowPosting) : 0.5;
       long guess = low + (long) (share * (high - low)) - READ_AT_ONCE / 2;
       long from = Math.max(low, Math.min(guess, high - READ_AT_ONCE));
-      long[] read = read(pages, from, READ_AT_ONCE);
-      if (read[0] >= wanted) {
+      read(pages, from, READ_AT_ONCE, window);
+      if (window.getLong(0) >= wanted) {
         high = from;
-        highPosting = read[0];
-      } else if (read[read.length - 1] < wanted) {
-        low = from + read.length;
-        lowPosting = read[read.length - 1];
+        highPosting = window.getLong(0);
+      } else if (window.topLong() < wanted) {
+        low = from + READ_AT_ONCE;
+        lowPosting = window.topLong();
       } else {
         low = from;
-        window = read;
+        isAtLow = true;
       }
     }
-    for (long at = low; at < count; at += window.length) {
-      window = at == low && window.length > 0 ? window : read(pages, at, READ_AT_ONCE);
-      Arrays.stream(window)
-          .filter(posting -> (posting & ~NUMBER_MASK) == wanted)
-          .forEach(posting -> numbers.add((int) (posting & NUMBER_MASK)));
-      if (window[window.length - 1] > (wanted | NUMBER_MASK)) {
+    for (long at = low; at < pageCount(); at += READ_AT_ONCE) {
+      if (at > low || !isAtLow) {
+        read(pages, at, READ_AT_ONCE, window);
+      }
+      for (int place = 0; place < window.size(); place++) {
+        if ((window.getLong(place) & ~NUMBER_MASK) == wanted) {
+          numbers.add((int) (window.getLong(place) & NUMBER_MASK));
+        }
+      }
+      if (window.topLong() > (wanted | NUMBER_MASK)) {
         return;
       }
     }

@@ -3,17 +3,22 @@ package io.causeline.engine.archive;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The format of a volume, which is a file of slices and is named by the serial of its first. Each
- * slice begins on a page: four words with the format and three lengths, its head, its postings and
- * its content.
+ * slice begins on a page: four words with the format and three lengths, its head and its content.
+ * Its postings are a file of their own, which goes once they have been merged.
  */
 final class Volumes {
   static final String SUFFIX = ".slices";
-  private static final long FORMAT = 0x434c_534c_4943_0001L;
+  private static final long FORMAT = 0x434c_534c_4943_0002L;
+
+  /** Up to release 0.5.0, a slice's postings lay before its content, and were not packed. */
+  private static final long FORMAT_WITH_POSTINGS = FORMAT - 1;
+
   private static final int PREFIX_WORDS = 4;
 
   private Volumes() {}
@@ -29,32 +34,43 @@ final class Volumes {
     return volume + SUFFIX;
   }
 
+  static String keysName(long serial) {
+    return serial + Catalog.SUFFIX;
+  }
+
+  static boolean isKeysName(String name) {
+    return name.matches("\\d+\\" + Catalog.SUFFIX);
+  }
+
   static Placed append(
       Pages pages,
       long volume,
       long address,
       long serial,
       Stored.Head head,
-      long[] postings,
-      List<byte[]> content)
+      SliceKeys keys,
+      Archive.Content content)
       throws IOException {
     ByteWriter written = new ByteWriter();
     head.write(written);
+    List<ByteBuffer> parts =
+        new ArrayList<>(content.at(volume, address + PREFIX_WORDS * Long.BYTES + written.size()));
     long[] prefix = {
-      FORMAT, written.size(), postings.length, content.stream().mapToLong(part -> part.length).sum()
+      FORMAT,
+      written.size(),
+      (long) keys.pages().length << Integer.SIZE | keys.count(),
+      parts.stream().mapToLong(ByteBuffer::remaining).sum()
     };
-    List<byte[]> parts = new ArrayList<>();
-    parts.add(Pages.bytesOf(prefix, PREFIX_WORDS));
-    parts.add(written.toArray());
-    parts.add(Pages.bytesOf(postings, postings.length));
-    parts.addAll(content);
-    pages.append(name(volume), address, parts.toArray(byte[][]::new));
+    parts.add(0, ByteBuffer.wrap(written.toArray()));
+    parts.add(0, Pages.bytesOf(prefix));
+    pages.append(keysName(serial), 0, List.of(ByteBuffer.wrap(keys.pages())));
+    pages.append(name(volume), address, parts);
     return place(volume, address, serial, head, prefix);
   }
 
   static Placed read(Pages pages, long volume, long address, long serial) throws IOException {
     long[] prefix = pages.readWords(name(volume), address, PREFIX_WORDS);
-    if (prefix[0] != FORMAT) {
+    if (prefix[0] != FORMAT && prefix[0] != FORMAT_WITH_POSTINGS) {
       throw new IOException(name(volume) + " is of another format");
     }
     byte[] head = pages.read(name(volume), address + PREFIX_WORDS * Long.BYTES, (int) prefix[1]);
@@ -67,15 +83,18 @@ final class Volumes {
 
   private static Placed place(
       long volume, long address, long serial, Stored.Head head, long[] prefix) {
-    long postingsAt = address + PREFIX_WORDS * Long.BYTES + prefix[1];
-    long contentAt = postingsAt + prefix[2] * Long.BYTES;
+    long contentAt = address + PREFIX_WORDS * Long.BYTES + prefix[1];
+    Postings postings;
+    if (prefix[0] == FORMAT) {
+      postings =
+          Postings.packed(
+              keysName(serial), prefix[2] & Integer.MAX_VALUE, prefix[2] >>> Integer.SIZE);
+    } else {
+      postings = Postings.plain(name(volume), contentAt, prefix[2]);
+      contentAt += postings.bytes();
+    }
+    List<Stored> slice = List.of(new Stored(head, volume, address, contentAt));
     return new Placed(
-        new Catalog(
-            0,
-            serial,
-            serial + 1,
-            List.of(new Stored(head, volume, address, contentAt)),
-            new Postings(name(volume), postingsAt, prefix[2])),
-        Pages.roundUp(contentAt + prefix[3]));
+        new Catalog(0, serial, serial + 1, slice, postings), Pages.roundUp(contentAt + prefix[3]));
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ final class ArchiveAnswerer {
   private final Map<Stored, ArchivedSlice> open = new LinkedHashMap<>(16, 0.75f, true);
   private RecordTypes types = new RecordTypes();
   private Answerer answerer;
+
+  // These two index single pieces. They would keep the room that a whole slice took.
+  private Linker linker = new Linker(types, 0);
+  private Records onePiece = new Records(types);
+
   private long decodedBytes;
   private long spareRecords;
 
@@ -92,7 +98,7 @@ final class ArchiveAnswerer {
       long subject = subjects[at];
       switch (question.kind()) {
         case PAST ->
-            note(concerned, first, last, new long[] {subject}, ArchivedSlice.keyOfHolder(subject));
+            note(concerned, first, last, new long[] {subject}, Unstored.keyOfHolder(subject));
         case INCARNATIONS -> note(concerned, first, last, new long[] {subject}, subject);
         case FUTURE -> {
           long askedThrough = subjects[++at];
@@ -102,7 +108,7 @@ final class ArchiveAnswerer {
               last,
               new long[] {subject, askedThrough},
               subject,
-              ArchivedSlice.keyOfHolder(subject));
+              Unstored.keyOfHolder(subject));
         }
         default -> throw new WireException("an archive cannot answer " + question.kind());
       }
@@ -125,27 +131,38 @@ final class ArchiveAnswerer {
     }
   }
 
+  private RecordIndex index(PieceTable table, Linker by, Records into) {
+    RecordIndex index = by.keysOf(table, into).toIndex(table.size());
+    decodedBytes += index.heapBytes();
+    return index;
+  }
+
   private void answer(Question question, Stored stored, Reply reply) {
     if (decodedBytes > decodedBytesMax) {
       open.clear();
       decodedBytes = 0;
       types = new RecordTypes();
+      linker = new Linker(types, 0);
+      onePiece = new Records(types);
       answerer = new Answerer(types, bytes -> decodedBytes += bytes);
     } else if (open.size() > SLICES_KEPT_OPEN) {
       open.remove(open.keySet().iterator().next());
     }
     ArchivedSlice slice = open.computeIfAbsent(stored, key -> new ArchivedSlice(archive, key));
-    if (stored.head().spare() && slice.index == null && question.kind() != Question.Kind.PAST) {
-      if (spareRecords > SPARE_RECORDS_MAX) {
+    if (slice.index == null && question.kind() != Question.Kind.PAST) {
+      if (!stored.head().spare()) {
+        slice.index =
+            slice.finder(piece -> index(new PieceTable(List.of(piece)), linker, onePiece));
+      } else if (spareRecords > SPARE_RECORDS_MAX) {
         reply.partial = true;
         return;
+      } else {
+        spareRecords += slice.slice.table.size();
+        slice.index = index(slice.slice.table, new Linker(types, 0), new Records(types));
       }
-      spareRecords += slice.slice.table.size();
-      slice.index = new Linker(types, 0).indexAgain(slice.slice.table, new Records(types));
-      decodedBytes += slice.index.heapBytes();
     }
     int before = reply.records.size();
-    answerer.answer(question, slice.slice, slice.index != null ? slice.index : slice, reply);
+    answerer.answer(question, slice.slice, slice.index, reply);
     // Another monitor may have this slice with more pieces, and so with more that follows.
     for (Vertex record : reply.records.subList(before, reply.records.size())) {
       record.followedIn = stored.head().lacking().isEmpty() ? record.followedIn : 0;

@@ -1,18 +1,21 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.archive.Archive;
-import io.causeline.engine.archive.Postings;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.pieces.Piece;
+import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Messages;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +51,11 @@ final class ArchiveRepair {
     SLICES
   }
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Fetched(BatchHeader header, byte[] bytes) implements Piece {}
+
   private final Archive archive;
+  private final SliceLayout layout;
   private final EngineConfig config;
   private final Post post;
   private final Map<String, Holdings> theirs = new HashMap<>();
@@ -82,8 +89,9 @@ final class ArchiveRepair {
   private long askedAt;
   private long nextAt;
 
-  ArchiveRepair(Archive archive, EngineConfig config, Post post) {
+  ArchiveRepair(Archive archive, SliceLayout layout, EngineConfig config, Post post) {
     this.archive = archive;
+    this.layout = layout;
     this.config = config;
     this.post = post;
   }
@@ -197,14 +205,17 @@ final class ArchiveRepair {
     ByteWriter out = begin(Part.SLICES);
     for (Stored slice : archive.newestOf(wanted, BATCH_SLICES)) {
       try {
-        long[] postings = archive.postings(slice);
-        byte[] content = archive.content(slice);
-        if (content.length <= SLICE_BYTES_MAX) {
+        List<byte[]> batches =
+            archive.contentBytes(slice) > SLICE_BYTES_MAX
+                ? null
+                : Unstored.bytesOf(new ArchivedSlice(archive, slice).slice.sealed.pieces());
+        if (batches != null
+            && batches.stream().mapToLong(it -> it.length).sum() <= SLICE_BYTES_MAX) {
           slice.head().write(out);
-          Postings.write(postings, out);
-          out.blob(content);
+          out.varint(batches.size());
+          batches.forEach(out::blob);
         }
-      } catch (IOException unreadable) {
+      } catch (IOException | UncheckedIOException unreadable) {
         // Another monitor may have it whole.
       }
       if (out.size() >= BATCH_BYTES) {
@@ -220,8 +231,18 @@ final class ArchiveRepair {
       sources.remove(from);
     }
     try {
+      RecordTypes types = new RecordTypes();
+      Linker linker = new Linker(types, 0);
+      Records records = new Records(types);
       while (in.remaining() > 0) {
-        archive.add(Stored.Head.read(in), Postings.read(in), List.of(in.blob()));
+        Stored.Head head = Stored.Head.read(in);
+        List<byte[]> batches = in.list(ByteReader::blob);
+        var table =
+            new PieceTable(
+                batches.stream().<Piece>map(it -> new Fetched(BatchHeader.read(it), it)).toList());
+        // An archive keeps a slice's keys only merged with others', so they are worked out again.
+        Unstored slice = Unstored.of(head, new long[0], table, linker.keysOf(table, records));
+        archive.add(head, slice.keys(), layout.content(batches, slice.directory()));
       }
     } catch (IOException failure) {
       sources.clear();

@@ -55,6 +55,11 @@ final class IndexKeys {
     return new RecordIndex(keys, positions, count, records);
   }
 
+  /** It needs the keys as they were added, and overwrites them. */
+  byte[] toDirectory(PieceTable table) {
+    return PieceDirectory.of(table, keys, positions, count);
+  }
+
   LongArrayList far() {
     return LongArrayList.wrap(far, farCount);
   }

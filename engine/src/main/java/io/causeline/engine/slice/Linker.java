@@ -131,9 +131,7 @@ final class Linker {
     return new Linked(
         records,
         built,
-        archives
-            ? ArchivedSlice.describe(sealed.extent(), lacking, table, built, index.far())
-            : null,
+        archives ? Unstored.of(sealed.extent(), lacking, table, index) : null,
         outline,
         cells.cells(),
         edges,
@@ -144,8 +142,8 @@ final class Linker {
         scan.messages);
   }
 
-  /** Makes only the index of a slice whose pieces are all at hand, and under no rule. */
-  RecordIndex indexAgain(PieceTable table, Records records) {
+  /** Finds only the keys of pieces that are all at hand. They last until the next call. */
+  IndexKeys keysOf(PieceTable table, Records records) {
     Plan none = new Plan();
     begin(table, records, none, 0);
     for (int piece = 0; piece < table.pieces.length; piece++) {
@@ -155,7 +153,7 @@ final class Linker {
         read(records, piece, firstActor);
       }
     }
-    return index.toIndex(table.size());
+    return index;
   }
 
   private void begin(PieceTable table, Records records, Plan plan, long sliceEnd) {

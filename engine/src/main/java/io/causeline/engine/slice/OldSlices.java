@@ -47,7 +47,8 @@ public final class OldSlices {
 
   private record Asked(Question question, @Nullable Holdings searched, long at) {}
 
-  private record Opened(Archive archive, ArchiveAnswerer answerer, ArchiveRepair repair) {}
+  private record Opened(
+      Archive archive, SliceLayout layout, ArchiveAnswerer answerer, ArchiveRepair repair) {}
 
   private final EngineConfig config;
   private final Supplier<ArchiveFiles> files;
@@ -169,7 +170,7 @@ public final class OldSlices {
     try {
       open = open != null ? open : open();
       for (; slices > 0; slices--) {
-        store(open.archive, nextUnstored());
+        store(open, nextUnstored());
       }
       for (var message = repairs.poll(); message != null; message = repairs.poll()) {
         open.repair.take(message.getKey(), message.getValue());
@@ -191,10 +192,12 @@ public final class OldSlices {
 
   private Opened open() throws IOException {
     Archive archive = new Archive(files.get(), config.archiveBytes, config.sliceBytes / 4);
+    SliceLayout layout = new SliceLayout();
     return new Opened(
         archive,
+        layout,
         new ArchiveAnswerer(archive, config.sliceBytes / 16),
-        new ArchiveRepair(archive, config, post));
+        new ArchiveRepair(archive, layout, config, post));
   }
 
   private synchronized Queued nextUnstored() {
@@ -203,7 +206,7 @@ public final class OldSlices {
     return next;
   }
 
-  private void store(Archive archive, Queued next) throws IOException {
+  private void store(Opened open, Queued next) throws IOException {
     Unstored slice = next.slice;
     if (!next.backups.isEmpty()) {
       byte[] copy = slice.message();
@@ -216,19 +219,20 @@ public final class OldSlices {
       // A backup can hear of a slice before it has all the pieces.
       queue(new Queued(slice, List.of(), next.at));
     }
-    List<byte[]> content = held == null ? null : ArchivedSlice.content(held, slice.index());
-    if (content == null) {
+    List<byte[]> batches = held == null ? null : Unstored.bytesOf(held);
+    if (batches == null) {
       return;
     }
     for (int drops = 0; ; drops++) {
       try {
-        archive.add(slice.head(), slice.postings(), content);
+        open.archive.add(
+            slice.head(), slice.keys(), open.layout.content(batches, slice.directory()));
         return;
       } catch (ArchiveFiles.NoRoom full) {
         if (drops == DROPS_FOR_ROOM) {
           throw full;
         }
-        archive.dropOldest();
+        open.archive.dropOldest();
       }
     }
   }

@@ -1,48 +1,85 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.archive.Postings;
+import io.causeline.engine.archive.SliceKeys;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
+import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that an archive stores of a slice but its pieces, which each of its holders already has.
  *
  * @param runs as its extent has them: for each piece its first record, and how many it has
- * @param index the entries of its {@link RecordIndex}. A spare copy has none
- * @param postings its keys, as the archive lists them
+ * @param directory its {@link PieceDirectory}. A spare copy has none
  */
-record Unstored(Stored.Head head, long[] runs, int[] index, long[] postings) {
+record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKeys keys) {
+  /** Records are listed in runs of this many, by which a record's own slice is found. */
+  private static final int RUN_RECORDS = 64;
+
+  static Unstored of(Extent extent, IntList lacking, PieceTable table, IndexKeys index) {
+    var head =
+        new Stored.Head(extent.slice(), extent.lastSlice(), extent.latestEarlier(), lacking, false);
+    return of(head, extent.runs(), table, index);
+  }
+
+  /** Takes a slice that has just been read, and uses up its keys. */
+  static Unstored of(Stored.Head head, long[] runs, PieceTable table, IndexKeys index) {
+    LongArrayList keys = index.far();
+    for (int piece = 0; piece < table.pieces.length; piece++) {
+      long last = table.id(piece, table.starts[piece + 1] - 1);
+      for (long id = table.id(piece, table.starts[piece]) & -RUN_RECORDS;
+          id <= last;
+          id += RUN_RECORDS) {
+        keys.add(keyOfHolder(id));
+      }
+    }
+    byte[] directory = head.spare() ? new byte[0] : index.toDirectory(table);
+    return new Unstored(head, runs, directory, SliceKeys.of(keys.elements(), keys.size()));
+  }
+
+  /** A key of the slice that holds a record. A record's id is positive, so it is no such key. */
+  static long keyOfHolder(long record) {
+    return ~(record & -RUN_RECORDS);
+  }
 
   long heapBytes() {
-    return (long) Long.BYTES * (runs.length + postings.length)
-        + (long) Integer.BYTES * index.length;
+    return (long) Long.BYTES * runs.length + directory.length + keys.pages().length;
   }
 
   /**
-   * Its spare copy, for the other holders. The index would be most of it, and can be made again.
+   * Its spare copy, for the other holders. It has no directory, and is indexed whole if it is ever
+   * searched.
    */
   byte[] message() {
     ByteWriter out =
         Messages.begin(
-            new ByteWriter(Long.BYTES * runs.length + Integer.BYTES * postings.length + 256),
+            new ByteWriter(Long.BYTES * runs.length + keys.pages().length + 256),
             Messages.Part.FOR_ARCHIVE);
     new Stored.Head(head.slice(), head.lastSlice(), head.latestEarlier(), head.lacking(), true)
         .write(out);
-    Postings.write(postings, out.varint(runs.length).words(runs, 0, runs.length));
+    keys.write(out.varint(runs.length).words(runs, 0, runs.length));
     return out.toArray();
   }
 
   static Unstored read(ByteReader in) {
-    return new Unstored(Stored.Head.read(in), Messages.words(in), new int[0], Postings.read(in));
+    return new Unstored(Stored.Head.read(in), Messages.words(in), new byte[0], SliceKeys.read(in));
+  }
+
+  /** Null if the monitor no longer has all the pieces. */
+  static @Nullable List<byte[]> bytesOf(List<Piece> pieces) {
+    List<byte[]> batches = pieces.stream().map(Piece::bytes).filter(Objects::nonNull).toList();
+    return batches.size() == pieces.size() ? batches : null;
   }
 
   /** The pieces that it was linked from. Null if some are not here. */

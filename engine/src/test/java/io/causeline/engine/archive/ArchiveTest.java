@@ -8,6 +8,7 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +29,11 @@ class ArchiveTest {
       keys[0] = IN_EVERY_SLICE;
       var head =
           new Stored.Head(slice, slice, Slices.firstMicro(slice) - 1, lacking, slice % 3 == 0);
+      ByteBuffer name = UTF_8.encode("%6d".formatted(slice));
       archive.add(
           head,
-          Postings.ofSlice(keys, keys.length),
-          List.of(new byte[600], "%6d".formatted(slice).getBytes(UTF_8)));
+          SliceKeys.of(keys, keys.length),
+          (volume, address) -> List.of(ByteBuffer.allocate(600), name, ByteBuffer.allocate(800)));
     }
   }
 
@@ -82,7 +84,8 @@ class ArchiveTest {
 
     assertHolds(archive, 1, 2_200);
     assertHolds(new Archive(files, ROOMY, ROOMY), 1, 2_200);
-    assertThat(files.list().keySet()).hasSizeLessThan(12);
+    assertThat(files.list().keySet()).filteredOn(Volumes::isKeysName).hasSizeLessThan(32);
+    assertThat(files.list().keySet()).filteredOn(it -> !Volumes.isKeysName(it)).hasSizeLessThan(12);
     assertThat(archive.firstReaching(Slices.firstMicro(77) + 5)).isEqualTo(77);
   }
 
@@ -120,10 +123,42 @@ class ArchiveTest {
   }
 
   @Test
+  void norIsOneWhoseKeysACrashCutShort() throws IOException {
+    filled(ROOMY, 40);
+    files.append("39.keys", take("39.keys"), 100);
+
+    assertHolds(new Archive(files, ROOMY, ROOMY), 1, 39);
+    assertThat(files.list()).doesNotContainKey("39.keys");
+  }
+
+  @Test
+  void keysAreFoundHoweverManyOrFewASliceHas() throws IOException {
+    Archive archive = new Archive(files, ROOMY, ROOMY);
+    int[] counts = {0, 1, 30_000, 3, 700};
+    for (int slice = 1; slice <= 70; slice++) {
+      // Each key comes twice.
+      int count = slice > 10 && slice % 5 == 2 ? 0 : 2 * counts[slice % 5];
+      long[] keys = LongStream.range(0, count).map(key -> key / 2).toArray();
+      ByteBuffer name = UTF_8.encode("%606d".formatted(slice));
+      var head = new Stored.Head(slice, slice, 0, IntList.of(), false);
+      archive.add(head, SliceKeys.of(keys, count), (volume, address) -> List.of(name));
+    }
+
+    for (long key = 0; key < 31_000; key += 1 + key / 50) {
+      assertThat(find(archive, key))
+          .hasSize(
+              (key < 1 ? 14 : 0)
+                  + (key < 3 ? 14 : 0)
+                  + (key < 700 ? 14 : 0)
+                  + (key < 30_000 ? 2 : 0));
+    }
+  }
+
+  @Test
   void damageNeverPassesForAnAbsence() throws IOException {
     Archive archive = filled(ROOMY, 40);
     for (Map.Entry<String, Long> file : files.list().entrySet()) {
-      if (file.getKey().endsWith(Catalog.SUFFIX)) {
+      if (file.getKey().endsWith(Catalog.SUFFIX) && !Volumes.isKeysName(file.getKey())) {
         byte[] catalog = take(file.getKey());
         catalog[10_000] ^= 1;
         files.append(file.getKey(), catalog, catalog.length);

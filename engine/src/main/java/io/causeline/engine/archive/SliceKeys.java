@@ -1,0 +1,39 @@
+package io.causeline.engine.archive;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.WireException;
+
+/** One slice's {@link Postings}, packed. They are sent and stored as they are. */
+@SuppressWarnings("ArrayRecordComponent")
+public record SliceKeys(int count, byte[] pages) {
+
+  /** Takes the first keys of an array, and overwrites it. */
+  public static SliceKeys of(long[] keys, int count) {
+    for (int at = 0; at < count; at++) {
+      keys[at] = Postings.of(keys[at]);
+    }
+    long[] sorted = new long[count];
+    Postings.sort(keys, count, 0, Long.MAX_VALUE, new int[0], sorted);
+    int distinct = Math.min(1, count);
+    for (int at = 1; at < count; at++) {
+      sorted[distinct] = sorted[at];
+      distinct += sorted[at] == sorted[distinct - 1] ? 0 : 1;
+    }
+    PostingPages packed = new PostingPages(distinct, 1);
+    packed.add(sorted, distinct);
+    return new SliceKeys(distinct, packed.take(true));
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(count).blob(pages);
+  }
+
+  public static SliceKeys read(ByteReader in) {
+    SliceKeys keys = new SliceKeys(in.count(), in.blob());
+    if (keys.pages.length % Pages.CONTENT_BYTES != 0) {
+      throw new WireException("a slice's keys fill no whole pages");
+    }
+    return keys;
+  }
+}
