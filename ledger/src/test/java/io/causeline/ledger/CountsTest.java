@@ -7,6 +7,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,32 @@ class CountsTest {
     Meter meter = ledger.view().meters().getOrDefault("even", Meter.NONE);
     assertThat(meter.counts()).isEqualTo(counts(4, 0));
     assertThat(meter.plainReports() + meter.assumingReports()).isEqualTo(2);
+  }
+
+  @Test
+  void totalsThatFormatFiveStoredAreReadAndThenReplaced(@TempDir Path dir) throws Exception {
+    try (Database database = new Database(dir, true)) {
+      Database.Writing writing = database.write();
+      String old = "{\"through\":9,\"shares\":[[\"even\",1,2,3,4,5,-6,7,8]]}";
+      writing.putBytes("totals/7", old.getBytes(StandardCharsets.UTF_8));
+      var totals = new Totals(9, List.of(new Totals.Share("even", 1, 2, 3, 4, 5, -6, 7, 8)));
+
+      assertThat(StoredTotals.readToReplace(7, writing)).isEqualTo(totals);
+      StoredTotals.write(7, totals, writing);
+
+      assertThat(writing.has("totals/7")).isFalse();
+      assertThat(StoredTotals.readToReplace(7, writing)).isEqualTo(totals);
+    }
+  }
+
+  @Test
+  void aRestartedVoterCountsOnlyWhatIsNew() throws Exception {
+    state(0, 10, 0, 3, 0);
+    cluster.stop(0);
+    ledger = cluster.startAll().get(0);
+    state(0, 12, 0, 5, 0);
+
+    assertThat(ledger.view().counts().get("even")).isEqualTo(counts(5, 0));
   }
 
   @Test
