@@ -273,13 +273,16 @@ public final class Stages {
   }
 
   private boolean hold(BatchHeader header, byte[] batch) {
-    boolean held = store.add(header, batch);
+    boolean own = assignment.ofSlice(header.slice()).equals(around.peers().self());
+    long rosterTime = around.ledger().view().rosterTime();
+    // An overloaded monitor reads little of what it writes, and needs the processor.
+    boolean likelyRead = own && rosterTime - judging().skippedAt() > Timing.PROMISE;
+    boolean held = store.add(header, batch, likelyRead);
     if (store.hasBacklog()) {
       storeLoop.wake();
     }
     // The ledger's next change wakes the loop for a slice whose end it has not yet passed.
-    if (Slices.lastMicro(header.slice()) <= around.ledger().view().rosterTime()
-        && assignment.ofSlice(header.slice()).equals(around.peers().self())) {
+    if (Slices.lastMicro(header.slice()) <= rosterTime && own) {
       sliceLoop.wake();
     }
     return held;
@@ -308,8 +311,7 @@ public final class Stages {
     for (Peers.Peer peer : around.peers().live()) {
       needed = earlier(needed, peer.standing().judging());
     }
-    // An overloaded monitor reads little of what it writes, and needs the processor.
-    machine.segmentFiles().cache(view.rosterTime() - judging().skippedAt() > Timing.PROMISE);
+
     // What only the leader's gap has passed is put aside, and must not keep the present out.
     long checked = Watchdog.checkedThrough(view);
     boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, checked);

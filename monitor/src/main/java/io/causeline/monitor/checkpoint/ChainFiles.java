@@ -6,7 +6,7 @@ import java.io.IOException;
 /** The disk under the chains, with one file for each partition. Any call may be slow or fail. */
 public interface ChainFiles {
 
-  /** Empty if there is no file. */
+  /** Empty if there is no file. Other bytes may follow the chain. */
   Pages readAll(int partition) throws IOException;
 
   byte[] read(int partition, int offset, int length) throws IOException;

@@ -2,7 +2,6 @@ package io.causeline.monitor.checkpoint;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.ledger.DiskRoom;
@@ -18,10 +17,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Chains in a folder. One thread uses it. */
+/**
+ * Chains in a folder. One thread uses it.
+ *
+ * <p>A new chain is written over the file that was replaced last, since pages that are new to the
+ * file cache cost several times as much. So a file may go on with old bytes after its chain's end.
+ * See journal/file-cache.md.
+ */
 public final class DiskChains implements ChainFiles {
   /** The JDK copies each transfer through direct memory of its size, and keeps that. */
   private static final int TRANSFER_BYTES = 1 << 20;
+
+  private static final String SUFFIX = ".chain";
+
+  /** A whole new chain that is about to get its name. */
+  private static final String NEXT = ".next";
+
+  /** A chain grows to about this many times its first link. */
+  private static final int GROWTH = 3;
 
   private final Path folder;
 
@@ -29,8 +42,13 @@ public final class DiskChains implements ChainFiles {
   public DiskChains(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
     try (Stream<Path> files = Files.list(folder)) {
-      for (Path file : files.filter(it -> !it.toString().endsWith(".chain")).toList()) {
-        Files.delete(file);
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        if (name.endsWith(NEXT)) {
+          Files.move(file, folder.resolve(name.replace(NEXT, SUFFIX)), ATOMIC_MOVE);
+        } else if (!name.endsWith(SUFFIX)) {
+          Files.delete(file);
+        }
       }
     }
   }
@@ -72,12 +90,25 @@ public final class DiskChains implements ChainFiles {
 
   @Override
   public void replace(int partition, Pages bytes) throws IOException {
-    Path unfinished = folder.resolve("unfinished");
-    try (FileChannel file = FileChannel.open(unfinished, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    Path spare = folder.resolve("spare");
+    try (FileChannel file = FileChannel.open(spare, CREATE, WRITE)) {
+      file.truncate((long) GROWTH * bytes.length());
       write(file, 0, bytes);
       file.force(false);
     }
-    Files.move(unfinished, path(partition), ATOMIC_MOVE);
+    Path chain = path(partition);
+    if (chain.toFile().length() < TRANSFER_BYTES) {
+      Files.move(spare, chain, ATOMIC_MOVE);
+      return;
+    }
+    Path next = Files.move(spare, folder.resolve(partition + NEXT), ATOMIC_MOVE);
+    Files.move(chain, spare, ATOMIC_MOVE);
+    Files.move(next, chain, ATOMIC_MOVE);
+    // After a power loss, the old name must not lead to a file that holds another partition by
+    // then.
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    }
   }
 
   @Override
@@ -95,6 +126,10 @@ public final class DiskChains implements ChainFiles {
         at += file.write(transfer(page, at));
       }
     }
+    if (file.position() < file.size()) {
+      // A length of 0 ends the chain, whatever the old bytes are.
+      file.write(ByteBuffer.allocate(Integer.BYTES));
+    }
   }
 
   private static ByteBuffer transfer(byte[] bytes, int at) {
@@ -102,6 +137,6 @@ public final class DiskChains implements ChainFiles {
   }
 
   private Path path(int partition) {
-    return folder.resolve(partition + ".chain");
+    return folder.resolve(partition + SUFFIX);
   }
 }

@@ -71,15 +71,17 @@ public final class PieceStore {
   /**
    * Returns whether the piece needs no further copy from here: it is held, or too old to be. A full
    * store takes only what checking needs next, and the rest stays with its agent.
+   *
+   * @param likelyRead false for a spare copy, which is read only after a failure
    */
-  public boolean add(BatchHeader header, byte[] batch) {
+  public boolean add(BatchHeader header, byte[] batch, boolean likelyRead) {
     Segments open = segments;
     long reach = Math.max(header.slice(), Slices.of(header.watermark()));
     if (open != null && !hasExpired(reach) && !index.has(header)) {
       if (open.isFull() && header.since() > checkedThrough + NEEDED_NEXT_MICROS) {
         return false;
       }
-      open.append(header, batch);
+      open.append(header, batch, likelyRead);
     }
     return open != null;
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,11 @@ final class Segments {
   /** A written segment leaves memory at this age, since a takeover replays no more. */
   private static final long IN_MEMORY_MICROS = Timing.PROMISE;
 
+  /**
+   * A part of this size is written past the file cache if none of its pieces is likely to be read.
+   */
+  private static final int PART_BYTES = 128 << 10;
+
   private final SegmentFiles files;
   private final PieceStore.Limits limits;
   private final long cluster;
@@ -61,6 +67,7 @@ final class Segments {
   private static final class Segment {
     final long id;
     final List<Stored> pieces = new ArrayList<>();
+    final BitSet partsLikelyRead = new BitSet(0);
     @Nullable ByteBuffer memory;
     int size;
     int written;
@@ -154,7 +161,7 @@ final class Segments {
     return segment.newestSince;
   }
 
-  void append(BatchHeader header, byte[] batch) {
+  void append(BatchHeader header, byte[] batch, boolean likelyRead) {
     int checksum = checksum(batch);
     synchronized (this) {
       newestWatermark = Math.max(newestWatermark, header.watermark());
@@ -170,7 +177,11 @@ final class Segments {
           .putInt(last.size + Integer.BYTES, checksum)
           .put(last.size + PREFIX_BYTES, batch);
       add(new Stored(header, last, last.size, batch.length));
+      int firstPart = last.size / PART_BYTES;
       last.size += PREFIX_BYTES + batch.length;
+      if (likelyRead) {
+        last.partsLikelyRead.set(firstPart, last.size / PART_BYTES + 1);
+      }
       totalBytes += PREFIX_BYTES + batch.length;
     }
   }
@@ -182,25 +193,46 @@ final class Segments {
       candidates = List.copyOf(inMemory);
     }
     for (Segment segment : candidates) {
-      ByteBuffer unwritten;
-      int from;
+      int end;
       synchronized (this) {
-        from = segment.written;
-        if (segment.memory == null || from == segment.size) {
-          continue;
-        }
-        unwritten = segment.memory.slice(from, segment.size - from);
-        segment.beingWritten = true;
+        end = segment.size;
       }
-      try {
-        files.write(segment.id, from, unwritten);
-      } finally {
-        synchronized (this) {
-          segment.beingWritten = false;
-          segment.written = from + unwritten.position();
-        }
+      for (boolean more = true; more; ) {
+        more = writeRun(segment, end);
       }
     }
+  }
+
+  /** Writes the next bytes that go the same way, and returns false if there were none. */
+  private boolean writeRun(Segment segment, int end) throws IOException {
+    ByteBuffer run;
+    int from;
+    boolean cached;
+    synchronized (this) {
+      from = segment.written;
+      if (segment.memory == null || from == end) {
+        return false;
+      }
+      BitSet parts = segment.partsLikelyRead;
+      int first = from / PART_BYTES;
+      int next = parts.get(first) ? parts.nextClearBit(first) : parts.nextSetBit(first);
+      run = segment.memory.slice(from, (next < 0 ? end : Math.min(end, next * PART_BYTES)) - from);
+      // The cache also takes what the disk cannot take at once.
+      boolean isBehind =
+          (nextId - 1 - segment.id) * limits.segmentBytes() > limits.memoryBytes() / 8;
+      cached = parts.get(first) || run.remaining() < PART_BYTES || isBehind;
+      segment.beingWritten = true;
+    }
+    try {
+      files.cache(cached);
+      files.write(segment.id, from, run);
+    } finally {
+      synchronized (this) {
+        segment.beingWritten = false;
+        segment.written = from + run.position();
+      }
+    }
+    return true;
   }
 
   /**

@@ -40,6 +40,27 @@ class LinkTest {
   }
 
   @Test
+  void aLargeFileIsUsedAgainAndNoneOfItsLinksComesBack(@TempDir Path folder) throws IOException {
+    DiskChains files = new DiskChains(folder);
+    files.replace(3, Pages.copyOf(whole));
+    files.append(3, whole.length, Pages.copyOf(Arrays.copyOf(change, 1 << 20)));
+    files.replace(3, Pages.copyOf(link(CLUSTER, 2, 0, 30)));
+    files.replace(4, Pages.copyOf(whole));
+
+    assertThat(files.readAll(4).length()).isEqualTo(3 * whole.length);
+    assertThat(slices(ChainTip.NONE, files.readAll(4).toArray())).containsExactly(10L);
+    assertThat(slices(ChainTip.NONE, files.readAll(3).toArray())).containsExactly(30L);
+  }
+
+  @Test
+  void aChainThatWasAboutToGetItsNameOutlivesACrash(@TempDir Path folder) throws IOException {
+    Files.write(folder.resolve("3.next"), whole);
+
+    assertThat(slices(ChainTip.NONE, new DiskChains(folder).readAll(3).toArray()))
+        .containsExactly(10L);
+  }
+
+  @Test
   void changesFitOnlyTheirOwnClusterChainAndPlace() {
     var tip = new ChainTip(1, whole.length, 10);
 

@@ -9,9 +9,13 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.Slices;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -186,6 +190,36 @@ class PieceStoreTest {
     assertThat(Files.readAllBytes(folder.resolve("1.batches"))).isEqualTo(content);
   }
 
+  @Test
+  void onlyLongRunsOfSpareCopiesGoPastTheFileCache() throws IOException {
+    var disk = new DiskSegments(folder);
+    List<Boolean> cached = new ArrayList<>();
+    InvocationHandler watcher =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("cache")) {
+            cached.add((Boolean) arguments[0]);
+          }
+          return method.invoke(disk, arguments);
+        };
+    Class<?>[] type = {SegmentFiles.class};
+    var watched = (SegmentFiles) Proxy.newProxyInstance(type[0].getClassLoader(), type, watcher);
+    var limits = new PieceStore.Limits(4 << 20, 8 << 20, 8 << 20, 1_000, NOW);
+    PieceStore store = open(watched, limits);
+    List<byte[]> large =
+        batches.stream().limit(31).map(batch -> Arrays.copyOf(batch, 50_000)).toList();
+    for (int at = 0; at < large.size(); at++) {
+      store.add(BatchHeader.read(large.get(at)), large.get(at), at / 10 == 1);
+      if (at >= 29) {
+        store.upkeep(CLUSTER, NOW, 0, NOW);
+      }
+    }
+
+    assertThat(cached).containsExactly(false, true, false, true);
+    PieceStore reopened = open(disk, limits);
+    assertThat(IntStream.range(0, large.size()).mapToObj(at -> read(reopened, at)))
+        .containsExactlyElementsOf(large);
+  }
+
   private static PieceStore open(SegmentFiles files, PieceStore.Limits limits) {
     PieceStore store = new PieceStore(files, limits, new Counters());
     store.upkeep(CLUSTER, NOW, 0, NOW);
@@ -201,7 +235,7 @@ class PieceStoreTest {
   }
 
   private boolean add(PieceStore store, int number) {
-    return store.add(BatchHeader.read(batches.get(number)), batches.get(number));
+    return store.add(BatchHeader.read(batches.get(number)), batches.get(number), true);
   }
 
   private byte @Nullable [] read(PieceStore store, int number) {
