@@ -146,7 +146,8 @@ class Counts:
     def part(self, thread: Thread, instruction: Instruction, stack: int) -> tuple[str, str]:
         if stack >= thread.called_at:
             thread.called_at = 0
-            if not instruction.hook:
+            # A hook that is itself interpreted is a rare one, as at a thread's end.
+            if "Hooks$" not in instruction.hook and "Leaves" not in instruction.hook:
                 thread.since_hook += 1
                 return REST, ""
             if instruction.hook != thread.hook or thread.since_hook > CALL_ENDS_AFTER:
