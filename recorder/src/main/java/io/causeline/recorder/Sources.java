@@ -10,19 +10,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The source lines of one kind of actor's sends of one class, or of its failures with one class.
  *
- * <p>Reading a stack takes microseconds, so it is done for the first events and then seldom. The
- * events between carry the lines that have been seen so far, and say that those are not their own.
+ * <p>Reading a stack takes over 100,000 instructions, so it is done for the first events and then
+ * seldom. The events between carry the lines that have been seen so far, and say that those are not
+ * their own.
  */
 final class Sources {
   static final int READ_AT_ONCE = 32;
   static final long READ_EVERY_MICROS = 10_000_000;
 
+  static final long REST_MAX_MICROS = 15 * READ_EVERY_MICROS;
+
   private static final int LINES_MAX = 8;
+  private static final long BUSY_WITHIN_MICROS = 200_000;
 
   private final Reading unlocated;
 
   /** Threads may race for a reading of the stack, which at worst makes one more. */
   private volatile long nextReadAt;
+
+  /** How much longer than usual it has waited for that. */
+  private long rest;
 
   /** Null until a line has been found. */
   private volatile @Nullable Seen seen;
@@ -45,6 +52,7 @@ final class Sources {
 
   @DontInline
   private Reading read(Locator locator, @Nullable Throwable failure, long now) {
+    boolean busy = now - nextReadAt < BUSY_WITHIN_MICROS;
     nextReadAt =
         Math.max(nextReadAt, now - (READ_AT_ONCE - 1) * READ_EVERY_MICROS) + READ_EVERY_MICROS;
     String line =
@@ -52,19 +60,29 @@ final class Sources {
             ? locator.ofSend(new Throwable().getStackTrace())
             : locator.ofFailure(stackOf(failure));
     if (line == null) {
+      restIf(busy);
       return unlocated;
     }
     Seen before = seen;
     Map<String, Reading> known = before == null ? Map.of() : before.byLine();
     Reading exact = known.get(line);
     if (exact != null || known.size() == LINES_MAX) {
+      restIf(busy);
       return exact == null ? unlocated : exact;
     }
+    rest = 0;
     exact = unlocated.from(new Shape.Source(List.of(line), true));
     Map<String, Reading> more = new TreeMap<>(known);
     more.put(line, exact);
     seen = new Seen(more, unlocated.from(new Shape.Source(List.copyOf(more.keySet()), false)));
     return exact;
+  }
+
+  /** Of events that come so often, hardly one has its own line, and the stack shows nothing new. */
+  private void restIf(boolean busy) {
+    rest = busy ? Math.min(2 * rest + READ_EVERY_MICROS, REST_MAX_MICROS) : 0;
+    long usual = nextReadAt;
+    nextReadAt = usual + rest;
   }
 
   /** No method of the application's may run, so a stack that it computes itself is left unread. */
