@@ -67,6 +67,7 @@ final class App implements AutoCloseable {
     List<String> command = new ArrayList<>(List.of(Path.of(jdk, "bin", "java").toString()));
     command.addAll(List.of("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     command.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=off");
+    command.add(lane(Integer.getInteger("lane-percent", 100)));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", classPath, "testapp." + main));
     command.addAll(List.of(arguments));
@@ -89,6 +90,11 @@ final class App implements AutoCloseable {
 
   static String agent(Path jar, String monitors, String name) {
     return "-javaagent:" + jar + "=monitors=" + monitors + ",name=" + name;
+  }
+
+  /** The JVM option that keeps to the short path at this share of the hooks. */
+  static String lane(int percent) {
+    return "-Dcauseline.test.lane-percent=" + percent;
   }
 
   /** The JVM options that give the framework a setting, whether it is Pekko or Akka. */

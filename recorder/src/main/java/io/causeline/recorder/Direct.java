@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.misc.Unsafe;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads and writes memory by its address, which takes a fraction of the code that a handle does. It
  * is on only where the JVM exports {@code jdk.internal.misc} to this class, as the agent has it do,
- * and stores texts as expected. Every caller has another way. See journal/one-small-path.md.
+ * and stores texts as expected. Every caller has another way. See
+ * journal/short-path-in-the-agent.md.
  */
 @SuppressWarnings("NullAway") // UNSAFE is null unless ON.
 public final class Direct {
@@ -49,6 +51,46 @@ public final class Direct {
   static byte @Nullable [] latinBytesOf(String text) {
     byte[] bytes = ON ? (byte[]) UNSAFE.getReference(text, TEXT_BYTES) : null;
     return bytes != null && bytes.length == text.length() ? bytes : null;
+  }
+
+  // For the ring and the clock, whose indexes are constants or masked, and so need no check. The
+  // address is what Memory.address gave.
+
+  @ForceInline
+  static long getVolatile(Memory memory, long address, int word) {
+    return address == 0
+        ? memory.getVolatile(word)
+        : UNSAFE.getLongVolatile(null, at(address, word));
+  }
+
+  @ForceInline
+  static void set(Memory memory, long address, long word, long value) {
+    if (address == 0) {
+      memory.set((int) word, value);
+    } else {
+      UNSAFE.putLong(null, at(address, word), value);
+    }
+  }
+
+  @ForceInline
+  static void setRelease(Memory memory, long address, long word, long value) {
+    if (address == 0) {
+      memory.setRelease((int) word, value);
+    } else {
+      UNSAFE.putLongRelease(null, at(address, word), value);
+    }
+  }
+
+  @ForceInline
+  static boolean compareAndSet(Memory memory, long address, int word, long expected, long value) {
+    return address == 0
+        ? memory.compareAndSet(word, expected, value)
+        : UNSAFE.compareAndSetLong(null, at(address, word), expected, value);
+  }
+
+  @ForceInline
+  private static long at(long address, long word) {
+    return address + word * Long.BYTES;
   }
 
   static long addressOf(ByteBuffer direct) {

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class FieldPath {
   private final String[] parts;
   private final Member first;
+
+  /** Null unless the whole path is one stored whole number. */
+  private final @Nullable StoredField number;
 
   /** The later parts are looked up in the class that each value turns out to have. */
   private final ClassTable<Member>[] later;
@@ -18,6 +23,7 @@ final class FieldPath {
   FieldPath(Class<?> messageClass, String path) {
     parts = path.split("\\.");
     first = Members.find(messageClass, parts[0]);
+    number = parts.length == 1 ? first.asWholeNumber() : null;
     later = (ClassTable<Member>[]) new ClassTable<?>[parts.length];
     for (int part = 1; part < parts.length; part++) {
       later[part] = new ClassTable<>();
@@ -28,7 +34,21 @@ final class FieldPath {
     return first == Member.ABSENT;
   }
 
+  boolean callsMethod() {
+    return String.join(".", parts).contains("()");
+  }
+
+  @ForceInline
   void read(Object message, Payload into) {
+    if (number != null && number.isDeclaredIn(message.getClass())) {
+      into.putWhole(number.wholeIn(message));
+    } else {
+      readAny(message, into);
+    }
+  }
+
+  @DontInline
+  private void readAny(Object message, Payload into) {
     int start = into.at;
     try {
       Object value = walk(message, into);

@@ -28,6 +28,10 @@ abstract class Member {
     return false;
   }
 
+  @Nullable StoredField asWholeNumber() {
+    return null;
+  }
+
   static Member of(Field field) {
     Modules.open(field.getDeclaringClass());
     try {
@@ -58,6 +62,11 @@ abstract class Member {
     @Override
     @Nullable Object object(Object owner) {
       return field.in(owner);
+    }
+
+    @Override
+    @Nullable StoredField asWholeNumber() {
+      return field.isWhole() ? field : null;
     }
 
     @Override

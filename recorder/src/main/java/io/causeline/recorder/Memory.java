@@ -18,6 +18,11 @@ abstract class Memory {
     return Direct.ON && direct.isDirect() ? new Addressed(direct) : new Mapped(direct);
   }
 
+  /** Where the words begin, for {@link Direct} access to so many of them; or else 0. */
+  long address(int words) {
+    return 0;
+  }
+
   abstract long get(int word);
 
   abstract void set(int word, long value);
@@ -88,6 +93,11 @@ abstract class Memory {
       address = Direct.addressOf(direct);
       longs = direct.order(ByteOrder.nativeOrder()).asLongBuffer();
       count = longs.capacity();
+    }
+
+    @Override
+    long address(int words) {
+      return words <= count ? address : 0;
     }
 
     /** A wrong index must never reach the application's memory. */

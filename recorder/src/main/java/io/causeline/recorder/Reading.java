@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reading {
   final RoleReader role;
+
+  /** Whether a field is the result of one of the application's methods. */
+  final boolean callsMethod;
+
+  /** Set by a {@link ShortStep}, on any thread. */
+  boolean takesShortPath;
+
   private final boolean watched;
   private final @Nullable Shape shape;
   private final FieldPath[] fields;
@@ -41,6 +49,11 @@ final class Reading {
     this.shape = shape;
     this.fields = fields;
     this.hashed = hashed;
+    boolean calls = false;
+    for (FieldPath field : fields) {
+      calls |= field.callsMethod();
+    }
+    callsMethod = calls;
     headerBits =
         (long) role.catalog.nextReading() << Ring.READING_SHIFT
             | (role.catalog.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
@@ -98,15 +111,7 @@ final class Reading {
 
   /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
   void pack(ActorState actor, @Nullable Object message, Payload into) {
-    into.at = into.holding == 0 ? 0 : 1;
-    into.defines = !knownToSender;
-    if (into.defines) {
-      into.putWords(definition());
-    }
-    if (hasIdentity) {
-      into.putWord(actor.identity);
-    }
-    actor.putId(into);
+    packActor(actor, into);
     if (message instanceof JournalState mark) {
       into.putWhole(mark.state());
       into.putWhole(mark.writer());
@@ -119,6 +124,20 @@ final class Reading {
     } else if (message instanceof Marked marked) {
       marked.pack(into, role.catalog.noRules);
     }
+  }
+
+  /** Packs all that comes before the fields. */
+  @ForceInline
+  void packActor(ActorState actor, Payload into) {
+    into.at = into.holding == 0 ? 0 : 1;
+    into.defines = !knownToSender;
+    if (into.defines) {
+      into.putWords(definition());
+    }
+    if (hasIdentity) {
+      into.putWord(actor.identity);
+    }
+    actor.putId(into);
   }
 
   @DontInline

@@ -189,6 +189,11 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
+  /** Whether {@link #omit} would record anything. */
+  public boolean watchesOmitted(ActorState actor, EventKind event, Class<?> type) {
+    return scribe.watchesOmitted(framework, actor, event, type);
+  }
+
   /**
    * Owns up to an event if it is never recorded and a rule names it; see {@link UnrecordedEvents}.
    * Does not change what the thread is doing.
@@ -446,7 +451,7 @@ public final class Recorder implements AutoCloseable {
     return id == Stamp.NONE ? Stamp.UNKNOWN : id;
   }
 
-  private static Activity enter(Context context, ActorState actor) {
+  static Activity enter(Context context, ActorState actor) {
     Activity activity = context.current();
     activity.actor = actor;
     activity.onStrand = false;

@@ -62,6 +62,7 @@ final class Ring {
   private static final int CURSOR_MASK = (1 << CURSOR_BITS) - 1;
 
   private final Memory memory;
+  private final long address;
   private final int capacity;
   private final int overflowWords;
   private final int generation;
@@ -71,6 +72,7 @@ final class Ring {
   Ring(Segment segment, int generation, long firstSlot) {
     memory = segment.memory;
     capacity = segment.ringRecords;
+    address = memory.address(Segment.RING + words(capacity));
     overflowWords = overflowWords(capacity);
     this.generation = generation;
     this.firstSlot = firstSlot;
@@ -148,62 +150,93 @@ final class Ring {
       long cause,
       int causeIndex,
       SharedClock clock) {
-    Memory memory = this.memory;
-    boolean defines = payload.defines;
-    int overflow = Math.max(0, payload.at - INLINE_WORDS);
     long stepsBefore = actor.step;
-    long position = claim(overflow, reading == null || reading.watched() ? 4 : 3);
+    long position = claim(payload, reading);
     if (position == FULL) {
       activity.clock = Math.max(activity.clock, clock.now());
       return FULL;
     }
-    long seq = count(position) - firstSlot;
-    int at = slotAt(count(position), capacity);
-    long lap = lapOf(count(position), capacity);
-    long header = lap | (long) overflow << OVERFLOW_SHIFT;
     try {
-      long first = actor.firstSeq(generation, seq);
-      long previous = activity.latest;
-      previous = Stamp.isRecord(previous) ? Stamp.seq(previous) + 2 : previous + 1;
-      long[] words = payload.words;
-      memory.set(at + CAUSE, cause);
       // A step is counted after its record, and taken back before its outcome. So a continuation
       // that sees it on both sides of its claim lies between the two, where the sender knows of it.
       long step = Math.min(stepsBefore, actor.step) + (kind == RecordKind.STEP ? 1 : 0);
-      memory.set(at + STEP, step << FIRST_LOW_BITS | (first & ((1 << FIRST_LOW_BITS) - 1)));
-      memory.set(at + PREVIOUS, first >>> FIRST_LOW_BITS << PREVIOUS_BITS | previous);
-      if (payload.holding != 0) {
-        words[0] = lap | payload.holding;
-        payload.position = position;
-        header |= HELD;
-      }
-      memory.set(at + PAYLOAD, words[0]);
-      memory.set(at + PAYLOAD + 1, words[1]);
-      memory.set(at + PAYLOAD + 2, words[2]);
-      if (overflow > 0) {
-        writeOverflow(position, words, overflow);
-      }
+      long header = fill(position, actor, step, cause, activity.latest, payload);
+      header |= (reading == null ? 0 : reading.headerBits()) | kind.ordinal();
       activity.clock = clock.notBefore(activity.clock);
-      memory.set(at + TICK, Stamp.tick(activity.clock, causeIndex));
-      int flags = (defines ? DEFINES : 0) | (activity.onStrand ? ON_STRAND : 0) | kind.ordinal();
-      long read = reading == null ? 0 : reading.headerBits();
-      memory.setRelease(at + HEADER, header | read | flags);
+      long tick = Stamp.tick(activity.clock, causeIndex);
+      publish(position, tick, header | (activity.onStrand ? ON_STRAND : 0));
     } catch (StackOverflowError e) {
-      // A slot that is never published would stop the ring for good. The claim has just made these
-      // same two calls from deeper in the stack, so there is room for them.
-      memory.compareAndSet(at + HEADER, memory.getVolatile(at + HEADER), header | ABANDONED);
+      abandon(position, payload);
       throw e;
     }
-    if (defines && reading != null) {
+    if (payload.defines && reading != null) {
       reading.noteKnownToSender();
     }
-    return seq;
+    return seqOf(position);
+  }
+
+  /** Fills a claimed slot but for its tick and header, and returns the header's part of that. */
+  @ForceInline
+  long fill(long position, ActorState actor, long step, long cause, long before, Payload payload) {
+    long first = actor.firstSeq(generation, seqOf(position));
+    long previous = Stamp.isRecord(before) ? Stamp.seq(before) + 2 : before + 1;
+    long lap = lapOf(count(position), capacity);
+    long header = lap | (payload.defines ? DEFINES : 0);
+    long[] words = payload.words;
+    if (payload.holding != 0) {
+      words[0] = lap | payload.holding;
+      payload.position = position;
+      header |= HELD;
+    }
+    long firstLow = first & ((1 << FIRST_LOW_BITS) - 1);
+    long firstHigh = first >>> FIRST_LOW_BITS;
+    long address = this.address;
+    long at = slotAt(count(position), capacity);
+    Direct.set(memory, address, at + CAUSE, cause);
+    Direct.set(memory, address, at + STEP, step << FIRST_LOW_BITS | firstLow);
+    Direct.set(memory, address, at + PREVIOUS, firstHigh << PREVIOUS_BITS | previous);
+    Direct.set(memory, address, at + PAYLOAD, words[0]);
+    Direct.set(memory, address, at + PAYLOAD + 1, words[1]);
+    Direct.set(memory, address, at + PAYLOAD + 2, words[2]);
+    if (payload.at > INLINE_WORDS) {
+      writeOverflow(position, words, overflowOf(payload));
+      header |= (long) overflowOf(payload) << OVERFLOW_SHIFT;
+    }
+    return header;
+  }
+
+  @ForceInline
+  void publish(long position, long tick, long header) {
+    long address = this.address;
+    long at = slotAt(count(position), capacity);
+    Direct.set(memory, address, at + TICK, tick);
+    Direct.setRelease(memory, address, at + HEADER, header);
+  }
+
+  /**
+   * Publishes a slot that its thread has no stack left to fill, which would stop the ring for good.
+   * The claim has just made these same two calls from deeper in the stack, so there is room.
+   */
+  @ForceInline
+  void abandon(long position, Payload payload) {
+    int at = slotAt(count(position), capacity) + HEADER;
+    long header = lapOf(count(position), capacity) | (long) overflowOf(payload) << OVERFLOW_SHIFT;
+    long old = Direct.getVolatile(memory, address, at);
+    Direct.compareAndSet(memory, address, at, old, header | ABANDONED);
+  }
+
+  long seqOf(long position) {
+    return count(position) - firstSlot;
+  }
+
+  private static int overflowOf(Payload payload) {
+    return Math.max(0, payload.at - INLINE_WORDS);
   }
 
   @DontInline
   private void writeOverflow(long position, long[] words, int count) {
     for (int word = 0; word < count; word++) {
-      memory.set(overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
+      Direct.set(memory, address, overflowAt(position, word, capacity), words[INLINE_WORDS + word]);
     }
   }
 
@@ -211,36 +244,44 @@ final class Ring {
   void noteOutcomeLost(long position) {
     long known;
     do {
-      known = memory.getVolatile(Segment.OUTCOME_LOST);
+      known = Direct.getVolatile(memory, address, Segment.OUTCOME_LOST);
     } while (known <= count(position)
-        && !memory.compareAndSet(Segment.OUTCOME_LOST, known, count(position) + 1));
+        && !Direct.compareAndSet(
+            memory, address, Segment.OUTCOME_LOST, known, count(position) + 1));
     new Losses(memory).once("it could not say how a slow handler or set-up ended");
   }
 
   /** Whether the sender has taken this record, so that its slot may hold another by now. */
   boolean isTaken(long position) {
-    return count(memory.getVolatile(HEAD)) > count(position);
+    return count(Direct.getVolatile(memory, address, HEAD)) > count(position);
   }
 
   /** Changes a held record's first word, unless the sender has. */
   boolean replace(long position, long expected, long word) {
-    return memory.compareAndSet(slotAt(count(position), capacity) + PAYLOAD, expected, word);
+    return Direct.compareAndSet(
+        memory, address, slotAt(count(position), capacity) + PAYLOAD, expected, word);
+  }
+
+  /** Returns the position of a slot for this record, or {@link #FULL}. */
+  @DontInline
+  long claim(Payload payload, @Nullable Reading reading) {
+    return claim(overflowOf(payload), reading == null || reading.watched() ? 4 : 3);
   }
 
   /** Claims a slot and this much overflow, unless either ring would be over so many quarters. */
-  @DontInline
+  @ForceInline
   private long claim(int overflow, long quarters) {
-    Memory memory = this.memory;
+    long address = this.address;
     while (overflow <= OVERFLOW_WORDS_MAX) {
-      long head = memory.getVolatile(HEAD);
-      long tail = memory.getVolatile(TAIL);
+      long head = Direct.getVolatile(memory, address, HEAD);
+      long tail = Direct.getVolatile(memory, address, TAIL);
       if (count(tail) - count(head) >= (capacity >> 2) * quarters
           || overflowBetween(head, tail) + overflow > (overflowWords >> 2) * quarters
           || count(tail) > RingReader.COUNT_MAX) {
-        if (head == memory.getVolatile(HEAD)) {
+        if (head == Direct.getVolatile(memory, address, HEAD)) {
           return FULL;
         }
-      } else if (memory.compareAndSet(TAIL, tail, after(tail, overflow))) {
+      } else if (Direct.compareAndSet(memory, address, TAIL, tail, after(tail, overflow))) {
         return tail;
       }
     }

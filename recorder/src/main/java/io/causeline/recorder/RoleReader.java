@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
@@ -65,12 +66,25 @@ final class RoleReader {
     List.of(sends, receives, deadLetters, persisted, unhandled).forEach(ClassTable::clear);
   }
 
+  @ForceInline
   Reading send(Object message) {
     return lookUp(sends, EventKind.SEND, message);
   }
 
+  @ForceInline
   Reading receive(Object message) {
     return lookUp(receives, EventKind.RECEIVE, message);
+  }
+
+  /** Null for a class that it has yet to learn, and for a built-in message. */
+  @ForceInline
+  @Nullable Reading knownSend(Object message) {
+    return sends.get(message.getClass());
+  }
+
+  @ForceInline
+  @Nullable Reading knownReceive(Object message) {
+    return receives.get(message.getClass());
   }
 
   Reading deadLetter(Object message) {
@@ -121,6 +135,7 @@ final class RoleReader {
     return message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : bare;
   }
 
+  @ForceInline
   private Reading lookUp(ClassTable<Reading> table, EventKind event, Object message) {
     if (message instanceof BuiltIn builtIn) {
       return builtIns[builtIn.ordinal()];

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -40,6 +41,18 @@ final class Scribe {
 
   @Nullable Registration registration() {
     return registration;
+  }
+
+  @Nullable Recording recording() {
+    return recording;
+  }
+
+  /** A record may have come too late for the last batch, and its event must then take no effect. */
+  @ForceInline
+  void holdIfExited() {
+    if (recording == null) {
+      exit.hold();
+    }
   }
 
   void register(@Nullable Registration registration) {
@@ -86,14 +99,16 @@ final class Scribe {
     follow(node, activity, actor);
     long believed = cause;
     long sentAt = Stamp.clock(bits);
-    boolean foreign = Stamp.node(cause) != node.node();
-    if (sentAt < node.trustedFrom()
-        || (foreign && sentAt > activity.clock && isFarAhead(node, sentAt))) {
+    if (!isBelieved(node, cause, sentAt, activity.clock)) {
       believed = cause == Stamp.NONE ? Stamp.NONE : Stamp.UNKNOWN;
     } else {
       activity.clock = Math.max(activity.clock, sentAt);
     }
-    Reading reading = reading(current.catalog().readerOf(actor), kind, message, cause);
+    RoleReader role = current.catalog().readerOf(actor);
+    Reading reading =
+        kind == RecordKind.STEP && message != null
+            ? role.receive(Snapshot.messageOf(message))
+            : readingOfNoStep(role, kind, message, cause);
     if (kind == RecordKind.FAIL) {
       reading = located(node, reading, (Throwable) message);
     }
@@ -175,7 +190,7 @@ final class Scribe {
   }
 
   @DontInline
-  private Reading located(Registration node, Reading reading, @Nullable Throwable failure) {
+  Reading located(Registration node, Reading reading, @Nullable Throwable failure) {
     return locator == null
         ? reading
         : reading.sources().reading(locator, failure, node.clock().notEarlierThan());
@@ -369,6 +384,13 @@ final class Scribe {
     }
   }
 
+  /** Whether a stamp's record and time can be taken as they are, by an actor with this clock. */
+  @ForceInline
+  static boolean isBelieved(Registration node, long cause, long sentAt, long clock) {
+    boolean foreign = Stamp.node(cause) != node.node();
+    return sentAt >= node.trustedFrom() && !(foreign && sentAt > clock && isFarAhead(node, sentAt));
+  }
+
   /** Reads the clock only for a stamp that is well beyond what the sender last saw. */
   @DontInline
   private static boolean isFarAhead(Registration node, long sentAt) {
@@ -376,7 +398,8 @@ final class Scribe {
         && sentAt > node.clock().now() + AHEAD_MAX_MICROS;
   }
 
-  private static Reading reading(
+  @DontInline
+  private static Reading readingOfNoStep(
       RoleReader role, RecordKind kind, @Nullable Object message, long cause) {
     if (message == null) {
       return switch (kind) {
@@ -384,9 +407,6 @@ final class Scribe {
         case STOP -> role.stop();
         default -> role.bare;
       };
-    }
-    if (kind == RecordKind.STEP) {
-      return role.receive(Snapshot.messageOf(message));
     }
     return switch (kind) {
       case ROOT -> role.send(message);
@@ -472,10 +492,7 @@ final class Scribe {
     }
     long seq =
         node.ring().write(kind, activity, actor, reading, payload, cause, causeIndex, node.clock());
-    if (recording == null) {
-      // The record may have come too late for the last batch, so its event must not take effect.
-      exit.hold();
-    }
+    holdIfExited();
     if (seq == Ring.FULL) {
       losses.dropped(reading.watched());
       activity.latest = Stamp.UNKNOWN;

@@ -17,17 +17,20 @@ final class SharedClock {
   private static final int PUSH = Segment.CLOCK + 8;
 
   private final Memory memory;
+  private final long address;
   private final LongSupplier localNanos;
 
   SharedClock(Memory memory, LongSupplier localNanos) {
     this.memory = memory;
+    address = memory.address(PUSH + 1);
     this.localNanos = localNanos;
   }
 
   long now() {
     // The offset is read before the floor, and written after it.
-    long offset = memory.getVolatile(OFFSET_NANOS);
-    return Math.max((localNanos.getAsLong() + offset) / 1000, memory.getVolatile(FLOOR));
+    long offset = Direct.getVolatile(memory, address, OFFSET_NANOS);
+    return Math.max(
+        (localNanos.getAsLong() + offset) / 1000, Direct.getVolatile(memory, address, FLOOR));
   }
 
   /** The time for a record. How far an earlier event's clock pushes it ahead is noted as error. */
@@ -61,7 +64,7 @@ final class SharedClock {
 
   /** A recent time, which costs no reading of the clock. */
   long notEarlierThan() {
-    return memory.getVolatile(RECENT);
+    return Direct.getVolatile(memory, address, RECENT);
   }
 
   void set(long offsetNanos, long floor) {

@@ -1,5 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.jit.ForceInline;
+
 /** A message, and its fields as they were when a step began that is recorded only later. */
 final class Snapshot {
   final Object message;
@@ -15,6 +17,7 @@ final class Snapshot {
     this.words = words;
   }
 
+  @ForceInline
   static Object messageOf(Object given) {
     return given instanceof Snapshot snapshot ? snapshot.message : given;
   }

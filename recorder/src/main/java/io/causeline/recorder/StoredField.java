@@ -31,6 +31,10 @@ public final class StoredField {
     return isReference || isWhole();
   }
 
+  boolean isDeclaredIn(Class<?> type) {
+    return type == declaring;
+  }
+
   boolean isWhole() {
     return isLong || isInt;
   }
@@ -51,7 +55,7 @@ public final class StoredField {
   /** Nothing is ever read from an object that lacks the field, or from null. */
   @ForceInline
   private Object checked(Object owner) {
-    return owner.getClass() == declaring ? owner : ofSubclass(owner);
+    return isDeclaredIn(owner.getClass()) ? owner : ofSubclass(owner);
   }
 
   @DontInline

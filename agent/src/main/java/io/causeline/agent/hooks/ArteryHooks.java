@@ -3,8 +3,8 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.FrameBuffer;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Lane;
 import io.causeline.agent.trace.Links;
 import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Node;
@@ -38,22 +38,18 @@ public final class ArteryHooks {
 
   /** The send happens here, even if the peer is quarantined and no envelope is ever made. */
   @Hook(in = ASSOCIATION, method = "send")
-  public static final class RemoteSend extends Leaves {
+  public static final class RemoteSend extends LeavesTransport {
     @OnMethodEnter
     public static Frame enter(@Argument(0) Object message) {
-      return Frame.sendAndRelay(message);
+      return Lane.sendAway(message);
     }
   }
 
   @Hook(in = OUTBOUND, method = "init")
   public static final class Outbound {
     @OnMethodExit
-    @DontInline
     public static void exit(@This Parcel envelope) {
-      envelope.causelineCarry(Stamp.NONE, 0, null);
-      Frames.current().top().send(envelope.causelineMessage(), envelope);
-      // A pooled envelope must not keep the message alive.
-      envelope.causelineCarry(envelope.causelineRecord(), envelope.causelineTick(), null);
+      Lane.stampOutbound(envelope);
     }
   }
 
@@ -95,7 +91,7 @@ public final class ArteryHooks {
   }
 
   @Hook(in = "remote.artery.MessageDispatcher", method = "dispatch")
-  public static final class Dispatch extends Leaves {
+  public static final class Dispatch extends LeavesTransport {
     @OnMethodEnter
     @DontInline
     public static Frame enter(@Argument(0) Parcel envelope) {
@@ -106,7 +102,7 @@ public final class ArteryHooks {
             envelope.causelineTick(),
             signal.causelinePayload() == BuiltIn.DEATH_NOTICE ? BuiltIn.DEATH_NOTICE : null);
       }
-      return Frame.relay(envelope);
+      return Lane.arrive(envelope);
     }
   }
 

@@ -74,8 +74,10 @@ public final class ElementHooks {
   @Hook(in = INTERPRETER, method = "processPush")
   public static final class Offer {
     @OnMethodEnter
-    public static void enter(@Argument(0) StreamPart.Connection connection) {
-      if (connection.causelineDownstream().causelineFollowed() instanceof StreamStage stage) {
+    public static void enter(
+        @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
+      if (interpreter.causelineFollowed() != null
+          && connection.causelineDownstream().causelineFollowed() instanceof StreamStage stage) {
         stage.enter();
       }
     }
@@ -91,8 +93,10 @@ public final class ElementHooks {
   @Hook(in = INTERPRETER, method = "processPull")
   public static final class Demand {
     @OnMethodEnter
-    public static void enter(@Argument(0) StreamPart.Connection connection) {
-      if (connection.causelineUpstream().causelineFollowed() instanceof StreamStage stage) {
+    public static void enter(
+        @This StreamPart interpreter, @Argument(0) StreamPart.Connection connection) {
+      if (interpreter.causelineFollowed() != null
+          && connection.causelineUpstream().causelineFollowed() instanceof StreamStage stage) {
         stage.enterOnDemand();
       }
     }

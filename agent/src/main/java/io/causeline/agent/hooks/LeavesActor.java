@@ -14,11 +14,15 @@ public abstract class LeavesActor {
   @OnMethodExit(onThrow = true)
   public static void exit(@Enter @Nullable Frame frame, @Thrown @Nullable Throwable thrown) {
     try {
-      if (thrown != null && frame != null) {
-        LifecycleHooks.Failure.enter(thrown);
-      }
+      noteFailure(frame == null ? null : thrown);
     } finally {
       Frame.leave(frame);
+    }
+  }
+
+  static void noteFailure(@Nullable Throwable thrown) {
+    if (thrown != null) {
+      LifecycleHooks.Failure.enter(thrown);
     }
   }
 }

@@ -2,11 +2,11 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.ActorHolder;
-import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Lane;
 import io.causeline.agent.trace.Messages;
 import io.causeline.agent.trace.Misses;
 import io.causeline.agent.trace.Notes;
@@ -14,10 +14,12 @@ import io.causeline.agent.trace.Omissions;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
 import io.causeline.recorder.jit.DontInline;
@@ -26,13 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Sends, receives, and the transport between them inside one JVM. */
 public final class MessageHooks {
   private MessageHooks() {}
-
-  @DontInline
-  private static void stamp(Parcel envelope) {
-    if (envelope.causelinePayload() == null && Stamps.isBlank(envelope)) {
-      Frames.current().top().send(envelope.causelineMessage(), envelope);
-    }
-  }
 
   /**
    * Envelopes are stamped as they reach a cell, not as they are made: one that a mailbox rebuilds
@@ -43,7 +38,7 @@ public final class MessageHooks {
     @OnMethodEnter
     public static void enter(@This ActorHolder target, @Argument(0) Parcel envelope) {
       if (!target.causelineQuiet()) {
-        stamp(envelope);
+        Lane.stamp(envelope);
       }
     }
   }
@@ -52,7 +47,7 @@ public final class MessageHooks {
   public static final class SendEarly {
     @OnMethodEnter
     public static void enter(@Argument(0) Parcel envelope) {
-      stamp(envelope);
+      Lane.stamp(envelope);
     }
   }
 
@@ -65,10 +60,21 @@ public final class MessageHooks {
   }
 
   @Hook(in = "actor.ActorCell", method = "invoke", probed = Probed.CLASSIC)
-  public static final class Receive extends LeavesActor {
+  public static final class Receive {
     @OnMethodEnter
     public static @Nullable Frame enter(@This ActorHolder actorCell, @Argument(0) Parcel envelope) {
-      return actorCell.causelineQuiet() ? null : Arrivals.receive(actorCell, envelope);
+      return actorCell.causelineQuiet() ? null : Lane.receive(actorCell, envelope);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable Frame frame, @Thrown @Nullable Throwable thrown) {
+      if (frame != null) {
+        try {
+          LeavesActor.noteFailure(thrown);
+        } finally {
+          Lane.leaveActor(frame);
+        }
+      }
     }
   }
 
@@ -85,7 +91,7 @@ public final class MessageHooks {
     @OnMethodEnter
     @DontInline
     public static void enter(@Argument(0) @Nullable Object message) {
-      Activation activation = Frames.current().top().activation();
+      Activation activation = Lane.activationUnlessHandling(message);
       if (activation != null && message != null) {
         activation.deliver(message);
       }
@@ -97,7 +103,7 @@ public final class MessageHooks {
     @OnMethodEnter
     @DontInline
     public static void enter(@Argument(2) @Nullable Object message) {
-      Activation activation = Frames.current().top().activation();
+      Activation activation = Lane.activationUnlessHandling(message);
       if (activation != null && message != null) {
         activation.interpret(message);
       }
@@ -109,7 +115,7 @@ public final class MessageHooks {
   public static final class Route extends Leaves {
     @OnMethodEnter
     public static Frame enter(@This Object pool, @Argument(0) Parcel envelope) {
-      stamp(envelope);
+      Lane.stamp(envelope);
       return Misses.pass(Frame.relay(envelope), pool);
     }
   }
@@ -132,9 +138,9 @@ public final class MessageHooks {
     @DontInline
     public static @Nullable Frame enter(
         @This Object target, @Argument(0) @Nullable Object message) {
-      Frames stack = Frames.current();
       return message == null
-              || ((stack.isIdle() || !stack.top().hasPast()) && Messages.isSocketTraffic(message))
+              || ((Frames.isThreadIdle() || !Frames.current().top().hasPast())
+                  && Messages.isSocketTraffic(message))
           ? null
           : Misses.pass(Frame.sendAndRelay(message), target);
     }

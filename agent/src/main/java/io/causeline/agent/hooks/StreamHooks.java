@@ -234,7 +234,7 @@ public final class StreamHooks {
   public static final class ShortCircuit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
-      if (!Frames.current().isIdle()) {
+      if (!Frames.isThreadIdle()) {
         HandOvers.giveUnlessInStep(event);
       }
       if (event instanceof StreamPart input) {

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Lane;
 import io.causeline.agent.trace.Timers;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -138,10 +139,8 @@ public final class TimerHooks {
   public static final class ReceiveTimeout {
     @OnMethodEnter
     public static void enter(@This ActorHolder actorCell) {
-      Activation activation =
-          actorCell.causelineQuiet() ? null : Frames.current().top().activation();
-      if (activation != null) {
-        activation.settle();
+      if (!actorCell.causelineQuiet()) {
+        Lane.settle();
       }
     }
   }

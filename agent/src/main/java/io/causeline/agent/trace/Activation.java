@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
+import io.causeline.recorder.Hold;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
@@ -423,6 +424,17 @@ public final class Activation {
     }
   }
 
+  /** Goes on with a step that the {@link Lane} has begun. Returns the hold for that to fill. */
+  Hold adoptStep(Object message, boolean tentative) {
+    frame.payload = message;
+    delivered = message;
+    inStep = true;
+    if (tentative) {
+      owed = Owed.STEP;
+    }
+    return opening.adopt(tentative);
+  }
+
   private void recordStep() {
     Object payload = Objects.requireNonNull(frame.payload);
     opening.confirmStep();
@@ -464,7 +476,8 @@ public final class Activation {
    * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
    */
   public void reached() {
-    opening.reached();
+    Node.recorder().mark(frame.context);
+    cell().noteReached(frame.context.stampId(), frame.context.stampBits());
   }
 
   boolean waitsForSetUp() {

@@ -122,7 +122,7 @@ public final class Arrivals {
     }
   }
 
-  private static void relay(Frame frame, Cell cell, Parcel envelope) {
+  static void relay(Frame frame, Cell cell, Parcel envelope) {
     frame.wrapped = envelope.causelineMessage();
     if (frame.payload == null) {
       frame.payload = Messages.unwrap(frame.wrapped);

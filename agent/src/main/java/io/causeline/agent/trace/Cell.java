@@ -71,6 +71,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** Whether it only moves the framework's bytes; see {@link ActorHolder#causelineQuiet}. */
   boolean quiet;
 
+  /** Whether it is a relay for which nothing is noted as a message arrives. */
+  boolean onlyRelays;
+
   boolean recorded;
   boolean started;
   boolean stopped;
@@ -149,6 +152,12 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
     this.record = record;
     this.tick = tick;
     this.payload = payload;
+  }
+
+  /** Notes the step that the actor has reached. */
+  void noteReached(long step, long bits) {
+    record = step;
+    tick = bits;
   }
 
   public boolean is(Object reference) {
@@ -309,9 +318,11 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
         // Sharding is transport, with whatever services it starts for itself.
         conduct = Conduct.SILENT;
       }
+      onlyRelays = !quiet && !doesIo && !conduct.keepsState() && !recorded;
       return;
     }
     recorded = true;
+    onlyRelays = false;
   }
 
   private static String name(Object reference) {

@@ -370,6 +370,7 @@ public final class Frame extends Slot {
     return absences;
   }
 
+  @ForceInline
   private void recordLooks() {
     if (stashReads != null) {
       stashReads.record();
@@ -418,6 +419,11 @@ public final class Frame extends Slot {
       context.push();
       saved = true;
     }
+  }
+
+  /** Says that the {@link Lane} has saved the context for this frame. */
+  void adoptContext() {
+    saved = true;
   }
 
   @DontInline

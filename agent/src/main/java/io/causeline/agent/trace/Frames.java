@@ -1,6 +1,5 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Under G1, each store of a reference in an old object costs a memory fence. So the top is a
  * number, and the frames are replaced now and then, which keeps them young.
  */
-public final class Frames {
+public final class Frames extends Lane {
   private static final ThreadLocal<@Nullable Frames> CURRENT = new ThreadLocal<>();
 
   private static final int TURNS_AT_ONCE = 1 << 16;
@@ -25,9 +24,7 @@ public final class Frames {
   private static final int TRY_AGAIN_AFTER = 60;
   private static final int TAKEN_KEPT = 16;
 
-  final Context context = new Context();
   private Frame[] frames = {new Frame(this, 0)};
-  private int depth;
 
   /** 1 if the bare thread's frame may have a past, a turn or a set-up; otherwise 0. */
   private int bareUses;
@@ -50,6 +47,23 @@ public final class Frames {
 
   @ForceInline
   public static Frames current() {
+    Frames own = withLane();
+    if (own.state != 0) {
+      own.buildFrames();
+    }
+    return own;
+  }
+
+  /** The thread's stack, without those frames that its lane stands for. */
+  @ForceInline
+  static Frames withLane() {
+    Frames own = ofWorker();
+    return own != null ? own : find();
+  }
+
+  /** The same, if a pool's worker holds it; otherwise null. */
+  @ForceInline
+  static @Nullable Frames ofWorker() {
     // With instanceof, the compiler would bet on the one class of thread that it has seen.
     Thread thread = Thread.currentThread();
     Object held =
@@ -57,13 +71,13 @@ public final class Frames {
                 && ForkJoinWorkerThread.class.cast(thread) instanceof Holder worker
             ? worker.causelineHeld()
             : null;
-    return held != null ? (Frames) held : find(thread);
+    return (Frames) held;
   }
 
   @DontInline
-  private static Frames find(Thread thread) {
+  private static Frames find() {
     Frames own = CURRENT.get();
-    return own == null ? begin(thread) : own;
+    return own == null ? begin(Thread.currentThread()) : own;
   }
 
   @DontInline
@@ -86,8 +100,29 @@ public final class Frames {
 
   /** If so, nothing comes before what the thread does now. It looks at no frame. */
   @ForceInline
-  public boolean isIdle() {
-    return (depth | bareUses) == 0;
+  public static boolean isThreadIdle() {
+    return withLane().isIdle();
+  }
+
+  @ForceInline
+  private boolean isIdle() {
+    return (state | depth | bareUses) == 0;
+  }
+
+  @Override
+  @ForceInline
+  Frame frameAt(int place) {
+    return place < frames.length ? frames[place] : deepen(place);
+  }
+
+  @DontInline
+  private Frame deepen(int place) {
+    Frame[] deeper = Arrays.copyOf(frames, place + 1);
+    for (int added = frames.length; added <= place; added++) {
+      deeper[added] = new Frame(this, added);
+    }
+    frames = deeper;
+    return deeper[place];
   }
 
   /** Says that a frame has gained something that {@link Frame#startAfresh} must take away. */
@@ -98,14 +133,14 @@ public final class Frames {
   /** A blank frame that is not yet on the stack. */
   @ForceInline
   Frame next() {
-    if (++uses > USES_WHILE_YOUNG || depth + 1 == frames.length) {
-      makeFrames();
+    if (++uses > USES_WHILE_YOUNG) {
+      renewFrames();
     }
-    return frames[depth + 1];
+    return frameAt(depth + 1);
   }
 
   @DontInline
-  private void makeFrames() {
+  private void renewFrames() {
     if (depth == 0) {
       frames = new Frame[] {frames[0]};
       scratch = new Slot();
@@ -113,11 +148,6 @@ public final class Frames {
     }
     // Further up, it tries again soon.
     uses = depth == 0 ? 0 : Math.min(uses, USES_WHILE_YOUNG - TRY_AGAIN_AFTER);
-    if (depth + 1 == frames.length) {
-      Frame[] deeper = Arrays.copyOf(frames, depth + 2);
-      deeper[depth + 1] = new Frame(this, depth + 1);
-      frames = deeper;
-    }
   }
 
   /** A thread's own turns are even, and all others odd. */
@@ -154,13 +184,17 @@ public final class Frames {
   }
 
   /** Begins a pool's task on the bare thread. Inside another task it returns false. */
+  @ForceInline
   boolean beginOutermostTask() {
-    boolean outermost = !inTask && depth == 0;
-    inTask |= outermost;
-    return outermost;
+    if (inTask || (state | depth) != 0) {
+      return false;
+    }
+    inTask = true;
+    return true;
   }
 
   /** Ends a pool's task. The next one does not come after it. */
+  @ForceInline
   void startAfresh() {
     if (isIdle() && pool == null) {
       inTask = false;
@@ -171,6 +205,9 @@ public final class Frames {
 
   @DontInline
   private void endTask() {
+    if (state != 0) {
+      buildFrames();
+    }
     if (depth > 0) {
       Continuation.end(frames[1]);
     }

@@ -27,7 +27,7 @@ public final class HandOvers {
 
   /** Stamps something that another thread will take up. Only the first with a past counts. */
   public static void give(Carrier thing) {
-    if (!Frames.current().isIdle()) {
+    if (!Frames.isThreadIdle()) {
       giveFromFrame(thing);
     }
   }

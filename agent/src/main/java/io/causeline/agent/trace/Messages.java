@@ -80,12 +80,13 @@ public final class Messages {
 
   private Messages() {}
 
+  @ForceInline
   public static Kind kindOf(Object message) {
     return TYPES.get(message.getClass()).kind();
   }
 
   /** The message if it is the application's, or else that of a plain wrapper; otherwise null. */
-  @ForceInline
+  @DontInline
   static @Nullable Object applicationsIn(Object message) {
     Type type = TYPES.get(message.getClass());
     if (!type.plainWrapper()) {
@@ -93,6 +94,15 @@ public final class Messages {
     }
     Object content = Objects.requireNonNull(type.content()).in(message);
     return content != null && kindOf(content) == Kind.APPLICATION ? content : null;
+  }
+
+  /** What a plain wrapper holds, or else the message itself. */
+  @ForceInline
+  static Object outOfPlainWrapper(Object message) {
+    Type type = TYPES.get(message.getClass());
+    Object content =
+        type.plainWrapper() ? Objects.requireNonNull(type.content()).in(message) : null;
+    return content == null ? message : content;
   }
 
   /** As {@code instanceof}, which searches all of a class's interfaces before it says no. */

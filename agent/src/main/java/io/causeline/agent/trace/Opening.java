@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Hold;
+import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +52,24 @@ final class Opening {
     }
   }
 
+  /**
+   * Whether a step is recorded as tentative. Any typed actor may make a stash and fill it at once.
+   */
+  @ForceInline
+  static boolean isHeld(Cell cell, Object message) {
+    return cell.mayStash ? Node.recorder().watchesBeginning(cell, message) : cell.typed;
+  }
+
+  /** Takes over a step that has its record, and returns the hold that a tentative one needs. */
+  Hold adopt(boolean tentative) {
+    held = tentative;
+    return hold;
+  }
+
   /** Call it before the handler runs. */
   void beginStep() {
     Cell cell = cell();
-    // Any typed actor may make a stash in the very step that fills it.
-    held = cell.mayStash ? Node.recorder().watchesBeginning(cell, payload()) : cell.typed;
+    held = isHeld(cell, payload());
     if (held) {
       prepareStep(frame.context);
       Node.recorder().holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold);
@@ -103,13 +117,6 @@ final class Opening {
     }
     asReceived = null;
     debt.cancel();
-  }
-
-  /** Notes the step that the actor has reached. */
-  void reached() {
-    Node.recorder().mark(frame.context);
-    cell().record = frame.context.stampId();
-    cell().tick = frame.context.stampBits();
   }
 
   /** Records what is owed, for a thread that is still in the application's code as the JVM ends. */

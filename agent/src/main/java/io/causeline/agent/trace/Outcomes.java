@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.jit.ForceInline;
 import java.lang.invoke.CallSite;
 import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandles;
@@ -62,6 +63,7 @@ public final class Outcomes {
         field.toMethodHandle(VarHandle.AccessMode.valueFromMethodName(mode)).asType(type));
   }
 
+  @ForceInline
   static @Nullable Object get(Object future) {
     return future instanceof Noted own ? own.causelineOutcome() : getBeside(future);
   }

@@ -149,20 +149,22 @@ public final class Tasks {
    */
   @DontInline
   public static @Nullable Object beginForked(ForkJoinTask<?> task) {
-    if (Outcomes.get(task) instanceof SetUp setUp) {
-      return beginSetUp(task, setUp);
-    }
-    Frames stack =
-        ForkJoinWorkerThread.class.isInstance(Thread.currentThread()) ? Frames.current() : null;
-    return stack != null && stack.beginOutermostTask() ? stack : null;
+    Frames stack = Frames.ofWorker();
+    return stack != null && Outcomes.get(task) == null && stack.beginOutermostTask()
+        ? stack
+        : beginAnyForked(task);
   }
 
   @DontInline
-  private static Frame beginSetUp(Object task, SetUp setUp) {
-    if (!(task instanceof ScheduledFuture)) {
-      Outcomes.noted(task).causelineSwap(setUp, null);
+  private static @Nullable Object beginAnyForked(Object task) {
+    if (Outcomes.get(task) instanceof SetUp setUp) {
+      if (!(task instanceof ScheduledFuture)) {
+        Outcomes.noted(task).causelineSwap(setUp, null);
+      }
+      return Continuation.begin(setUp);
     }
-    return Continuation.begin(setUp);
+    Frames stack = Thread.currentThread() instanceof ForkJoinWorkerThread ? Frames.current() : null;
+    return stack != null && stack.beginOutermostTask() ? stack : null;
   }
 
   /** Takes what {@link #beginForked} gave: the task's frame, or the stack of a bare thread. */
@@ -178,7 +180,7 @@ public final class Tasks {
   /** Notes that the running code completes a task, or one of the parts that it waits for. */
   @DontInline
   public static void complete(Object task, @Nullable Object result) {
-    if (Frames.current().isIdle()) {
+    if (Frames.isThreadIdle()) {
       return;
     }
     Frame frame = Frames.current().top();

@@ -11,8 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SmallRing {
   static final int SLOTS = 4;
 
-  /** Only the start of the overflow is ever used, so the rest is left out. */
-  private static final int WORDS = Ring.SLOTS + SLOTS * Ring.WIDTH + 256;
+  private static final int WORDS = Segment.words(SLOTS);
 
   private static final RoleReader ROLE =
       new Catalog(

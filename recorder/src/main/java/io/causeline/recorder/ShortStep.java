@@ -1,0 +1,226 @@
+package io.causeline.recorder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recorder's short path: one thread's step, and that step's sends, while nothing is unusual.
+ *
+ * <p>A call that returns false has recorded nothing. The caller then makes the same call of the
+ * {@link Recorder}, after {@link #handOver} if a step has begun. {@code ShortStepTest} demands the
+ * same bytes of both paths.
+ */
+public abstract class ShortStep {
+  private static final int STEP_FLAGS = RecordKind.STEP.ordinal();
+  private static final int SEND_FLAGS = RecordKind.SEND.ordinal();
+  private static final int UNDECIDED = Hold.OPEN | Hold.TENTATIVE;
+
+  // As in an Activity.
+  private long head;
+  private long latest;
+  private long clock;
+  private int sends;
+
+  // As in a Hold. The word is 0 unless the step is tentative.
+  private long heldWord;
+  private long heldAt;
+  private long beforeStep;
+
+  /** False once the step is handed over. */
+  private boolean own;
+
+  private @Nullable Registration node;
+  private @Nullable Payload payload;
+
+  /** Whether the runtime lets messages of this one's class take the short path. */
+  protected abstract boolean isOrdinary(Object message);
+
+  /** As {@link Recorder#step} or {@link Recorder#holdStep}. */
+  @ForceInline
+  protected final boolean beginStep(
+      Recorder recorder, ActorState actor, Object message, long id, long bits, boolean tentative) {
+    Recording current = recorder.scribe.recording();
+    RoleReader role = actor.reader;
+    if (current == null || role == null || role.catalog != current.catalog()) {
+      return false;
+    }
+    Registration in = current.registration();
+    Reading reading = role.knownReceive(message);
+    long sentAt = Stamp.clock(bits);
+    if (reading == null
+        || !isShort(reading, message)
+        || actor.generation != in.generation()
+        || !Stamp.isRecord(id)
+        || !Scribe.isBelieved(in, id, sentAt, actor.clock)) {
+      return false;
+    }
+    use(in);
+    latest = actor.latest;
+    beforeStep = latest;
+    clock = Math.max(actor.clock, sentAt);
+    own = true;
+    heldWord = tentative ? UNDECIDED : 0;
+    if (!write(recorder.scribe, STEP_FLAGS, actor, reading, message, id, Stamp.index(bits))) {
+      return false;
+    }
+    head = latest;
+    actor.step++;
+    return true;
+  }
+
+  protected final boolean isTentative() {
+    return heldWord != 0;
+  }
+
+  /** As {@link Recorder#settleStep}, for a tentative step whose message was handled. */
+  @ForceInline
+  protected final boolean confirmStep() {
+    Ring ring = requireNonNull(node).ring();
+    if (ring.isTaken(heldAt) || !ring.replace(heldAt, heldWord, heldWord & ~UNDECIDED)) {
+      return false;
+    }
+    heldWord = 0;
+    return true;
+  }
+
+  /** Whether {@link #send} would take a message of this class. It changes nothing. */
+  @ForceInline
+  protected final @Nullable Object wayToSend(ActorState actor, Object message) {
+    RoleReader role = actor.reader;
+    Reading reading = role == null ? null : role.knownSend(message);
+    return reading != null && isShort(reading, message) ? reading : null;
+  }
+
+  /**
+   * As {@link Recorder#send}, in a step that is not tentative.
+   *
+   * @param way what {@link #wayToSend} gave
+   */
+  @ForceInline
+  @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
+  protected final boolean send(Recorder recorder, ActorState actor, Object message, Object way) {
+    Reading reading = (Reading) way;
+    Scribe scribe = recorder.scribe;
+    Recording current = scribe.recording();
+    if (current == null
+        || current.registration() != node
+        || reading.role.catalog != current.catalog()) {
+      return false;
+    } else if (reading.watched()) {
+      Reading located = scribe.located(current.registration(), reading, null);
+      return write(scribe, SEND_FLAGS, actor, located, message, head, Stamp.OWN);
+    } else if (sends == Stamp.INDEX_MAX) {
+      return false;
+    }
+    sends++;
+    return true;
+  }
+
+  /** With {@link #sentBits}, the stamp of the latest send. */
+  protected final long sentId() {
+    return latest;
+  }
+
+  protected final long sentBits() {
+    return Stamp.tick(clock, sends);
+  }
+
+  /** With {@link #stepBits}, the stamp that {@link Recorder#mark} would leave. */
+  protected final long stepId() {
+    return head;
+  }
+
+  protected final long stepBits() {
+    return Stamp.tick(clock, Stamp.OWN);
+  }
+
+  /** Saves the context, and leaves it and the hold as the recorder's own calls would have. */
+  protected final void handOver(Context context, ActorState actor, Hold hold) {
+    if (own) {
+      context.push();
+      own = false;
+    }
+    Activity activity = Recorder.enter(context, actor);
+    activity.head = head;
+    activity.latest = latest;
+    activity.clock = clock;
+    activity.sends = sends;
+    activity.generation = requireNonNull(node).generation();
+    if (isTentative()) {
+      hold.begin(node, heldAt, heldWord, beforeStep);
+    }
+  }
+
+  @ForceInline
+  private boolean isShort(Reading reading, Object message) {
+    return reading.takesShortPath || admit(reading, message);
+  }
+
+  @DontInline
+  private boolean admit(Reading reading, Object message) {
+    if (isOrdinary(message) && !reading.role.kindOpen && !reading.callsMethod) {
+      reading.takesShortPath = true;
+    }
+    return reading.takesShortPath;
+  }
+
+  @ForceInline
+  @SuppressWarnings("ReferenceEquality") // To store a reference costs more than to compare it.
+  private void use(Registration in) {
+    if (node != in) {
+      node = in;
+      payload = new Payload();
+    }
+  }
+
+  /** As {@link Ring#write}, for a record in the actor's own order. */
+  @DontInline
+  private boolean write(
+      Scribe scribe,
+      int kind,
+      ActorState actor,
+      Reading reading,
+      Object message,
+      long cause,
+      int causeIndex) {
+    Payload packed = requireNonNull(payload);
+    packed.holding = (int) heldWord;
+    reading.packActor(actor, packed);
+    reading.packFields(message, packed);
+    Registration in = requireNonNull(node);
+    Ring ring = in.ring();
+    // A class loader may have run, and its hooks have taken the step over.
+    long position = own ? ring.claim(packed, reading) : Ring.FULL;
+    if (position == Ring.FULL) {
+      return false;
+    }
+    try {
+      long step = actor.step + (kind == STEP_FLAGS ? 1 : 0);
+      long header = ring.fill(position, actor, step, cause, latest, packed);
+      header |= reading.headerBits() | kind;
+      if (heldWord != 0) {
+        heldWord = packed.words[0];
+        heldAt = position;
+      }
+      latest = Stamp.record(in.node(), ring.seqOf(position));
+      sends = 0;
+      clock = in.clock().notBefore(clock);
+      ring.publish(position, Stamp.tick(clock, causeIndex), header);
+    } catch (StackOverflowError e) {
+      ring.abandon(position, packed);
+      throw e;
+    }
+    if (packed.defines) {
+      reading.noteKnownToSender();
+    }
+    scribe.holdIfExited();
+    actor.latest = latest;
+    actor.clock = clock;
+    return true;
+  }
+}
