@@ -106,14 +106,36 @@ final class VerifyCommand implements Callable<Integer> {
     return outcome.passed() && keptLimits ? Exit.OK : Exit.FAILED;
   }
 
+  /** {@code checkedThrough} also passes the time that is under a gap and still to be checked. */
+  private static void awaitLateChecking(ApiClient client, long giveUp) throws InterruptedException {
+    // It pauses once more at the end, for the last findings to be stored.
+    for (int quiet = isCheckingLate(client.status()) ? 0 : 2; quiet < 2; ) {
+      if (System.nanoTime() - giveUp >= 0) {
+        System.err.println("Late checking is still under way.");
+        return;
+      }
+      Thread.sleep(1_000);
+      quiet = isCheckingLate(client.status()) ? 0 : quiet + 1;
+    }
+  }
+
+  private static boolean isCheckingLate(Status status) {
+    return status.monitors().stream()
+        .filter(Status.Monitor::up)
+        .map(Status.Monitor::figures)
+        .anyMatch(figures -> figures.getOrDefault("partitionsCheckedLate", 0).longValue() > 0);
+  }
+
   private Claims claims(ApiClient client, long logEnd) throws IOException, InterruptedException {
     System.err.println("Fetching reports and gaps");
     var compactor = new Compactor();
     List<Sighting> sightings = Sighting.readAll(truth, compactor);
     Instant end = Times.instant(logEnd + Sighting.medianClusterAhead(sightings));
+    long giveUp = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     if (!Watcher.awaitChecked(client, end, Duration.ofSeconds(waitSeconds))) {
       System.err.println("Checking has not reached the log's end after " + waitSeconds + " s.");
     }
+    awaitLateChecking(client, giveUp);
     Status status = client.status();
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
     List<Gap> gaps = client.gaps().stream().map(compactor::compact).toList();

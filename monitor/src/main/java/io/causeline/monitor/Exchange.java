@@ -1,6 +1,7 @@
 package io.causeline.monitor;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.owner.LeadersGaps;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.OldGaps;
@@ -21,6 +22,7 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
@@ -74,7 +76,7 @@ public final class Exchange {
     silence =
         new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
-    watchdog = new Watchdog(around.ledger());
+    watchdog = new Watchdog(around.ledger(), this::tellKeyOwners);
     wholeCopies = new WholeCopies(around.ledger());
     outages = new Outages(around.ledger(), clock);
     resignation = new Resignation(around.ledger(), machine.monotonic());
@@ -156,6 +158,11 @@ public final class Exchange {
     starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
     answerWasSlow = false;
     machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
+  }
+
+  private void tellKeyOwners(List<Gap> leadersGaps) {
+    byte[] message = LeadersGaps.message(leadersGaps);
+    peers.members().forEach(member -> around.links().send(member, Topic.FOR_KEY_OWNER, message));
   }
 
   private boolean isStarved() {

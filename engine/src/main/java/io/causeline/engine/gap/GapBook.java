@@ -19,7 +19,6 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,14 +43,24 @@ public final class GapBook {
   private final Set<Gap> joins = new LinkedHashSet<>();
 
   /** These are filed once the turn's losses have their gaps. */
-  private final List<Unchecked> unchecked = new ArrayList<>();
+  private final List<Flagged> unchecked = new ArrayList<>();
 
-  private final Set<String> idsOfSkips = new HashSet<>();
+  private record Flagged(Unchecked trigger, long lateCheck) {}
 
-  /** The gaps of one turn, and the ids of those that are for a time put aside. */
-  public record Stated(List<Gap> gaps, Set<String> idsOfSkips) {
-    public boolean isOfSkip(Gap gap) {
-      return idsOfSkips.contains(gap.id());
+  /**
+   * The gaps of one turn.
+   *
+   * @param lateCheckers by id, as bits, the partitions that will check a gap's triggers again. It
+   *     lacks the gaps of nodes, which concern all partitions
+   */
+  public record Stated(List<Gap> gaps, Map<String, Long> lateCheckers) {
+    public boolean awaitsLateCheck(Gap gap, int partition) {
+      Long partitions = lateCheckers.get(gap.id());
+      return partitions != null
+          ? (partitions & 1L << partition) != 0
+          : gap.keyRanges() == null
+              && gap.keys() == null
+              && (gap.isOfDeclaredLoss() || gap.incident() != null);
     }
   }
 
@@ -155,11 +164,17 @@ public final class GapBook {
         List.of());
   }
 
-  public void add(Unchecked trigger) {
-    unchecked.add(trigger);
+  /** {@code checkedAgainFrom} is the slice from which a late pass will follow, or else 0. */
+  public void add(Unchecked trigger, long checkedAgainFrom) {
+    // Partitions that began to lack something at about the same time share their gaps.
+    unchecked.add(
+        new Flagged(
+            trigger,
+            checkedAgainFrom == 0 ? 0 : 1 + Slices.firstMicro(checkedAgainFrom) / (2 * SECOND)));
   }
 
-  private void file(Unchecked trigger) {
+  private void file(Flagged flagged) {
+    Unchecked trigger = flagged.trigger;
     Loss culprit = trigger.culprit();
     var subject =
         new TriggerGaps.Subject(
@@ -168,7 +183,8 @@ public final class GapBook {
             culprit == null ? null : incidents.of(culprit),
             culprit != null && culprit.node() == trigger.node()
                 ? roster.nameOf(trigger.node())
-                : null);
+                : null,
+            flagged.lateCheck);
     triggers.computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps)).add(trigger);
   }
 
@@ -194,8 +210,8 @@ public final class GapBook {
         (from, rules) -> {
           if (roster.anyRanBetween(from, stretch.to())) {
             String id = Ids.of(stretch.cause().text(), rules, stretch.to() / (2 * SECOND));
-            if (stretch.cause().kind() == LossCause.Kind.SKIPPED) {
-              idsOfSkips.add(id);
+            if (stretch.cause().kind() != LossCause.Kind.FORGOTTEN) {
+              gaps.noteLateCheckers(id, 1L << partition);
             }
             gaps.state(
                 id,
@@ -283,8 +299,6 @@ public final class GapBook {
         .filter(Objects::nonNull)
         .forEach(taken::add);
     passed.endTurn();
-    var stated = new Stated(taken, Set.copyOf(idsOfSkips));
-    idsOfSkips.clear();
-    return stated;
+    return new Stated(taken, gaps.takeLateCheckers());
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Gaps {
   private final Progress progress;
   private final Map<String, Gap> unsaid = new LinkedHashMap<>();
+  private final Map<String, Long> lateCheckers = new LinkedHashMap<>();
 
   /** Which triggers of its time a gap is for. Null stands for all. */
   record Extent(
@@ -98,6 +99,16 @@ final class Gaps {
             false);
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
+  }
+
+  void noteLateCheckers(String id, long partitions) {
+    lateCheckers.merge(id, partitions, (one, other) -> one | other);
+  }
+
+  Map<String, Long> takeLateCheckers() {
+    Map<String, Long> taken = Map.copyOf(lateCheckers);
+    lateCheckers.clear();
+    return taken;
   }
 
   List<Gap> take() {

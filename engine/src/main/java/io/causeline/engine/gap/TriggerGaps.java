@@ -39,9 +39,14 @@ final class TriggerGaps {
    * What the triggers have in common.
    *
    * @param node the lost node, for its own triggers. Others of their keys and times may be checked
+   * @param lateCheck tells apart the late passes that will check them again; 0 if none will
    */
   record Subject(
-      String rule, Doubt doubt, Incidents.@Nullable Head incident, @Nullable String node) {
+      String rule,
+      Doubt doubt,
+      Incidents.@Nullable Head incident,
+      @Nullable String node,
+      long lateCheck) {
     String reason() {
       return doubt.text + (incident == null ? "" : " (latest loss: " + incident.reason() + ")");
     }
@@ -73,7 +78,9 @@ final class TriggerGaps {
     int suspectCount;
 
     Tally(boolean keyed, Object name) {
-      id = Ids.of(subject.rule, subject.doubt, incident + " " + subject.node, keyed, name);
+      String cause =
+          incident + " " + subject.node + (subject.lateCheck == 0 ? "" : " " + subject.lateCheck);
+      id = Ids.of(subject.rule, subject.doubt, cause, keyed, name);
       keys = keyed ? new LinkedHashSet<>() : null;
     }
 
@@ -112,6 +119,7 @@ final class TriggerGaps {
           subject.reason(),
           extent,
           List.copyOf(suspects));
+      gaps.noteLateCheckers(id, subject.lateCheck == 0 ? 0 : ranges.toLongArray()[0]);
       suspects.clear();
       if (keys != null) {
         keys.clear();

@@ -114,6 +114,10 @@ final class Effort {
     return work > workShare(PART_THAT_COUNTS);
   }
 
+  boolean mayGiveWay() {
+    return isShortOfTime;
+  }
+
   /** Whether it must do without searches. The triggers that need none are still judged. */
   boolean mustNotAsk() {
     return isShortOfTime && isOver(1);
@@ -123,7 +127,7 @@ final class Effort {
    * Whether it must give up a search that holds a key back at this time, however little it asks.
    */
   boolean mustNotWait(long heldAt) {
-    return isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
+    return isShortOfTime && isSuspected() && reviewedAt - heldAt > 2 * Timing.GIVING_WAY;
   }
 
   /** Whether its triggers must not even be looked at. */
@@ -168,13 +172,15 @@ final class Effort {
     long lagMax = isHeavy ? Timing.GIVING_WAY : LAG_MAX;
     isShortOfTime =
         isSuspected() ? now - covered > lagMax * 3 / 4 : now - covered > lagMax && losesGround;
+    isShortOfTime &= isSuspected() || isOver(1);
   }
 
   /**
    * A takeover or a late node makes a monitor late too. Then it gains, and no clause is to blame.
    */
   private void measurePace(long now, long judged, long covered) {
-    boolean mayBeCause = isOver(0.5) && judged >= judgedAtReview;
+    // Only a takeover sets it far back.
+    boolean mayBeCause = isOver(0.5) && judged >= judgedAtReview - Timing.WELL_IN_TIME;
     if (!mayBeCause || now - sampledAt >= Timing.RETRY) {
       losesGround =
           mayBeCause

@@ -51,6 +51,8 @@ public final class Limits {
   /** How many monitors with as many partitions as this one would hold them all. */
   private volatile double shares = 1;
 
+  private boolean mayGiveWay;
+
   /**
    * One clause's allowances.
    *
@@ -142,15 +144,24 @@ public final class Limits {
   public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
     int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
     boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
+    mayGiveWay = false;
     for (Check check : checks) {
-      for (Effort effort : List.of(of(check).effort, of(check).lateEffort)) {
-        if (severalRules) {
-          effort.review(now, judged, covered, costly);
-        } else {
-          effort.exempt();
-        }
+      OfClause clause = of(check);
+      if (severalRules) {
+        clause.effort.review(now, judged, covered, costly);
+        // A late pass pauses when time is short, so only the limit for one turn applies to it.
+        clause.lateEffort.review(now, now, now, costly);
+      } else {
+        clause.effort.exempt();
+        clause.lateEffort.exempt();
       }
+      mayGiveWay |= clause.effort.mayGiveWay();
     }
+  }
+
+  /** Whether a costly clause may give way until the next review. */
+  public boolean mayGiveWay() {
+    return mayGiveWay;
   }
 
   /** Says how many triggers that were put off may be judged again in this turn. */

@@ -2,6 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.loss.Doubt;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -33,6 +33,11 @@ final class Collector {
    * Readers have been told that every violation which was settled by then has a report or a gap.
    */
   private long told;
+
+  /** Gaps that were checked late. The partitions' statements of one gap leave together. */
+  private final List<Gap> checkedLate = new ArrayList<>();
+
+  private long checkedLateStatedAt;
 
   Collector(
       Plan plan,
@@ -58,13 +63,13 @@ final class Collector {
     List<Report> reports = new ArrayList<>();
     List<ViolatedTrigger> violated = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
-    List<Gap> checkedLate = new ArrayList<>();
     Map<Integer, Long> checkedThrough = new HashMap<>();
     Map<Integer, Totals> totals = new HashMap<>();
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
       partition.pass.flagSkipped(visit, situation.now(), covered(partition));
+      checkedLate.addAll(LeadersGaps.checked(partition, plan.edition(), situation));
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }
@@ -88,7 +93,7 @@ final class Collector {
     }
     return new Findings(
         reports,
-        takeGaps(all, situation, checkedLate),
+        takeGaps(all, situation),
         cleared,
         checkedThrough,
         tally.take(),
@@ -101,16 +106,22 @@ final class Collector {
     return Math.max(partition.covered, told);
   }
 
-  private List<Gap> takeGaps(List<Partition> all, Situation situation, List<Gap> checkedLate) {
+  private List<Gap> takeGaps(List<Partition> all, Situation situation) {
     GapBook.Stated stated = gaps.take(situation.openLosses(), told);
     for (Partition partition : stated.gaps().isEmpty() ? List.<Partition>of() : all) {
       for (Copy copy : partition.copies()) {
-        stated.gaps().forEach(gap -> copy.gaps.note(gap, stated.isOfSkip(gap), partition.number));
+        stated.gaps().forEach(gap -> copy.gaps.note(gap, stated, partition.number));
       }
     }
     Map<String, Gap> byId = new LinkedHashMap<>();
-    Stream.concat(stated.gaps().stream(), checkedLate.stream())
-        .forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+    stated.gaps().forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+    if (checkedLate.isEmpty()
+        || situation.now() - checkedLateStatedAt >= Timing.RETRY
+        || all.stream().allMatch(partition -> partition.latePass == null)) {
+      checkedLate.forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+      checkedLate.clear();
+      checkedLateStatedAt = situation.now();
+    }
     return List.copyOf(byId.values());
   }
 
@@ -128,11 +139,12 @@ final class Collector {
     violated.addAll(output.violated);
     cleared.addAll(output.cleared);
     long covered = covered(partition);
+    long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     output.unchecked.removeIf(trigger -> pass.scope.isLate && trigger.doubt() == Doubt.REMOVED);
-    output.unchecked.forEach(gaps::add);
+    output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));
     output.reports.clear();

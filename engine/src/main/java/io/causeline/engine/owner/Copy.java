@@ -5,6 +5,8 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
 import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
@@ -31,6 +33,18 @@ final class Copy {
 
   boolean skipped;
 
+  /** Whether a clause has given way, or a slow search got a gap. */
+  boolean gaveWay;
+
+  /** By node, the holes whose records may not have come yet. Checkpoints leave them out. */
+  final Int2ObjectMap<Hole> holes = new Int2ObjectOpenHashMap<>(0);
+
+  /** Whether one has closed since the last late pass began. */
+  boolean aHoleHasClosed;
+
+  /** Slices that lack a node, from the first of them up to a time. */
+  record Hole(long firstSlice, long until) {}
+
   /** Those of the nodes that have been silent for so long that late passes go without them. */
   final IntSet awaited = new IntOpenHashSet();
 
@@ -42,9 +56,6 @@ final class Copy {
   /** The frontier at which the pass last went without some. */
   long lastLackAt;
 
-  /** How many triggers were unchecked when the late pass began. */
-  long uncheckedBefore;
-
   private boolean saved;
 
   Copy(Stash snapshot, long slice) {
@@ -54,7 +65,7 @@ final class Copy {
 
   /** Whether a late pass could read anything that the present pass has not. */
   boolean isDue() {
-    return skipped || nodes.size() > awaited.size();
+    return skipped || gaveWay || nodes.size() > awaited.size();
   }
 
   /** Takes over the work of a later copy. */
@@ -64,6 +75,8 @@ final class Copy {
       awaited.addAll(later.awaited);
       silent.addAll(later.silent);
       skipped |= later.skipped;
+      gaveWay |= later.gaveWay;
+      holes.putAll(later.holes);
       lastLackAt = Math.max(lastLackAt, later.lastLackAt);
       gaps.addAll(later.gaps);
     }
@@ -81,18 +94,21 @@ final class Copy {
       out.int8(Stored.NONE.ordinal());
       return;
     }
-    if (copy.saved && !whole) {
+    boolean onlyChanges = copy.saved && !whole;
+    if (onlyChanges) {
       out.int8(Stored.IN_AN_EARLIER_ONE.ordinal());
     } else {
       out.int8(Stored.HERE.ordinal()).blob(copy.snapshot.read());
     }
     copy.saved = true;
-    out.varint(copy.slice).varint(copy.lastLackAt).int8(copy.skipped ? 1 : 0);
+    out.varint(copy.slice)
+        .varint(copy.lastLackAt)
+        .int8((copy.skipped ? 1 : 0) | (copy.gaveWay ? 2 : 0));
     out.varint(copy.nodes.size());
     copy.nodes.forEach(out::varint);
     out.varint(copy.awaited.size());
     copy.awaited.forEach(out::varint);
-    copy.gaps.write(out);
+    copy.gaps.write(out, !onlyChanges);
   }
 
   /** {@code earlier} is what the checkpoint before this one held. */
@@ -110,9 +126,14 @@ final class Copy {
                 : Objects.requireNonNull(earlier).snapshot,
             in.varint());
     copy.lastLackAt = in.varint();
-    copy.skipped = in.int8() != 0;
+    int flags = in.int8();
+    copy.skipped = (flags & 1) != 0;
+    copy.gaveWay = (flags & 2) != 0;
     copy.nodes.addAll(in.list(ByteReader::count));
     copy.awaited.addAll(in.list(ByteReader::count));
+    if (earlier != null && stored == Stored.IN_AN_EARLIER_ONE) {
+      copy.gaps.addAll(earlier.gaps);
+    }
     copy.gaps.read(in);
     return copy;
   }

@@ -30,7 +30,7 @@ final class Delivery {
   /** No clock falls along a path in this slice, unless the skew is more than this. */
   final long noFallWithin;
 
-  private final byte[] message;
+  final byte[] message;
   private final byte[] legendBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Legend legend;
@@ -47,6 +47,9 @@ final class Delivery {
 
   /** Whether its outline has gone to the gaps and the counts. */
   boolean noted;
+
+  /** Whether {@link KeptCells} has it. */
+  boolean kept;
 
   Delivery(String from, ByteReader in, OwnNames names) {
     this.from = from;

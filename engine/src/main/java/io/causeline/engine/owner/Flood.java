@@ -1,6 +1,5 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Limits;
 import java.util.List;
@@ -30,6 +29,7 @@ final class Flood {
 
   private boolean hasTime = true;
   private boolean holdsBack;
+  private boolean flooding;
 
   Flood(Limits limits) {
     this.limits = limits;
@@ -39,9 +39,8 @@ final class Flood {
     room = reports;
   }
 
-  /** Call it before each turn. {@code stored} is {@link StoredProgress#through}. */
-  void review(List<Partition> all, Situation situation, long stored) {
-    long now = situation.now();
+  /** Call it before each turn, with how far this monitor has come, and all have in the ledger. */
+  void review(List<Partition> all, long now, long done, long stored) {
     long judged = now;
     long waiting = 0;
     for (Partition partition : all) {
@@ -50,9 +49,9 @@ final class Flood {
       judged = Math.min(judged, partition.pass.judgedThrough());
     }
     // The leader's gap goes by the ledger, where any monitor's progress waits behind the reports.
-    long lag = Math.max(now - judged, stored == 0 ? 0 : now - stored - STORING_MICROS);
+    long lag = Math.max(now - done, now - stored - STORING_MICROS);
     boolean wellInTime = lag <= Timing.WELL_IN_TIME;
-    boolean flooding = limits.isAnyFlooding(judged);
+    flooding = limits.isAnyFlooding(judged);
     floodedUntil = flooding || room <= 0 ? now + REMEMBERED_MICROS : floodedUntil;
     boolean flooded = now < floodedUntil;
     // At other times few of the keys that wait will have a report.
@@ -62,6 +61,10 @@ final class Flood {
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
     limits.allowRetries(wellInTime ? free : 0);
     holdsBack = flooding && hasTime && free < 0;
+  }
+
+  boolean mayGiveWay() {
+    return flooding && !hasTime;
   }
 
   boolean holdsSlicesBack() {

@@ -67,14 +67,14 @@ public final class KeyOwner {
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Overlaps overlaps = new Overlaps(partitions, toKeys);
-  private final StoredProgress stored = new StoredProgress(toKeys);
+
   private final Passes passes;
   private final LateChecking lateChecking;
   private final Supply supply;
   private final Supply lateSupply;
   private final Limits limits;
-  private final Flood flood;
-  private final Skips skips = new Skips();
+  private final Pacing pacing;
+  private final KeptCells keptCells;
   private final Jobs jobs;
   private final Collector collector;
   private final CostMeter costs;
@@ -92,11 +92,13 @@ public final class KeyOwner {
     var memory = new Chunks(config.stateMemory);
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
-    lateChecking = new LateChecking(config, plan, roster, passes, room);
-    supply = new Supply(Request.Purpose.CHECKING, config);
-    lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config);
     limits = new Limits(config);
-    flood = new Flood(limits);
+    pacing = new Pacing(config, plan, limits, toSlices, toKeys, this::skip);
+    keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
+    lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
+    supply = new Supply(Request.Purpose.CHECKING, config, null);
+    lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config, keptCells);
+
     costs = new CostMeter(plan, limits, config.judgingMicros);
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
@@ -199,7 +201,7 @@ public final class KeyOwner {
 
   /** Says how many further reports could be stored without much delay. */
   public void storeHasRoomFor(int reports) {
-    flood.storeHasRoomFor(reports);
+    pacing.flood.storeHasRoomFor(reports);
   }
 
   /** Whether another turn is due at once. */
@@ -217,24 +219,18 @@ public final class KeyOwner {
     loans.review(situation);
     List<Partition> all = List.copyOf(partitions.values());
     lateChecking.keepWithinRoom(all);
-    if (config.skipsWhenLate) {
-      skipWhereLate(all, situation.rosterTime());
-      stored.tell(all, situation);
-      flood.review(all, situation, stored.through(situation));
-      reviewEfforts(all, situation.now());
-    }
+    pacing.review(all, situation);
+    all.forEach(lateChecking::beforeGivingWay);
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation, config.checkedThrough.getAsLong());
     overlaps.answerAll(situation.now());
     questions.review(situation);
-    int reach =
-        config.skipsWhenLate
-            ? skips.slicesWithinReach(situation.rosterTime(), frontier())
-            : Integer.MAX_VALUE;
+    int reach = pacing.reach(situation.rosterTime(), frontier());
     supply.request(
-        all.stream().map(partition -> partition.pass).toList(), reach, situation, toSlices);
+        all.stream().map(partition -> partition.pass).toList(), 0, reach, situation, toSlices);
     lateSupply.request(
         all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList(),
+        lateChecking.followers(all),
         Integer.MAX_VALUE,
         situation,
         toSlices);
@@ -250,36 +246,12 @@ public final class KeyOwner {
     partitions.values().forEach(partition -> skip(partition, slice));
   }
 
-  private void reviewEfforts(List<Partition> all, long now) {
-    long judged = now;
-    long covered = now;
-    for (Partition partition : all) {
-      judged = Math.min(judged, partition.pass.judgedThrough());
-      covered = Math.min(covered, Math.max(partition.covered, partition.pass.judgedThrough()));
-    }
-    limits.reviewEfforts(plan.checks(), now, judged, covered);
-  }
-
-  private void skipWhereLate(List<Partition> all, long present) {
-    for (Partition partition : all) {
-      skip(partition, partition.lateness.review(present, partition.covered, partition.frontier()));
-    }
-    skips.follow(skips.ownTarget());
-    for (Partition partition : all) {
-      Lateness lateness = partition.lateness;
-      skip(partition, lateness.follow(present, partition.frontier(), skips.anyTarget()));
-      partition.pass.answersOverdueBefore =
-          lateness.answersOverdueBefore(
-              partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
-    }
-  }
-
   private void skip(Partition partition, long slice) {
     if (partition.pass.nextSlice < slice) {
       lateChecking.beforeSkipping(partition, slice);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice);
-      skips.skipped(slice);
+      pacing.skips.skipped(slice);
     }
   }
 
@@ -307,30 +279,47 @@ public final class KeyOwner {
     while (in.remaining() > 0) {
       switch (Messages.next(in)) {
         case CELLS -> {
-          Delivery delivery = new Delivery(letter.from, in, ownNames);
+          Delivery delivery = readCells(letter.from, in);
           (delivery.purpose == Request.Purpose.CHECKING ? supply : lateSupply).add(delivery);
         }
-        case EXTENT -> directory.add(Extent.read(in), letter.from);
+        case EXTENT -> {
+          Extent extent = Extent.read(in);
+          if (!pacing.arrivals.take(extent)) {
+            directory.add(extent, letter.from);
+          }
+        }
+        case UNSEALED -> noteUnsealed(in.varint(), now);
+        case FLAGGED -> LeadersGaps.read(in, partitions.values());
         case REPLY -> questions.answered(in, vertices, now);
         case QUESTION -> overlaps.asked(letter.from, in, now);
         case STATES_WANTED -> loans.asked(letter.from, in);
         case STATES -> loans.answered(letter.from, in, now);
-        case HELD_BACK -> stored.told(in, now);
+        case HELD_BACK -> pacing.stored.told(in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
+      }
+    }
+  }
+
+  private Delivery readCells(String from, ByteReader in) {
+    return new Delivery(from, in, ownNames);
+  }
+
+  private void noteUnsealed(long slice, long now) {
+    for (Partition partition : partitions.values()) {
+      if (partition.pass.nextSlice == slice) {
+        partition.lateness.waitsFor(slice, now);
       }
     }
   }
 
   private List<Job> dueJobs(List<Partition> all, Situation situation) {
     List<Job> due = new ArrayList<>();
-    boolean timeToSpare =
-        flood.leavesRoomForLatePasses()
-            && lateChecking.hasTimeToSpare(all, situation, stored.through(situation));
+    boolean timeToSpare = pacing.hasTimeToSpare();
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
-        skips.took(1.0 / all.size(), situation.rosterTime());
-        lateChecking.beforeTaking(partition, next.outline);
+        pacing.took(partition, all.size(), next.outline, situation.rosterTime());
+        lateChecking.beforeTaking(partition, next);
         if (!next.noted) {
           next.noted = true;
           gaps.add(next.outline);
@@ -347,6 +336,9 @@ public final class KeyOwner {
         Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
         if (again != null && !again.noted) {
           again.noted = true;
+          if (lateChecking.followers(all) != 0) {
+            keptCells.keep(again);
+          }
           gaps.addLate(again.outline);
           tally.add(again.outline);
         }
@@ -363,7 +355,7 @@ public final class KeyOwner {
   /** A slice is taken only once this monitor too knows all its nodes and rules. */
   private @Nullable Delivery next(Pass pass, Supply from, Situation situation) {
     Delivery next =
-        storeIsBehind || flood.holdsSlicesBack() || !pass.canTake()
+        storeIsBehind || pacing.flood.holdsSlicesBack() || !pass.canTake()
             ? null
             : from.of(pass.nextSlice, pass.scope.partition);
     if (next == null
@@ -423,22 +415,37 @@ public final class KeyOwner {
 
   /** How often it has put time aside. */
   public long skips() {
-    return skips.count();
+    return pacing.skips.count();
   }
 
   /** The slice from which it went on after it last put time aside; 0 if it never has. */
   public long skippedTo() {
-    return skips.ownTarget();
+    return pacing.skips.ownTarget();
   }
 
   /** Tells it another monitor's {@link #skippedTo}. */
   public void anotherSkippedTo(long slice) {
-    skips.follow(slice);
+    pacing.skips.follow(slice);
   }
 
+  /** How far it is behind the slices that could be sealed. */
+  public long lagMicros() {
+    return pacing.lag();
+  }
+
+  /** Whether it is too late and goes on in order, since it could not keep up with the present. */
+  public boolean queues() {
+    return pacing.queues();
+  }
+
+  /** Those that it is checking late, or has yet to. */
   public int partitionsCheckedLate() {
     return (int)
-        partitions.values().stream().filter(partition -> partition.latePass != null).count();
+        partitions.values().stream()
+            .filter(
+                each ->
+                    each.owesLateCheck() || each.lateness.queues() || !each.leadersGaps.isEmpty())
+            .count();
   }
 
   /** The bytes that open matches and look-back events take up. */

@@ -1,6 +1,7 @@
 package io.causeline.engine.owner;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Coverage;
@@ -10,53 +11,80 @@ import io.causeline.report.Times;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.WireException;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
- * The gaps for the records that one partition's first pass went without. Once a late pass has read
- * those records, each gap is stated again and says so.
+ * The gaps for what one partition has left to late checking. Once that is done, each gap is stated
+ * again and says so.
  */
 final class LackGaps {
-  /** Each node of a cut-off fleet has a gap, and the first stands for the incident. */
-  private static final int KEPT_MAX = 64;
+  /** Further gaps never say that they were checked. */
+  private static final int KEPT_MAX = 2_048;
 
   private final Map<String, Gap> byId = new LinkedHashMap<>();
+  private final Set<String> unsaved = new HashSet<>();
 
-  /** Takes any gap that the monitor states. */
-  void note(Gap gap, boolean isOfSkip, int partition) {
-    List<Integer> ranges = gap.keyRanges();
-    boolean lacks =
-        ranges == null
-            ? gap.keys() == null && (gap.isOfDeclaredLoss() || gap.incident() != null)
-            : isOfSkip && ranges.contains(partition);
-    if (lacks) {
+  /** Takes a gap that the monitor states. */
+  void note(Gap gap, GapBook.Stated stated, int partition) {
+    if (stated.awaitsLateCheck(gap, partition)) {
       keep(gap);
     }
+  }
+
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
+
+  void clear() {
+    byId.clear();
+    unsaved.clear();
+  }
+
+  /** The latest end of those that have one. */
+  long end() {
+    return byId.values().stream()
+        .map(Gap::to)
+        .filter(Objects::nonNull)
+        .mapToLong(Times::micros)
+        .max()
+        .orElse(0);
   }
 
   void addAll(LackGaps later) {
     later.byId.values().forEach(this::keep);
   }
 
-  private void keep(Gap gap) {
+  /** The ledger has its keys and suspects. */
+  void keep(Gap gap) {
     if (byId.size() < KEPT_MAX || byId.containsKey(gap.id())) {
-      byId.merge(gap.id(), gap.withSuspects(List.of()), Gap::mergedWith);
+      Gap bare = gap.keys() == null ? gap : gap.withKeys(List.of());
+      byId.merge(gap.id(), bare.withSuspects(List.of()), Gap::mergedWith);
+      unsaved.add(gap.id());
     }
   }
 
-  /** Those in whose time the late pass has lacked nothing but the nodes that are still awaited. */
-  List<Gap> checked(
-      int partition, RuleEdition rules, Coverage late, IntSet awaited, long stillUnchecked) {
+  /** Those in whose time the partition's pass has lacked only the nodes that are still awaited. */
+  List<Gap> checked(Partition partition, RuleEdition rules, UncheckedTimes left) {
+    Coverage late = partition.pass.scope.coverage;
+    IntSet awaited = new IntOpenHashSet();
+    partition.copies().forEach(copy -> awaited.addAll(copy.awaited));
+    long silenceStatedFrom =
+        partition.copies().stream().mapToLong(copy -> copy.gaps.latestOpening()).max().orElse(0);
     return byId.values().stream()
-        .filter(gap -> isWhole(gap, late, awaited) && !standsInForSilence(gap, late))
+        .filter(
+            gap -> isWhole(gap, late, awaited) && !standsInForSilence(gap, late, silenceStatedFrom))
         .filter(gap -> gap.rules().stream().allMatch(rule -> isUnchanged(rule, gap, rules, late)))
-        .map(gap -> gap.checkedLateIn(partition, stillUnchecked))
+        .map(gap -> gap.checkedLateIn(partition.number, left.under(gap)))
         .toList();
   }
 
@@ -80,24 +108,31 @@ final class LackGaps {
         && !late.lacksState(from, Times.micros(end));
   }
 
-  /** A silence that is stated late begins late, and leaves its earlier part to a skip's gap. */
-  private boolean standsInForSilence(Gap gap, Coverage late) {
+  private long latestOpening() {
+    return byId.values().stream()
+        .filter(open -> open.to() == null)
+        .mapToLong(open -> Times.micros(open.from()))
+        .max()
+        .orElse(0);
+  }
+
+  /** A silence that is stated late leaves its earlier part to a skip's gap, or the leader's. */
+  private static boolean standsInForSilence(Gap gap, Coverage late, long latestStart) {
     Instant end = gap.to();
-    long latestStart =
-        byId.values().stream()
-            .filter(open -> open.to() == null)
-            .mapToLong(open -> Times.micros(open.from()))
-            .max()
-            .orElse(0);
-    return gap.keyRanges() != null
+    return gap.nodes() == null
+        && gap.keys() == null
         && end != null
         && late.lacksRecordsOfOthers(
             node -> false, Times.micros(gap.from()), Math.min(latestStart - 1, Times.micros(end)));
   }
 
-  void write(ByteWriter out) {
+  /** Writes all, or those that have changed since the last call. */
+  void write(ByteWriter out, boolean all) {
+    List<Gap> news =
+        byId.values().stream().filter(gap -> all || unsaved.contains(gap.id())).toList();
+    unsaved.clear();
     try {
-      out.blob(Json.MAPPER.writeValueAsBytes(byId.values()));
+      out.blob(Json.MAPPER.writeValueAsBytes(news));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

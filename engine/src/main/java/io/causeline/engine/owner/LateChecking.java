@@ -1,9 +1,9 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Counts;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Outline;
@@ -12,9 +12,8 @@ import io.causeline.engine.state.Chunks;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,19 @@ final class LateChecking {
   private final Roster roster;
   private final Passes passes;
   private final LateRoom room;
+  private final Pacing pacing;
+  private final KeptCells cells;
 
-  LateChecking(EngineConfig config, Plan plan, Roster roster, Passes passes, LateRoom room) {
+  LateChecking(
+      EngineConfig config,
+      Plan plan,
+      Roster roster,
+      Passes passes,
+      LateRoom room,
+      Pacing pacing,
+      KeptCells cells) {
+    this.pacing = pacing;
+    this.cells = cells;
     this.config = config;
     this.plan = plan;
     this.roster = roster;
@@ -46,7 +56,28 @@ final class LateChecking {
   void keepWithinRoom(List<Partition> all) {
     all.forEach(this::dropLostCopies);
     room.tidy(all);
+    if (!cells.isEmpty()) {
+      cells.dropBefore(
+          all.stream().mapToLong(LateChecking::nextLateSlice).min().orElse(Long.MAX_VALUE));
+    }
     room.boundKeys(all).forEach(this::stop);
+  }
+
+  private static long nextLateSlice(Partition partition) {
+    Copy copy = partition.copy;
+    if (copy == null || !copy.isDue()) {
+      return Long.MAX_VALUE;
+    }
+    return partition.latePass == null ? copy.slice : partition.latePass.nextSlice;
+  }
+
+  /** As bits, the partitions whose late passes have yet to begin. */
+  long followers(List<Partition> all) {
+    long followers = 0;
+    for (Partition each : all) {
+      followers |= each.latePass == null && each.owesLateCheck() ? 1L << each.number : 0;
+    }
+    return followers;
   }
 
   private void dropLostCopies(Partition partition) {
@@ -60,12 +91,16 @@ final class LateChecking {
   }
 
   /** Call it before a partition's pass takes a slice. */
-  void beforeTaking(Partition partition, Outline outline) {
+  void beforeTaking(Partition partition, Delivery delivery) {
+    Outline outline = delivery.outline;
     long until = Slices.lastMicro(outline.extent().lastSlice());
     for (Remark remark : outline.remarks()) {
       if (remark.kind() == Remark.Kind.MISSING_PIECES && mayStillCome(remark)) {
         noteHole(partition, remark.node(), until);
       }
+    }
+    if (partition.owesLateCheck() && awaitsAll(partition, outline.extent().lacking())) {
+      cells.keep(delivery);
     }
     long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
     Copy copy = partition.copy;
@@ -93,8 +128,7 @@ final class LateChecking {
     if (awaits(partition.copy, node) || awaits(partition.parked, node)) {
       return;
     }
-    // A late pass would go without these pieces too, so it starts again once they have come.
-    stop(partition);
+
     Copy copy = partition.copy;
     if (copy == null || !copy.nodes.contains(node)) {
       copy = lack(partition, until);
@@ -103,6 +137,9 @@ final class LateChecking {
     if (copy != null && state != null) {
       copy.lastLackAt = until;
       copy.nodes.add(node);
+      Copy.Hole known = copy.holes.get(node);
+      long first = known == null ? partition.pass.nextSlice : known.firstSlice();
+      copy.holes.put(node, new Copy.Hole(first, until));
       if (state.status() == NodeState.Status.SILENT) {
         copy.silent.add(node);
         if (until - state.since() > LONG_SILENCE_MICROS) {
@@ -110,6 +147,12 @@ final class LateChecking {
         }
       }
     }
+  }
+
+  private static boolean awaitsAll(Partition partition, IntList nodes) {
+    return nodes
+        .intStream()
+        .allMatch(node -> awaits(partition.copy, node) || awaits(partition.parked, node));
   }
 
   private static boolean awaits(@Nullable Copy copy, int node) {
@@ -123,11 +166,46 @@ final class LateChecking {
     }
   }
 
+  /** Call it before each turn. What is then given up for want of time is finished late. */
+  void beforeGivingWay(Partition partition) {
+    Copy copy = partition.copy;
+    long frontier = partition.pass.moment.frontier();
+    if (partition.pass.isHeldUp()) {
+      copy = lack(partition, frontier);
+      if (copy != null) {
+        copy.gaveWay = true;
+      }
+    } else if (pacing.mayGiveWay()
+        && (copy == null || (!copy.isDue() && !copy.awaited.isEmpty()))) {
+      lack(partition, frontier);
+    }
+  }
+
+  /** Returns the slice from which a late pass will check these triggers again, or 0. */
+  long noteUnchecked(Partition partition, Pass pass, List<Unchecked> triggers) {
+    Copy copy = pass.scope.isLate ? null : partition.copy;
+    for (Unchecked trigger : triggers) {
+      if (copy != null && (trigger.doubt() == Doubt.COSTLY || trigger.doubt() == Doubt.FLOOD)) {
+        copy.gaveWay |= pacing.mayGiveWay();
+        copy.lastLackAt = Math.max(copy.lastLackAt, pass.moment.frontier());
+      }
+      if (copy == null || !copy.isDue()) {
+        partition.leftUnchecked.add(trigger);
+      }
+      if (pass.scope.isLate) {
+        partition.leftByLatePass.add(trigger);
+      }
+    }
+    return copy == null ? 0 : copy.slice;
+  }
+
   /** Returns null if there is no copy, and no room for one. */
   private @Nullable Copy lack(Partition partition, long until) {
     Copy copy = partition.copy;
     // From a copy that only waits, a late pass would have to go through all of that silence again.
-    boolean wanted = copy == null || (!copy.isDue() && copy.slice < partition.pass.nextSlice);
+    boolean wanted =
+        copy == null
+            || (!copy.isDue() && !copy.awaited.isEmpty() && copy.slice < partition.pass.nextSlice);
     Copy fresh = wanted ? passes.copyOf(partition.pass) : null;
     if (fresh != null) {
       if (copy != null) {
@@ -162,18 +240,10 @@ final class LateChecking {
     }
   }
 
-  /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
-  boolean hasTimeToSpare(List<Partition> all, Situation situation, long stored) {
-    long present = situation.rosterTime();
-    return !config.skipsWhenLate
-        || all.stream().noneMatch(each -> each.latePass != null)
-        || (all.stream().allMatch(each -> present - each.pass.judgedThrough() < 2 * CALM_MICROS)
-            && present - stored < Timing.AGENT_RESENDS + Timing.RETRY);
-  }
-
   /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */
   boolean mayGoOn(Pass late, Pass first) {
-    return late.nextSlice < first.nextSlice && late.waitingKeys() < WAITING_MAX;
+    return late.nextSlice < Math.min(late.stopsAt, first.nextSlice)
+        && late.waitingKeys() < WAITING_MAX;
   }
 
   void stop(Partition partition) {
@@ -200,42 +270,65 @@ final class LateChecking {
     Chunks memory = partition.pass.rows.arena().memory();
     if (copy == null) {
       return;
-    } else if (late != null && memory.isNearlyOut()) {
+    }
+    long stopsAt = closeHoles(copy, frontier);
+    if (late != null && memory.isNearlyOut()) {
       stop(partition);
       return;
     } else if (late != null) {
+      late.stopsAt = stopsAt;
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
           && partition.pass.hasSwept()
           && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
-        long unchecked = unchecked(late) - copy.uncheckedBefore;
-        IntSet awaited = new IntOpenHashSet();
-        partition.copies().forEach(each -> awaited.addAll(each.awaited));
-        checked.addAll(
-            copy.gaps.checked(
-                partition.number, plan.edition(), late.scope.coverage, awaited, unchecked));
-        replace(partition, copy, late);
+        replace(partition, copy, late, checked);
+      } else if (late.nextSlice >= stopsAt) {
+        keepProgress(partition, copy, late);
       }
-      return;
-    } else if (!copy.isDue()
-        || !isCalm(frontier - copy.lastLackAt, present - frontier)
-        || !room.mayStart(partition, copy, all)) {
-      return;
+    } else if (!copy.isDue()) {
+      if (copy.awaited.isEmpty()
+          && !pacing.mayGiveWay()
+          && frontier > copy.lastLackAt + Timing.PROMISE) {
+        // No clause has given way after all.
+        partition.copy = null;
+      }
+    } else if ((copy.aHoleHasClosed || frontier - copy.lastLackAt >= CALM_MICROS)
+        && copy.slice < stopsAt
+        && pacing.hasTimeToSpare()
+        && room.mayStart(partition, copy, all)) {
+      start(partition, copy).stopsAt = stopsAt;
     }
-    partition.latePass = passes.restoreLate(partition, copy);
-    partition.latePass.scope.isLate = true;
-    partition.latePass.rows.arena().givesWay = true;
-    copy.uncheckedBefore = unchecked(partition.latePass);
   }
 
-  private static long unchecked(Pass pass) {
-    return pass.scope.output.counts.sum(Counts.Kind.UNCHECKED);
+  private Pass start(Partition partition, Copy copy) {
+    Pass late = passes.restoreLate(partition, copy);
+    late.scope.isLate = true;
+    late.rows.arena().givesWay = true;
+    copy.aHoleHasClosed = false;
+    partition.leftByLatePass.clear();
+    partition.latePass = late;
+    return late;
   }
 
-  /** A node whose batches always trail a little must not put the check off until it is too late. */
-  private boolean isCalm(long sinceLack, long lag) {
-    boolean mayGoOn = !config.skipsWhenLate || lag < 2 * CALM_MICROS;
-    return lag <= CALM_MICROS ? sinceLack >= CALM_MICROS : mayGoOn && sinceLack >= Timing.PROMISE;
+  /** Returns the first slice whose missing records may still be on their way. */
+  private static long closeHoles(Copy copy, long frontier) {
+    copy.aHoleHasClosed |=
+        copy.holes.values().removeIf(hole -> frontier - hole.until() >= CALM_MICROS);
+    return copy.holes.values().stream()
+        .mapToLong(Copy.Hole::firstSlice)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A late pass that must wait becomes the copy, so that no takeover has its work done again. */
+  private void keepProgress(Partition partition, Copy copy, Pass late) {
+    if (copy.slice < late.nextSlice
+        && copy.awaited.isEmpty()
+        && late.waitingKeys() == 0
+        && partition.leftByLatePass.isEmpty()) {
+      Copy further = passes.copyOf(late);
+      partition.copy = further == null ? copy : further.absorb(copy);
+    }
   }
 
   private boolean hasJustReturned(Copy copy, long frontier) {
@@ -254,14 +347,16 @@ final class LateChecking {
   }
 
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Copy copy, Pass late) {
+  private void replace(Partition partition, Copy copy, Pass late, List<Gap> checked) {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
     late.rows.arena().givesWay = false;
     partition.pass = late;
     partition.latePass = null;
+    checked.addAll(copy.gaps.checked(partition, plan.edition(), partition.leftByLatePass));
     copy.skipped = false;
+    copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);
     copy.silent.retainAll(copy.awaited);
     partition.copy = copy.awaited.isEmpty() ? null : copy;

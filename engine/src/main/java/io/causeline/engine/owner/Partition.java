@@ -36,6 +36,15 @@ final class Partition {
   final Statements statements = new Statements();
   Pass pass;
   @Nullable Pass latePass;
+
+  /** The triggers that no late pass will come back to. */
+  final UncheckedTimes leftUnchecked = new UncheckedTimes();
+
+  /** Those that the present late pass has left unchecked. */
+  final UncheckedTimes leftByLatePass = new UncheckedTimes();
+
+  final LackGaps leadersGaps = new LackGaps();
+
   @Nullable Copy copy;
 
   /** An older copy, which only waits for nodes that have long been silent. */
@@ -68,6 +77,15 @@ final class Partition {
   /** The oldest first. */
   List<Copy> copies() {
     return Stream.of(parked, copy).filter(Objects::nonNull).toList();
+  }
+
+  boolean owesLateCheck() {
+    return copy != null && copy.isDue();
+  }
+
+  /** When it could first have been judged beyond a time. */
+  long sealableAt(long time) {
+    return lateness.sealableAt(time + pass.scope.coverage.clocks.skewSince(time));
   }
 
   /** How far its first pass has come, with what that has just put aside. */

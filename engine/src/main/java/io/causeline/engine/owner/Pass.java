@@ -64,6 +64,9 @@ final class Pass {
 
   boolean isBehind;
 
+  /** A late pass waits before this slice, until the records that it lacks have come. */
+  long stopsAt = Long.MAX_VALUE;
+
   private final EngineConfig config;
   private final LossNotes losses;
   private final Long2ObjectLinkedOpenHashMap<Waiting> waiting =
@@ -130,6 +133,15 @@ final class Pass {
     return through(false);
   }
 
+  /** How many keys wait for answers, and hold it back to before a time. */
+  int keysWaitingBefore(long time) {
+    int count = 0;
+    for (Waiting key : waiting.values()) {
+      count += key.moment.previousFrontier() < time ? 1 : 0;
+    }
+    return count;
+  }
+
   private long through(boolean gapsCount) {
     long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {
@@ -153,6 +165,11 @@ final class Pass {
    */
   boolean leavesToLatePass(Waiting key) {
     return key.since < silenceEndedAt && (isBehind || waiting.size() > FEW_WAITING);
+  }
+
+  /** Whether a key is about to get a gap because its search takes too long. */
+  boolean isHeldUp() {
+    return answersOverdueBefore > 0 && waiting.values().stream().anyMatch(Waiting::holdsUp);
   }
 
   int waitingKeys() {

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * How far the ledger has all monitors' checking, as a sign of their load. A partition in which a
- * verdict waits for an outcome is behind but not busy, so its owner tells all to leave it out.
+ * verdict waits for an outcome, or a long search, is behind but not busy, so its owner tells all to
+ * leave it out.
  */
 final class StoredProgress {
   /** After a wait, the partition's progress must first reach the ledger. */
@@ -25,13 +26,15 @@ final class StoredProgress {
   }
 
   /** Names the partitions that wait to every monitor, this one included. */
-  void tell(List<Partition> own, Situation situation) {
+  void tell(List<Partition> own, boolean searchesAreFew, Situation situation) {
     if (situation.now() - toldAt < Timing.QUICK_RETRY) {
       return;
     }
     long waiting = 0;
     for (Partition partition : own) {
-      if (partition.pass.scope.heldBack.earliest() < partition.frontier() - Timing.QUICK_RETRY) {
+      Pass pass = partition.pass;
+      if (pass.scope.heldBack.earliest() < partition.frontier() - Timing.QUICK_RETRY
+          || (searchesAreFew && pass.judgedThrough() < pass.moment.frontier() - Timing.RETRY)) {
         waiting |= 1L << partition.number;
       }
     }

@@ -9,6 +9,7 @@ import io.causeline.engine.protocol.Request;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,17 @@ final class Supply {
 
   private final Request.Purpose purpose;
   private final EngineConfig config;
+  private final @Nullable KeptCells kept;
   private final NavigableMap<Long, Order> orders = new TreeMap<>();
   private long withdrawnBefore;
   private long drops;
   private int sliceBytes;
   private boolean quiet;
+  private long followers;
 
-  Supply(Request.Purpose purpose, EngineConfig config) {
+  /** What {@code kept} has is not asked for. */
+  Supply(Request.Purpose purpose, EngineConfig config, @Nullable KeptCells kept) {
+    this.kept = kept;
     this.purpose = purpose;
     this.config = config;
   }
@@ -87,9 +92,9 @@ final class Supply {
 
   /**
    * Drops what no pass needs any more, and asks for what is missing or overdue, within {@code
-   * reach} slices.
+   * reach} slices. The cells of the partitions that are {@code followers} come along.
    */
-  void request(List<Pass> passes, int reach, Situation situation, Letters letters) {
+  void request(List<Pass> passes, long followers, int reach, Situation situation, Letters letters) {
     long room = Math.min(config.slicesAhead, config.sliceBytes / 4 / (sliceBytes + 1));
     long ahead = quiet ? 1 : Math.max(1, Math.min(reach, room));
     long newest = Slices.of(situation.now()) + Math.min(2, ahead - 1);
@@ -98,12 +103,15 @@ final class Supply {
         pass ->
             cursors.merge(pass.nextSlice, 1L << pass.scope.partition, (one, other) -> one | other));
     NavigableMap<Long, Long> wanted = new TreeMap<>();
-    cursors.forEach(
-        (cursor, partitions) -> {
-          for (long slice = cursor; slice < cursor + ahead && slice <= newest; slice++) {
-            wanted.merge(slice, partitions, (one, other) -> one | other);
-          }
-        });
+    for (Map.Entry<Long, Long> cursor : cursors.entrySet()) {
+      for (long slice = cursor.getKey();
+          slice < cursor.getKey() + ahead && slice <= newest;
+          slice++) {
+        wanted.merge(slice, cursor.getValue(), (one, other) -> one | other);
+      }
+    }
+    passes.forEach(pass -> leaveOutWhatLacksRecords(pass, wanted));
+    this.followers = followers;
     withdraw(cursors.isEmpty() ? Long.MAX_VALUE : cursors.firstKey(), letters);
     // A pass that is ahead has taken its cells, and must ask again if it is started afresh.
     orders
@@ -118,6 +126,16 @@ final class Supply {
     wanted.forEach(
         (slice, partitions) ->
             ask(slice, partitions, cursors.containsKey(slice), situation, letters));
+  }
+
+  /** What has come for the slices at which a pass waits would be out of date when it goes on. */
+  private void leaveOutWhatLacksRecords(Pass pass, NavigableMap<Long, Long> wanted) {
+    if (pass.stopsAt != Long.MAX_VALUE) {
+      int own = pass.scope.partition;
+      wanted.tailMap(pass.stopsAt).replaceAll((slice, partitions) -> partitions & ~(1L << own));
+      wanted.values().removeIf(partitions -> partitions == 0);
+      orders.tailMap(pass.stopsAt).keySet().removeIf(slice -> !wanted.containsKey(slice));
+    }
   }
 
   /** After a skip, slices that were asked for must not be linked for nothing. */
@@ -141,6 +159,9 @@ final class Supply {
       long slice, long partitions, boolean awaited, Situation situation, Letters letters) {
     Order order = orders.computeIfAbsent(slice, unused -> new Order(drops));
     order.awaited = awaited;
+    if (kept != null) {
+      order.deliveries.addAll(kept.of(slice, partitions & ~delivered(order)));
+    }
     long missing = partitions & ~delivered(order);
     if (missing == 0) {
       return;
@@ -154,7 +175,7 @@ final class Supply {
         !owner.equals(order.askedOf) || waited >= patience || (awaited && order.wasDropped);
     long asking = again ? missing : missing & ~order.asked;
     if (asking != 0) {
-      new Request(purpose, slice, asking, order.drops)
+      new Request(purpose, slice, asking | followers, order.drops)
           .write(letters.begin(owner, Messages.Part.REQUEST));
       order.asked |= asking;
       order.askedOf = owner;

@@ -36,10 +36,10 @@ public final class Messages {
     EXTENT,
     /**
      * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Legend} as a
-     * blob, the skew within which no clock falls, the partitions as bits, and for each three arrays
-     * of words, each after a word with its length: each first receive of an earlier slice's send,
-     * as its key, the send, its record and its actor; each key with a {@link Cell}, and each start
-     * or stop of an entity as its actor, record and tick.
+     * blob, the error within which no clock falls, the partitions as bits, and for each three
+     * arrays of words, each after a word with its length: each first receive of an earlier slice's
+     * send, as its key, the send, its record and its actor; each key with a {@link Cell}, and each
+     * start or stop of an entity as its actor, record and tick.
      */
     CELLS,
     /** From one key's owner to another: a list of the {@link Span}s whose states it lacks. */
@@ -49,7 +49,11 @@ public final class Messages {
     /**
      * From one key's owner to all: as bits, its partitions in which a verdict waits for an outcome.
      */
-    HELD_BACK
+    HELD_BACK,
+    /** To a key's owner: a slice that it has asked for again, and that still waits for a node. */
+    UNSEALED,
+    /** From the leader to a key's owner: the gaps that it has opened because checking is late. */
+    FLAGGED
   }
 
   private static final Part[] PARTS = Part.values();

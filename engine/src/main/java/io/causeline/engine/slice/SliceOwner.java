@@ -181,6 +181,11 @@ public final class SliceOwner {
       }
       return;
     }
+    if (request.purpose() == Request.Purpose.CHECKING
+        && failedSeals.containsKey(request.slice())
+        && kept.get(request.slice()) == null) {
+      letters.begin(monitor, Messages.Part.UNSEALED).varint(request.slice());
+    }
     Map<Asker, Wanted> askers =
         requests.computeIfAbsent(request.slice(), unused -> new LinkedHashMap<>());
     Asker asker = new Asker(monitor, request.purpose());

@@ -29,7 +29,7 @@ class LatenessTest {
     for (int turn = 0; turn < 600; turn++) {
       present += TURN;
       frontier = Math.min(present, frontier + (long) (pace * TURN));
-      long slice = lateness.review(present, frontier, frontier);
+      long slice = lateness.review(present, frontier, frontier, 0);
       if (slice != 0) {
         assertThat(Slices.firstMicro(slice)).isBetween(present - KEPT_MAX, present);
         wentOnFrom = Slices.firstMicro(slice);
@@ -73,7 +73,7 @@ class LatenessTest {
     while (slice == 0) {
       present += TURN;
       frontier += TURN * 11 / 10;
-      slice = lateness.review(present, frontier, frontier);
+      slice = lateness.review(present, frontier, frontier, 0);
     }
 
     assertThat(slice).isBetween(Slices.of(present - KEPT_MAX), Slices.of(end));

@@ -157,6 +157,7 @@ public final class KeyStage {
       skippedAt = now;
       around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
     }
+    skippedAt = engine.queues() ? now : skippedAt;
     judging =
         new Standing.Judging(
             partitions.held(engine),

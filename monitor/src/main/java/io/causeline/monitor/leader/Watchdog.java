@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -50,13 +51,16 @@ public final class Watchdog {
   private record Stretch(long from, long to) {}
 
   private final Ledger ledger;
+  private final Consumer<List<Gap>> stored;
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private long flaggedThrough;
   private long stalledAt;
   private long overdueAt;
   private Set<Integer> joinsFlagged = Set.of();
 
-  public Watchdog(Ledger ledger) {
+  /** {@code stored} is told of its gaps, on any thread. */
+  public Watchdog(Ledger ledger, Consumer<List<Gap>> stored) {
+    this.stored = stored;
     this.ledger = ledger;
   }
 
@@ -141,8 +145,9 @@ public final class Watchdog {
     flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
     rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
+    List<Gap> behind = List.copyOf(gaps);
     gaps.addAll(unreadJoins(view, to));
-    writes.add(ledger.flag(gaps, to));
+    writes.add(ledger.flag(gaps, to).thenRun(() -> stored.accept(behind)));
   }
 
   /** The oldest match that may be open in a partition, and that no gap of a leader covers yet. */

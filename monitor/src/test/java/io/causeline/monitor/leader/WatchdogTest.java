@@ -128,7 +128,7 @@ class WatchdogTest {
                   return CompletableFuture.completedFuture(null);
                 });
     View view = SimStore.withHealth(store.view(), new View.Health("a", List.of("a"), null, null));
-    new Watchdog(ledger).watch(view, compiled, Map.of(), now, now, 0);
+    new Watchdog(ledger, stored -> {}).watch(view, compiled, Map.of(), now, now, 0);
   }
 
   private static double second(Instant time) {

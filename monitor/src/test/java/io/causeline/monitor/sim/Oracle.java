@@ -45,6 +45,10 @@ final class Oracle {
   private long checkedThrough;
 
   private record Violation(String rule, Shipment shipment) {
+    int partition() {
+      return Keys.partition(rule, List.of(shipment.id));
+    }
+
     long settlesAfter() {
       return rule.equals("confirmed") ? WINDOW : 0;
     }
@@ -81,12 +85,33 @@ final class Oracle {
 
   /** The share of the shipments booked in this time that a gap leaves unchecked. */
   double uncheckedShare(long from, long to) {
+    return share(from, to, this::isUnderGap);
+  }
+
+  /**
+   * The same, without those whose gaps all say that late checking has left none. The gaps of single
+   * nodes are left out.
+   */
+  double neverCheckedShare(long from, long to) {
+    return share(
+        from,
+        to,
+        trigger ->
+            world.ledger.gaps.values().stream()
+                .anyMatch(
+                    gap ->
+                        covers(gap, trigger)
+                            && gap.nodes() == null
+                            && gap.checkedLate().getOrDefault(trigger.partition(), 1L) > 0));
+  }
+
+  private double share(long from, long to, Predicate<Violation> counts) {
     // A look-back with no history rightly stays in doubt for as long as it reaches over a loss.
     List<String> rules = List.of("paid", "confirmed");
     return world.workload.shipments.stream()
         .filter(it -> it.bookedAt >= from && it.bookedAt <= to && it.releasedAt != 0)
         .flatMap(it -> rules.stream().map(rule -> new Violation(rule, it)))
-        .mapToInt(trigger -> isUnderGap(trigger) ? 1 : 0)
+        .mapToInt(trigger -> counts.test(trigger) ? 1 : 0)
         .average()
         .orElse(0);
   }
@@ -161,7 +186,7 @@ final class Oracle {
 
   private static boolean covers(Gap gap, Violation violation) {
     Shipment shipment = violation.shipment();
-    int partition = Keys.partition(violation.rule(), List.of(shipment.id));
+
     // The workload runs only on nodes that have joined.
     return !gap.beforeJoining()
         && gap.rules().contains(violation.rule())
@@ -169,7 +194,7 @@ final class Oracle {
         && fits(gap.nodes(), shipment.releasedOn::equals)
         && fits(
             gap.keys(), key -> key.values().stream().allMatch(Long.valueOf(shipment.id)::equals))
-        && fits(gap.keyRanges(), range -> range == partition);
+        && fits(gap.keyRanges(), range -> range == violation.partition());
   }
 
   private static <T> boolean fits(@Nullable List<T> any, Predicate<T> test) {

@@ -59,6 +59,7 @@ final class Simulation {
   private final Timeline timeline;
   private final Faults faults;
   private final List<Long> restarts = new ArrayList<>();
+  private final List<Long> bursts = new ArrayList<>();
   private boolean booking = true;
 
   private Simulation(long seed, Scenario scenario) {
@@ -196,6 +197,7 @@ final class Simulation {
     world.monitors.forEach(it -> it.slicesJudgedSlowly = 0);
     double capacity = faults.burst(BURST);
     pass(BURST);
+    bursts.add(start);
     assertThat(1 - world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
         .as("checked share in the burst, of a capacity of %.2f", capacity)
         .isGreaterThan(0.15);
@@ -218,6 +220,11 @@ final class Simulation {
   }
 
   private void checkSettled(long mendedAt) {
+    for (long start : bursts) {
+      assertThat(world.oracle.neverCheckedShare(start, start + BURST))
+          .as("share of the burst that was never checked")
+          .isZero();
+    }
     assertThat(world.oracle.violations).isPositive();
     assertThat(world.ledger.checkedThrough())
         .as("checkedThrough")

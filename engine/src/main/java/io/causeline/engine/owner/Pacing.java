@@ -1,0 +1,182 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.judge.Limits;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Outline;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Measures how late a monitor is, once in each turn, and decides all that follows from that. As the
+ * lag grows, late checking pauses, then costly clauses give way, and then time is put aside.
+ *
+ * <p>Lag counts from the time at which a slice could be sealed. Waiting for a node, for a slow
+ * handler or for a few long searches is no lag, since doing less would not shorten it. See
+ * journal/one-controller.md.
+ */
+final class Pacing {
+  /** Late checking pauses at this lag, well before any clause gives way. */
+  private static final long SPARE_TIME_LAG = Timing.RETRY;
+
+  /** It goes on all the same if the lag has stayed under {@link Timing#GIVING_WAY} so long. */
+  private static final long STEADY_FOR = Timing.NODE_SILENT;
+
+  private static final int FEW_LONG_SEARCHES = 4;
+
+  /** How many keys of late passes may wait for answers. */
+  private static final int LATE_SEARCHES_MIN = 32;
+
+  private static final int LATE_SEARCHES_MAX = 600;
+
+  final StoredProgress stored;
+  final Arrivals arrivals;
+  final Flood flood;
+  final Skips skips = new Skips();
+
+  private final boolean timeIsReal;
+  private final Plan plan;
+  private final Limits limits;
+  private final ObjLongConsumer<Partition> skip;
+  private long lag;
+  private long steadySince;
+  private long gaveWayAt;
+  private int lateSearches = LATE_SEARCHES_MIN;
+  private long adjustedAt;
+  private boolean hasTimeToSpare = true;
+  private boolean queues;
+
+  /** {@code skip} makes a partition go on from a slice, unless it has come that far. */
+  Pacing(
+      EngineConfig config,
+      Plan plan,
+      Limits limits,
+      Letters toSlices,
+      Letters toKeys,
+      ObjLongConsumer<Partition> skip) {
+    timeIsReal = config.skipsWhenLate;
+    this.plan = plan;
+    this.limits = limits;
+    this.skip = skip;
+    stored = new StoredProgress(toKeys);
+    arrivals = new Arrivals(toSlices);
+    flood = new Flood(limits);
+  }
+
+  /** Call it before each turn. */
+  void review(List<Partition> all, Situation situation) {
+    if (!timeIsReal) {
+      return;
+    }
+    long now = situation.now();
+    long present = situation.rosterTime();
+    skipWhereLate(all, present);
+    // After a clause has given way, they are few only because of that.
+    boolean searchesAreFew =
+        now - gaveWayAt > Timing.PROMISE
+            && all.stream()
+                    .mapToInt(each -> each.pass.keysWaitingBefore(now - Timing.WELL_IN_TIME))
+                    .sum()
+                <= FEW_LONG_SEARCHES;
+    stored.tell(all, searchesAreFew, situation);
+
+    long done = now;
+    long covered = now;
+    long inLedger = stored.through(situation);
+    long allStored = inLedger;
+    for (Partition partition : all) {
+      Pass pass = partition.pass;
+      long own =
+          partition.sealableAt(searchesAreFew ? pass.moment.frontier() : pass.judgedThrough());
+      done = Math.min(done, own);
+      covered = Math.min(covered, Math.max(partition.covered, own));
+      allStored = Math.max(allStored, partition.sealableAt(inLedger));
+    }
+    lag = Math.max(0, present - done);
+    arrivals.review(lag, situation);
+    flood.review(all, now, done, inLedger == 0 ? now : allStored);
+    limits.reviewEfforts(plan.checks(), now, done, covered);
+
+    gaveWayAt = mayGiveWay() ? now : gaveWayAt;
+    reviewSpareTime(all, now, present - allStored);
+  }
+
+  /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
+  private void reviewSpareTime(List<Partition> all, long now, long lagOfAll) {
+    steadySince = lag < SPARE_TIME_LAG || lag > Timing.GIVING_WAY ? now : steadySince;
+    boolean inTime = lag < (now - steadySince < STEADY_FOR ? SPARE_TIME_LAG : Timing.GIVING_WAY);
+    long waiting =
+        all.stream()
+            .mapToLong(each -> each.latePass == null ? 0 : each.latePass.waitingKeys())
+            .sum();
+    adjustLateSearches(inTime, waiting, now);
+    hasTimeToSpare =
+        inTime
+            && waiting < lateSearches
+            && lagOfAll < Timing.AGENT_RESENDS + Timing.RETRY
+            && flood.leavesRoomForLatePasses();
+  }
+
+  /** Their questions delay the present only a while after they are asked, so they grow slowly. */
+  private void adjustLateSearches(boolean inTime, long waiting, long now) {
+    if (now - adjustedAt >= Timing.QUICK_RETRY && (!inTime || waiting >= lateSearches)) {
+      adjustedAt = now;
+      lateSearches =
+          inTime
+              ? Math.min(LATE_SEARCHES_MAX, lateSearches * 5 / 4)
+              : Math.max(LATE_SEARCHES_MIN, lateSearches / 2);
+    }
+  }
+
+  private void skipWhereLate(List<Partition> all, long present) {
+    queues = false;
+    for (Partition partition : all) {
+      Lateness lateness = partition.lateness;
+      long reached = partition.sealableAt(partition.frontier());
+      skip.accept(
+          partition, lateness.review(present, partition.covered, reached, arrivals.perSlice()));
+      queues |= lateness.queues();
+    }
+    skips.follow(skips.ownTarget());
+    for (Partition partition : all) {
+      Lateness lateness = partition.lateness;
+      long reached = partition.sealableAt(partition.frontier());
+      skip.accept(partition, lateness.follow(present, reached, skips.anyTarget()));
+      partition.pass.answersOverdueBefore =
+          lateness.answersOverdueBefore(
+              partition.covered, partition.pass.moment.frontier(), partition.pass.vouchingMargin());
+    }
+  }
+
+  /** Notes that the first pass of one of so many partitions takes a slice. */
+  void took(Partition partition, int partitions, Outline outline, long present) {
+    skips.took(1.0 / partitions, present);
+    partition.lateness.took(Arrivals.workIn(outline.extent()), outline.retentionMicros());
+  }
+
+  long lag() {
+    return lag;
+  }
+
+  /** Whether it goes on in order although that is too late, since it could not keep up anyway. */
+  boolean queues() {
+    return queues;
+  }
+
+  boolean hasTimeToSpare() {
+    return hasTimeToSpare;
+  }
+
+  /** Whether some clause may give way in this turn. */
+  boolean mayGiveWay() {
+    return flood.mayGiveWay() || limits.mayGiveWay();
+  }
+
+  /** How many slices are worth asking for ahead. */
+  int reach(long present, long frontier) {
+    return timeIsReal && !queues ? skips.slicesWithinReach(present, frontier) : Integer.MAX_VALUE;
+  }
+}
