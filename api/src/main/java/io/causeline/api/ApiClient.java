@@ -289,6 +289,10 @@ public final class ApiClient {
     write("/api/v1/nodes/gone", new Requests.Named(name));
   }
 
+  public void runGone(int id) {
+    write("/api/v1/nodes/ended", new Requests.Run(id));
+  }
+
   /** Returns how many of them existed. */
   public long deleteReports(List<String> ids) {
     byte[] answer = write("/api/v1/reports/delete", new Requests.DeleteReports(ids));

@@ -29,6 +29,9 @@ public interface Backend {
   /** Takes the operator's word that the silent nodes of this name have stopped for good. */
   CompletableFuture<Void> nodeGone(String name, Changes changes);
 
+  /** Takes a witness's word that this one silent node has. A namesake may run on. */
+  CompletableFuture<Void> runGone(int id, Changes changes);
+
   /** The member that a monitor's "host:port" stands for. */
   Member member(String address);
 }

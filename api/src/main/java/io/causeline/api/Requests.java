@@ -20,6 +20,9 @@ final class Requests {
   /** Names a node or a monitor. */
   record Named(String name) {}
 
+  /** One run of a node. */
+  record Run(int id) {}
+
   record Replace(String name, String with) {}
 
   record Recover(List<String> lost) {}

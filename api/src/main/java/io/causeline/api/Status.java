@@ -108,6 +108,7 @@ public record Status(
    * @param intake the monitor that it sends to
    * @param watermark the time through which its records have come
    * @param problem what its agent cannot do, such as a hook that does not fire
+   * @param origin its container, its machine's boot and a time, if its agent was told the first
    */
   public record Node(
       int id,
@@ -116,5 +117,6 @@ public record Status(
       Instant since,
       @Nullable String intake,
       @Nullable Instant watermark,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable String origin) {}
 }

@@ -119,6 +119,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> runGone(int id, Changes changes) {
+    return nodeGone("node-" + id, changes);
+  }
+
+  @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
     throw Refusal.notFound("no node has the name " + name);
   }

@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       SwitchCommand.On.class,
       NodesCommand.class,
       SpoolCommand.class,
+      WitnessCommand.class,
       RetentionCommand.class,
       ReplayCommand.class,
       MonitorCommand.class,

@@ -60,7 +60,8 @@ sealed interface Command {
   /** It follows its gap, which a {@link Submit} states. */
   record Suspect(String gap, PackedReport report) implements Command {}
 
-  record RegisterNode(String run, String name, long keyPrint, long begunAt) implements Command {
+  record RegisterNode(String run, String name, long keyPrint, long begunAt, @Nullable String origin)
+      implements Command {
     public RegisterNode {
       requireNonNull(run);
       requireNonNull(name);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One monitor's door to what the cluster has agreed on. Safe to call from any thread.
@@ -70,8 +71,15 @@ public interface Ledger extends Changes, AutoCloseable {
    *
    * @param keyPrint the fingerprint of the node's hash key; 0 if it has none
    * @param begunAt see {@link NodeState}
+   * @param origin likewise
    */
-  CompletableFuture<NodeState> registerNode(String run, String name, long keyPrint, long begunAt);
+  CompletableFuture<NodeState> registerNode(
+      String run, String name, long keyPrint, long begunAt, @Nullable String origin);
+
+  default CompletableFuture<NodeState> registerNode(
+      String run, String name, long keyPrint, long begunAt) {
+    return registerNode(run, name, keyPrint, begunAt, null);
+  }
 
   /**
    * Changes a node's status. A node that has exited or is gone stays so. One that is live again is

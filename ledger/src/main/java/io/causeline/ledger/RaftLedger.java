@@ -182,8 +182,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   @Override
   public CompletableFuture<NodeState> registerNode(
-      String run, String name, long keyPrint, long begunAt) {
-    return write(new Command.RegisterNode(run, name, keyPrint, begunAt), WRITE_MILLIS)
+      String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
+    return write(new Command.RegisterNode(run, name, keyPrint, begunAt, origin), WRITE_MILLIS)
         .thenApply(
             id ->
                 unconfirmed().roster().stream().filter(n -> n.id() == id).findAny().orElseThrow());

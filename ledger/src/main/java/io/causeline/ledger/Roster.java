@@ -27,15 +27,16 @@ final class Roster {
         });
   }
 
-  int register(
-      String run, String name, long keyPrint, long begunAt, Head head, Database.Writing writing) {
-    Integer known = idByRun.get(run);
+  int register(Command.RegisterNode node, Head head, Database.Writing writing) {
+    Integer known = idByRun.get(node.run());
     if (known != null) {
       return known;
     }
     int id = ++head.lastNode;
-    NodeState state = new NodeState(id, name, head.time, Status.LIVE, head.time, begunAt);
-    store(new StoredNode(run, state, keyPrint), head, writing);
+    NodeState state =
+        new NodeState(
+            id, node.name(), head.time, Status.LIVE, head.time, node.begunAt(), node.origin());
+    store(new StoredNode(node.run(), state, node.keyPrint()), head, writing);
     return id;
   }
 
@@ -46,7 +47,9 @@ final class Roster {
     }
     NodeState old = node.state();
     if (old.status() != Status.EXITED && old.status() != Status.GONE) {
-      NodeState next = new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt());
+      String origin = status == Status.EXITED || status == Status.GONE ? null : old.origin();
+      NodeState next =
+          new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), origin);
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
     }
   }

@@ -172,8 +172,7 @@ final class State {
         rules = rules.hashingWith(node.keyPrint());
         writing.put(Layout.RULES, rules);
       }
-      return roster.register(
-          node.run(), node.name(), node.keyPrint(), node.begunAt(), head, writing);
+      return roster.register(node, head, writing);
     } else if (command instanceof Command.SetNodeStatus change) {
       // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
       long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();

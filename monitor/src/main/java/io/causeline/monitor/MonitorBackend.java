@@ -86,10 +86,7 @@ final class MonitorBackend implements Backend {
 
   @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
-    View view = ledger().view();
-    if (!view.health().ready() || !clock.known()) {
-      throw Refusal.unavailable("this monitor is not in touch with a majority");
-    }
+    View view = currentView();
     List<Gap> ofPeer = LeftPeers.closed(name, view.openLosses(), clock.now());
     if (!ofPeer.isEmpty()) {
       return ledger().peerGone(ofPeer);
@@ -98,6 +95,27 @@ final class MonitorBackend implements Backend {
     if (runs.isEmpty()) {
       throw Refusal.notFound("no node is named \"" + name + "\"");
     }
+    return declareGone(name, runs, changes);
+  }
+
+  @Override
+  public CompletableFuture<Void> runGone(int id, Changes changes) {
+    NodeState run = currentView().node(id);
+    if (run == null) {
+      throw Refusal.notFound("no node has the id " + id);
+    }
+    return declareGone(run.name(), List.of(run), changes);
+  }
+
+  private View currentView() {
+    View view = ledger().view();
+    if (!view.health().ready() || !clock.known()) {
+      throw Refusal.unavailable("this monitor is not in touch with a majority");
+    }
+    return view;
+  }
+
+  private CompletableFuture<Void> declareGone(String name, List<NodeState> runs, Changes changes) {
     List<NodeState> silent =
         runs.stream().filter(run -> run.status() == NodeState.Status.SILENT).toList();
     if (silent.isEmpty() && runs.stream().anyMatch(run -> run.status() == NodeState.Status.LIVE)) {

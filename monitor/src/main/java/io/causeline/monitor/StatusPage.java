@@ -249,7 +249,8 @@ final class StatusPage {
               Times.instant(live ? node.joinedAt() : node.since()),
               intakes.get(node.id()),
               heard == 0 ? null : Times.instant(heard),
-              problems.get(node.id())));
+              problems.get(node.id()),
+              node.origin()));
     }
     return nodes;
   }

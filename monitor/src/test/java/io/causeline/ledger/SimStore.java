@@ -109,7 +109,7 @@ public final class SimStore implements AutoCloseable {
   }
 
   public void registerNode(String run, String name, long keyPrint, long begunAt, long time) {
-    apply(new Command.RegisterNode(run, name, keyPrint, begunAt), time);
+    apply(new Command.RegisterNode(run, name, keyPrint, begunAt, null), time);
   }
 
   public void setNodeStatus(int node, NodeState.Status status, long since, long time) {

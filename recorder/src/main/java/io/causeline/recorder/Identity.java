@@ -20,8 +20,18 @@ record Identity(String name, long token, long cluster, int node, long keyPrint) 
     return new Identity(name, token, welcome.cluster(), welcome.node(), keyPrint);
   }
 
-  Frame.Hello hello(long oldestBatch, long micros, int planVersion, long earlierToken) {
+  Frame.Hello hello(
+      long oldestBatch, long micros, int planVersion, long earlierToken, String origin) {
     return new Frame.Hello(
-        name, token, cluster, node, oldestBatch, keyPrint, micros, planVersion, earlierToken);
+        name,
+        token,
+        cluster,
+        node,
+        oldestBatch,
+        keyPrint,
+        micros,
+        planVersion,
+        earlierToken,
+        origin);
   }
 }

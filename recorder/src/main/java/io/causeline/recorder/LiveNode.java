@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Frame;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,9 @@ final class LiveNode implements Sender.Node, Uplink.Source {
   /** The end of the time for closing, which is kept for writing the spool file. */
   private static final long LAST_MOMENT = MILLISECONDS.toNanos(50);
 
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
+
+  private final Instant startedAt = Instant.now();
   private final RecorderConfig config;
   private final Segment segment;
   private final Assignment.Follower application;
@@ -368,6 +375,19 @@ final class LiveNode implements Sender.Node, Uplink.Source {
   @Override
   public long earlierToken() {
     return earlierToken;
+  }
+
+  @Override
+  public String origin() {
+    String container = config.container();
+    if (container == null || identity.node() != 0) {
+      return "";
+    }
+    try {
+      return new Origin(container, Files.readAllLines(BOOT_ID).get(0), startedAt).text();
+    } catch (IOException notLinux) {
+      return "";
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ringRecords how many records may wait for the sender: a power of two, 80 bytes each
  * @param spoolBytes how much is kept, off the heap, to be sent again
  * @param clockSkewMicros added to the local clock, for simulations; the recorder measures it away
+ * @param container as {@link Origin} has it, for a witness
  */
 public record RecorderConfig(
     String name,
@@ -29,13 +31,22 @@ public record RecorderConfig(
     @Nullable Path spoolFolder,
     int ringRecords,
     int spoolBytes,
-    long clockSkewMicros) {
+    long clockSkewMicros,
+    @Nullable String container) {
 
   private static final int NAME_MAX = 200;
   private static final long ROOMY_HEAP_BYTES = 240L << 20;
   private static final Path KERNEL_HOST_NAME = Path.of("/proc/sys/kernel/hostname");
   private static final List<String> OPTIONS =
-      List.of("monitors", "name", "credentials", "hash-key", "spool", "spool-mb", "link-hosts");
+      List.of(
+          "monitors",
+          "name",
+          "credentials",
+          "hash-key",
+          "spool",
+          "spool-mb",
+          "link-hosts",
+          "container");
 
   public RecorderConfig {
     monitors = List.copyOf(monitors);
@@ -49,13 +60,16 @@ public record RecorderConfig(
             && ringRecords >= Ring.RECORDS_MIN
             && ringRecords <= Ring.RECORDS_MAX,
         "a ring holds a power of two from " + Ring.RECORDS_MIN + " to " + Ring.RECORDS_MAX);
+    require(
+        container == null || container.matches(Origin.CONTAINER),
+        "container must be a pod's uid, a slash and a container's name");
     require(spoolBytes >= Spool.BYTES_MIN, "a spool needs at least " + Spool.BYTES_MIN + " bytes");
   }
 
   /** With buffers that suit this JVM's heap. */
   public static RecorderConfig of(String name, List<String> monitors) {
     int share = Runtime.getRuntime().maxMemory() >= ROOMY_HEAP_BYTES ? 4 : 1;
-    return new RecorderConfig(name, monitors, null, null, null, share << 15, share << 23, 0);
+    return new RecorderConfig(name, monitors, null, null, null, share << 15, share << 23, 0, null);
   }
 
   /**
@@ -82,7 +96,8 @@ public record RecorderConfig(
             path(given.get("spool")),
             defaults.ringRecords,
             megabytes == null ? defaults.spoolBytes : Integer.parseInt(megabytes) << 20,
-            0)
+            0,
+            given.get("container"))
         .withCredentials(path(given.get("credentials")));
   }
 
@@ -138,7 +153,8 @@ public record RecorderConfig(
         spoolFolder,
         ringRecords,
         spoolBytes,
-        clockSkewMicros);
+        clockSkewMicros,
+        container);
   }
 
   /** With these monitors as well as its own. */
@@ -148,7 +164,15 @@ public record RecorderConfig(
             .distinct()
             .toList();
     return new RecorderConfig(
-        name, all, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
+        name,
+        all,
+        credentials,
+        hashKey,
+        spoolFolder,
+        ringRecords,
+        spoolBytes,
+        clockSkewMicros,
+        container);
   }
 
   /** Also takes the folder's hash key, unless one is set. */
@@ -156,17 +180,41 @@ public record RecorderConfig(
     Path inFolder = folder == null ? null : folder.resolve(Credentials.HASH_KEY_FILE);
     Path key = hashKey == null ? inFolder : hashKey;
     return new RecorderConfig(
-        name, monitors, folder, key, spoolFolder, ringRecords, spoolBytes, clockSkewMicros);
+        name,
+        monitors,
+        folder,
+        key,
+        spoolFolder,
+        ringRecords,
+        spoolBytes,
+        clockSkewMicros,
+        container);
   }
 
   public RecorderConfig withFiles(@Nullable Path key, Path spool) {
     return new RecorderConfig(
-        name, monitors, credentials, key, spool, ringRecords, spoolBytes, clockSkewMicros);
+        name,
+        monitors,
+        credentials,
+        key,
+        spool,
+        ringRecords,
+        spoolBytes,
+        clockSkewMicros,
+        container);
   }
 
   public RecorderConfig withClockSkew(long micros) {
     return new RecorderConfig(
-        name, monitors, credentials, hashKey, spoolFolder, ringRecords, spoolBytes, micros);
+        name,
+        monitors,
+        credentials,
+        hashKey,
+        spoolFolder,
+        ringRecords,
+        spoolBytes,
+        micros,
+        container);
   }
 
   /** The machine's monotonic clock, with the skew. */

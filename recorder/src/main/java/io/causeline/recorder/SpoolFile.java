@@ -77,7 +77,7 @@ final class SpoolFile {
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(node.hello(0, 0, 0, 0));
+      file.append(node.hello(0, 0, 0, 0, ""));
       file.helloBytes = channel.position();
       Files.move(draft, path);
       return file;

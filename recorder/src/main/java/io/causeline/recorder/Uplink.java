@@ -37,6 +37,11 @@ final class Uplink {
     /** That of the node that the monitors last disowned; 0 if there is none. */
     long earlierToken();
 
+    /** As {@link Frame.Hello} has it. */
+    default String origin() {
+      return "";
+    }
+
     void welcomed(Frame.Welcome welcome);
 
     void planned(Frame.Plan plan);
@@ -192,7 +197,8 @@ final class Uplink {
     ClusterClock clock = source.clock();
     long time = clock == null || clock.samples() == 0 ? 0 : clock.now();
     long micros = identity.node() == 0 ? source.unheardMicros() : time;
-    return identity.hello(spool.oldest(), micros, source.planVersion(), source.earlierToken());
+    return identity.hello(
+        spool.oldest(), micros, source.planVersion(), source.earlierToken(), source.origin());
   }
 
   private void handle(Call from, Frame frame, long now) throws IOException {

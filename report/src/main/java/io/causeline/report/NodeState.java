@@ -1,5 +1,7 @@
 package io.causeline.report;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One run of one application JVM, as the ledger knows it. Times are microseconds of cluster time.
  *
@@ -8,9 +10,21 @@ package io.causeline.report;
  * @param since if silent, the watermark at which it fell silent; if gone, a time by which it had
  *     certainly stopped; if exited, its last watermark
  * @param begunAt its events may have gone unrecorded from this time until it joined
+ * @param origin where its agent says that it runs, for a witness. It is dropped at the node's end
  */
 public record NodeState(
-    int id, String name, long joinedAt, Status status, long since, long begunAt) {
+    int id,
+    String name,
+    long joinedAt,
+    Status status,
+    long since,
+    long begunAt,
+    @Nullable String origin) {
+
+  public NodeState(int id, String name, long joinedAt, Status status, long since, long begunAt) {
+    this(id, name, joinedAt, status, since, begunAt, null);
+  }
+
   /** A node that may have run for any time before it joined. */
   public NodeState(int id, String name, long joinedAt, Status status, long since) {
     this(id, name, joinedAt, status, since, 0);

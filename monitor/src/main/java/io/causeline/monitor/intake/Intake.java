@@ -20,6 +20,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Origin;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
@@ -274,7 +275,8 @@ public final class Intake implements FetchServer.Spools {
     if (hello.node() == 0) {
       whenStored(
           session,
-          ledger.registerNode(run(hello), hello.name(), hello.keyPrint(), begunAt(hello)),
+          ledger.registerNode(
+              run(hello), hello.name(), hello.keyPrint(), begunAt(hello), origin(hello)),
           node -> succeed(session, hello, node));
     } else if (isOfThisHistory(hello, view) && view.node(hello.node()) != null) {
       resume(session, hello);
@@ -329,6 +331,10 @@ public final class Intake implements FetchServer.Spools {
   /** If a majority of the disks were set back together, only a later plan gives that away. */
   private static boolean isOfThisHistory(Frame.Hello hello, View view) {
     return hello.cluster() == view.lineageId() && hello.planVersion() <= view.rules().version();
+  }
+
+  private static @Nullable String origin(Frame.Hello hello) {
+    return Origin.parse(hello.origin()) == null ? null : hello.origin();
   }
 
   private static String run(Frame.Hello hello) {

@@ -257,7 +257,7 @@ final class SimLedger implements AutoCloseable {
 
     @Override
     public CompletableFuture<NodeState> registerNode(
-        String run, String name, long keyPrint, long begunAt) {
+        String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
       return write(time -> store.registerNode(run, name, keyPrint, begunAt, time))
           .thenApply(done -> stored.node(stored.nodeByRun().getOrDefault(run, 0)));
     }

@@ -24,6 +24,7 @@ public sealed interface Frame {
    * @param micros for a new node, {@link #unheardMicros}; for one that resumes, its {@link #time}
    * @param planVersion the latest that the node has recorded under; 0 if there is none
    * @param earlierToken that of the node whose place a new one takes; 0 if there is none
+   * @param origin the text of a new node's {@link io.causeline.wire.Origin}, or empty
    */
   record Hello(
       String name,
@@ -34,8 +35,22 @@ public sealed interface Frame {
       long keyPrint,
       long micros,
       int planVersion,
-      long earlierToken)
+      long earlierToken,
+      String origin)
       implements Frame {
+    public Hello(
+        String name,
+        long token,
+        long cluster,
+        int node,
+        long oldestBatch,
+        long keyPrint,
+        long micros,
+        int planVersion,
+        long earlierToken) {
+      this(
+          name, token, cluster, node, oldestBatch, keyPrint, micros, planVersion, earlierToken, "");
+    }
 
     /** For how long a new node's events may have gone unrecorded. */
     public long unheardMicros() {

@@ -137,6 +137,9 @@ public final class Frames {
       out.writeLong(hello.micros());
       out.writeInt(hello.planVersion());
       out.writeLong(hello.earlierToken());
+      if (!hello.origin().isEmpty()) {
+        out.writeUTF(hello.origin());
+      }
     } else if (frame instanceof Frame.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
@@ -248,7 +251,8 @@ public final class Frames {
         in.readLong(),
         in.readLong(),
         in.readInt(),
-        in.readLong());
+        in.readLong(),
+        in.available() > 0 ? in.readUTF() : "");
   }
 
   private static Frame.Reason readReason(DataInputStream in) throws IOException {

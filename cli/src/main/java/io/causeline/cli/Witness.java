@@ -1,0 +1,59 @@
+package io.causeline.cli;
+
+import io.causeline.api.Status;
+import io.causeline.cli.KubernetesEnds.Fate;
+import io.causeline.wire.Origin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which silent nodes to declare gone. It first gives a container's successor time to ship
+ * the last records, since the monitors take none from a node that is gone.
+ */
+final class Witness {
+  /** The kubelet's longest pause before it restarts a container. */
+  private static final Duration RESTART_WAIT_MAX = Duration.ofMinutes(5);
+
+  /** When a node's end was first known, and when its successor was last yet to start. */
+  private record Wait(long since, long unstartedAt) {}
+
+  private final KubernetesEnds ends;
+  private final Duration successorWait;
+  private Map<Integer, Wait> waits = Map.of();
+
+  Witness(KubernetesEnds ends, Duration successorWait) {
+    this.ends = ends;
+    this.successorWait = successorWait;
+  }
+
+  List<Status.Node> due(List<Status.Node> nodes, long nanos) {
+    Map<Integer, Wait> next = new HashMap<>();
+    List<Status.Node> due = new ArrayList<>();
+    for (Status.Node node : nodes) {
+      Fate fate = fateOf(node);
+      if (fate == Fate.MAY_RUN) {
+        continue;
+      }
+      Wait wait = waits.getOrDefault(node.id(), new Wait(nanos, nanos));
+      if (fate == Fate.CONTAINER_TO_BE_RESTARTED
+          && nanos - wait.since < RESTART_WAIT_MAX.toNanos()) {
+        wait = new Wait(wait.since, nanos);
+      }
+      next.put(node.id(), wait);
+      if (fate == Fate.MACHINE_ENDED || nanos - wait.unstartedAt >= successorWait.toNanos()) {
+        due.add(node);
+      }
+    }
+    waits = next;
+    return due;
+  }
+
+  private Fate fateOf(Status.Node node) {
+    String text = node.origin();
+    Origin origin = text == null || !node.state().equals("silent") ? null : Origin.parse(text);
+    return origin == null ? Fate.MAY_RUN : ends.of(origin);
+  }
+}

@@ -1,0 +1,86 @@
+package io.causeline.cli;
+
+import io.causeline.api.ApiClient;
+import io.causeline.api.Refusal;
+import io.causeline.api.Status;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "witness",
+    sortOptions = false,
+    showDefaultValues = true,
+    description =
+        "Declare a silent node gone once Kubernetes shows that its container or machine has ended."
+            + " It runs until it is stopped.")
+final class WitnessCommand implements Callable<Integer> {
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = "--kubernetes",
+      paramLabel = "URL",
+      required = true,
+      description = "The API server.")
+  URI server;
+
+  @Option(
+      names = "--account",
+      paramLabel = "FOLDER",
+      required = true,
+      description = "A service account's folder, with its token and ca.crt.")
+  Path account;
+
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      split = ",",
+      required = true,
+      description = "The namespaces of the application's pods.")
+  List<String> namespaces;
+
+  @Option(
+      names = "--wait-seconds",
+      paramLabel = "N",
+      description = "How long a container's successor gets to ship its last records.")
+  int waitSeconds = 30;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (waitSeconds < 0 || !"https".equals(server.getScheme())) {
+      throw Refusal.badInput("--kubernetes must be an https URL, and --wait-seconds at least 0");
+    }
+    ApiClient monitors = cluster.client();
+    var ends = new KubernetesEnds();
+    var witness = new Witness(ends, Duration.ofSeconds(waitSeconds));
+    try (var watch = new KubernetesWatch(server, account)) {
+      watch.start(namespaces, ends);
+      Out.line("Watching " + server);
+      while (watch.isRunning()) {
+        declareEnded(monitors, witness);
+        Thread.sleep(LOOK_EVERY.toMillis());
+      }
+    }
+    throw Refusal.unavailable("it can no longer watch " + server);
+  }
+
+  /** Whatever fails is tried again by the next look, if it is still called for. */
+  private static void declareEnded(ApiClient monitors, Witness witness) {
+    try {
+      for (Status.Node node : witness.due(monitors.status().nodes(), System.nanoTime())) {
+        monitors.runGone(node.id());
+        Out.line("Node " + node.name() + " (" + node.id() + ") is gone");
+      }
+    } catch (Refusal refusal) {
+      System.err.println("causeline: " + refusal.getMessage());
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.causeline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.api.Status;
+import io.causeline.wire.Origin;
+import io.fabric8.kubernetes.api.model.Node;
+import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.client.utils.KubernetesSerialization;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WitnessTest {
+  private static final KubernetesSerialization YAML = new KubernetesSerialization();
+  private static final Origin ORIGIN =
+      new Origin("uid-1/app", "boot-1", Instant.parse("2027-01-01T10:00:00.300Z"));
+  private static final String ENDED = "{terminated: {finishedAt: '2027-01-01T11:00:00Z'}}";
+  private static final String OUT_OF_SERVICE = "node.kubernetes.io/out-of-service";
+
+  private final KubernetesEnds ends = new KubernetesEnds();
+  private final Witness witness = new Witness(ends, Duration.ofSeconds(30));
+
+  @Test
+  void aContainerIsGoneOnceItsSuccessorHasHadItsTime() {
+    notePod("uid-1", "name: app, state: {waiting: {}}, lastState: " + ENDED);
+    assertThat(isDue("silent", 0)).isFalse();
+    assertThat(isDue("silent", 100)).isFalse();
+    notePod("uid-1", "name: app, state: {running: {}}, lastState: " + ENDED);
+    assertThat(isDue("silent", 129)).isFalse();
+    assertThat(isDue("silent", 130)).isTrue();
+  }
+
+  @Test
+  void noOtherContainersEndCounts() {
+    notePod("uid-2", "name: app, state: " + ENDED);
+    notePod("uid-1", "name: proxy, state: " + ENDED);
+    assertNeverDue();
+    notePod("uid-1", "name: app, state: {terminated: {finishedAt: '2027-01-01T10:00:00Z'}}");
+    assertNeverDue();
+  }
+
+  @Test
+  void anEndThatTheKubeletOnlyGuessesDoesNot() {
+    notePod(
+        "uid-1", "name: app, state: " + ENDED.replace("}}", ", reason: ContainerStatusUnknown}}"));
+    assertNeverDue();
+  }
+
+  @Test
+  void aMachineThatIsShutDownEndsItsSilentNodesAtOnce() {
+    Node node = node("machine-1", "boot-1", "Unknown", OUT_OF_SERVICE);
+    ends.note(node, node);
+    assertThat(isDue("live", 0)).isFalse();
+    assertThat(isDue("silent", 0)).isTrue();
+  }
+
+  @Test
+  void oneThatIsOnlyUnreachableOrHasAnOldTaintDoesNot() {
+    for (Node node :
+        List.of(
+            node("machine-1", "boot-1", "False", OUT_OF_SERVICE),
+            node("machine-1", "boot-1", "True", OUT_OF_SERVICE),
+            node("machine-1", "boot-1", "Unknown", "node.kubernetes.io/unreachable"))) {
+      ends.note(node, node);
+    }
+    assertNeverDue();
+  }
+
+  @Test
+  void aNewBootCountsOnlyOnTheSameMachine() {
+    Node before = node("machine-1", "boot-1", "Unknown", "other");
+    ends.note(before, node("machine-2", "boot-2", "True", "other"));
+    assertNeverDue();
+    ends.note(before, node("machine-1", "boot-2", "True", "other"));
+    assertThat(isDue("silent", 0)).isTrue();
+  }
+
+  private void assertNeverDue() {
+    assertThat(List.of(isDue("silent", 0), isDue("silent", 3_600))).containsOnly(false);
+  }
+
+  private boolean isDue(String state, long second) {
+    var node = new Status.Node(1, "web-0", state, Instant.EPOCH, null, null, null, ORIGIN.text());
+    return !witness.due(List.of(node), Duration.ofSeconds(second).toNanos()).isEmpty();
+  }
+
+  private void notePod(String uid, String status) {
+    String text = "metadata: {uid: %s}\nstatus: {containerStatuses: [{%s}]}".formatted(uid, status);
+    ends.note(YAML.unmarshal(text, Pod.class), false);
+  }
+
+  private static Node node(String machine, String boot, String ready, String taint) {
+    String text =
+        """
+        metadata: {name: worker}
+        spec: {taints: [{key: %s}]}
+        status:
+          nodeInfo: {systemUUID: %s, bootID: %s}
+          conditions: [{type: Ready, status: '%s'}]
+        """
+            .formatted(taint, machine, boot, ready);
+    return YAML.unmarshal(text, Node.class);
+  }
+}

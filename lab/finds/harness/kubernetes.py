@@ -1,0 +1,74 @@
+"""An API server and its etcd on this machine, with no kubelet. Scripts write the statuses."""
+
+import json
+import shutil
+import ssl
+import urllib.error
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+from .processes import execute, launch
+from .script import PORT, give_up, wait_for
+from .workspace import Workspace
+
+ADMIN_TOKEN = "for-this-run-only"
+
+
+class ApiServer:
+    def __init__(self, run: Workspace) -> None:
+        if not all(map(shutil.which, ["etcd", "kube-apiserver", "kubectl"])):
+            give_up("it needs etcd, kube-apiserver and kubectl on the PATH")
+        self.url = f"https://127.0.0.1:{PORT + 90}"
+        self.work = run.work
+        self.authority = run.work / "certificates/apiserver.crt"
+        store, peer = f"http://127.0.0.1:{PORT + 91}", f"http://127.0.0.1:{PORT + 92}"
+        key = run.work / "accounts.key"
+        execute("openssl", "genrsa", "-out", key, 2048)
+        tokens = run.file("tokens.csv", f"{ADMIN_TOKEN},admin,1,system:masters\n")
+        etcd = f"""etcd --data-dir={run.work}/etcd --listen-client-urls={store}
+            --advertise-client-urls={store} --listen-peer-urls={peer}
+            --initial-advertise-peer-urls={peer} --initial-cluster=default={peer}"""
+        server = f"""kube-apiserver --etcd-servers={store} --secure-port={PORT + 90}
+            --bind-address=127.0.0.1 --advertise-address=127.0.0.1 --endpoint-reconciler-type=none
+            --cert-dir={self.authority.parent} --token-auth-file={tokens} --authorization-mode=RBAC
+            --service-account-issuer={self.url} --service-account-key-file={key}
+            --service-account-signing-key-file={key} --service-cluster-ip-range=10.0.0.0/24
+            --disable-admission-plugins=ServiceAccount"""
+        for words in (etcd.split(), server.split()):
+            run.processes.append(launch(words, run.work / f"{words[0]}.log"))
+        if not wait_for(self.is_ready, 90):
+            give_up("the API server did not start")
+
+    def is_ready(self) -> bool:
+        try:
+            return bool(self.call("GET", "namespaces/default"))
+        except (OSError, urllib.error.URLError):
+            return False
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        kind = "application/merge-patch+json" if method == "PATCH" else "application/json"
+        request = urllib.request.Request(
+            f"{self.url}/api/v1/{path}",
+            None if body is None else json.dumps(body).encode(),
+            {"Authorization": f"Bearer {ADMIN_TOKEN}", "Content-Type": kind},
+            method=method,
+        )
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.authority))
+        return json.load(
+            urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request)
+        )
+
+    def kubectl(self, *words: object) -> str:
+        """It reads no configuration, so it can reach no other server."""
+        options = f"""--kubeconfig=/dev/null --server={self.url} --token={ADMIN_TOKEN}
+            --certificate-authority={self.authority} --cache-dir={self.work}/kubectl"""
+        return execute("kubectl", *options.split(), *words).stdout
+
+    def account(self, name: str) -> Path:
+        """The folder that a pod of this service account would have."""
+        folder = self.work / name
+        folder.mkdir()
+        (folder / "token").write_text(self.kubectl("create", "token", name))
+        shutil.copy(self.authority, folder / "ca.crt")
+        return folder
