@@ -14,6 +14,7 @@ import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
+import io.causeline.engine.state.RowSurvey;
 import io.causeline.engine.state.Rows;
 import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
@@ -34,8 +35,11 @@ public final class Visit {
   /** A reason for a visit: something was lost, or a rule has gone. */
   public static final int LOSSES = 2;
 
-  /** Tidying is never urgent, and a later visit often does it for nothing. */
-  private static final long TIDY_DELAY = 500_000;
+  /**
+   * Tidying is never urgent, and a later visit often does it for nothing. Its timers are multiples
+   * of this, so that they share few lists.
+   */
+  private static final long TIDY_DELAY = 400_000;
 
   /** A key with more words than this loses the older half of its busiest slot's events. */
   private static final int WORDS_PER_KEY = Rows.WORDS_MAX * 3 / 4;
@@ -206,18 +210,15 @@ public final class Visit {
     }
   }
 
-  /** Notes in {@code oldest}, by check, the triggers of a loaded row that have no verdict yet. */
-  public void noteOpenTriggers(long[] oldest) {
-    row.parse();
-    for (int use = 0; use < row.useCount; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      if (slot != null
-          && slot.part == Slot.Part.TRIGGER
-          && slot.check != null
-          && !TriggerState.of(row.use(use)).isUnderGap()) {
-        oldest[slot.check.index] = Math.min(oldest[slot.check.index], row.clock(row.cellOf(use)));
+  /** The clock of a clause's oldest trigger that lies under no gap, or {@link Rows#NEVER}. */
+  public static long oldestOpenTrigger(RowSurvey survey, Check check) {
+    long oldest = Rows.NEVER;
+    for (TriggerState state : TriggerState.values()) {
+      if (!state.isUnderGap()) {
+        oldest = Math.min(oldest, survey.oldest(check.trigger.id, state.ordinal()));
       }
     }
+    return oldest;
   }
 
   /** Every partition hears of a trigger whose key is unreadable, so one counts it for all. */
@@ -406,7 +407,7 @@ public final class Visit {
         due = Math.min(due, row.clock(cell));
       }
     }
-    due = tidyAt == Rows.NEVER ? due : Math.min(due, tidyAt + TIDY_DELAY);
+    due = tidyAt == Rows.NEVER ? due : Math.min(due, (tidyAt / TIDY_DELAY + 2) * TIDY_DELAY);
   }
 
   /** An event must be kept for a {@code persists} that is confirmed later, and yet precedes it. */

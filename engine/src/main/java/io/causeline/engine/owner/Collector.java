@@ -87,7 +87,9 @@ final class Collector {
       if (through > partition.covered) {
         partition.covered = through;
         checkedThrough.put(partition.number, through);
-        openSince = openSince.mergedWith(partition.census(plan, visit));
+        openSince =
+            openSince.mergedWith(
+                partition.census.take(partition.pass.rows, plan, partition.settledThrough()));
       }
       lateChecking.review(partition, all, situation.rosterTime(), checkedLate);
     }

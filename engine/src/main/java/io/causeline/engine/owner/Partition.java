@@ -3,19 +3,10 @@ package io.causeline.engine.owner;
 import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Visit;
-import io.causeline.engine.plan.Check;
-import io.causeline.engine.plan.Plan;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
-import io.causeline.rules.Clause;
-import io.causeline.wire.Keys;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +18,9 @@ import org.jspecify.annotations.Nullable;
  * reports what the first could not, and takes its place when it has caught up.
  */
 final class Partition {
-  /** Open matches are counted for {@link OpenSince} less often the more keys there are. */
-  private static final long CENSUS_MICROS_PER_KEY = 1_000;
-
   final int number;
   final ShownSuspects suspects;
+  final Census census;
   final Lateness lateness = new Lateness();
   final Statements statements = new Statements();
   Pass pass;
@@ -64,12 +53,11 @@ final class Partition {
   /** The rules whose every open match it holds or has flagged. */
   private RuleEdition judgedRules = RuleEdition.NONE;
 
-  private long censusAt;
-
   Partition(Pass pass, long checkedThrough) {
     this.pass = pass;
     number = pass.scope.partition;
     suspects = pass.scope.suspects;
+    census = new Census(number);
     covered = checkedThrough;
     adoptedThrough = checkedThrough;
   }
@@ -114,32 +102,8 @@ final class Partition {
     judgedRules = pass.moment.frontier() < adoptedThrough ? RuleEdition.NONE : rules;
   }
 
-  /** Finds, now and then, the oldest open match of each rule that has no time window. */
-  OpenSince census(Plan plan, Visit visit) {
-    long through = Math.min(covered, pass.vouchesThrough());
-    long every = Math.max(Timing.RETRY, pass.rows.size() * CENSUS_MICROS_PER_KEY);
-    // Each partition has its own phase, so that no turn counts them all.
-    long phase = every * number / Keys.PARTITIONS;
-    if (through < censusAt + every / 2 || (through + phase) / every == (censusAt + phase) / every) {
-      return OpenSince.UNKNOWN;
-    }
-    censusAt = through;
-    List<Check> lifelong =
-        plan.checks().stream().filter(check -> check.rule.reachMicros() == Clause.FOREVER).toList();
-    long[] oldest = new long[plan.checksEver().size()];
-    Arrays.fill(oldest, through);
-    long[] keys = lifelong.isEmpty() ? new long[0] : pass.rows.keysWithTrigger();
-    for (int at = 0; at < keys.length; at++) {
-      pass.rows.readAhead(keys, at, keys.length);
-      pass.rows.load(keys[at], visit.row);
-      visit.noteOpenTriggers(oldest);
-    }
-    Map<String, Map<Integer, Long>> byRule = new HashMap<>();
-    for (Check check : lifelong) {
-      byRule
-          .computeIfAbsent(check.rule.name(), unused -> new HashMap<>())
-          .merge(number, oldest[check.index], Math::min);
-    }
-    return new OpenSince(byRule);
+  /** Its rows are all that is open of the time up to here. */
+  long settledThrough() {
+    return Math.min(covered, pass.vouchesThrough());
   }
 }

@@ -246,7 +246,7 @@ final class Pass {
     for (long key : rows.keysWithTrigger()) {
       rows.load(key, visit.row);
       visit.flagSkipped(scope, endOfSkip);
-      rows.store(visit.row, true, Rows.NEVER);
+      rows.store(visit.row, true, Rows.AS_BEFORE);
     }
   }
 
@@ -273,7 +273,7 @@ final class Pass {
         key.laterReasons |= Visit.STEPS;
       }
       if (waits) {
-        store(worker.visit, Rows.NEVER);
+        store(worker.visit, Rows.AS_BEFORE);
         asking.add(key);
         continue;
       }
@@ -434,7 +434,7 @@ final class Pass {
       if (visit.row.length > Rows.WORDS_MAX / 3) {
         largeRowsWaiting.add(known.key);
       }
-      store(visit, Rows.NEVER);
+      store(visit, Rows.AS_BEFORE);
       return;
     }
     Graph asked = visit.run(scope, at, reasons, null);
@@ -446,7 +446,7 @@ final class Pass {
       waiting.put(key.key, key);
       asking.add(key);
     }
-    store(visit, asked == null ? visit.due : Rows.NEVER);
+    store(visit, asked == null ? visit.due : Rows.AS_BEFORE);
   }
 
   private void store(Visit visit, long due) {

@@ -105,22 +105,20 @@ final class Passes {
     if (!room.mayKeep(pass.rows.arena().bytesHeld())) {
       return null;
     }
-    Stash snapshot = room.keep(snapshots.write(pass, true, false).toPages());
+    Stash snapshot = room.keep(snapshots.write(pass, true, false, (rows, plan) -> {}).toPages());
     return snapshot.isLost() ? null : new Copy(snapshot, pass.nextSlice);
   }
 
   Checkpoint checkpoint(Partition partition, boolean whole) {
     Pass pass = partition.pass;
     boolean all = whole || !pass.rows.tracksChanges() || !pass.residences.tracksChanges();
-    ByteWriter out = snapshots.write(pass, all, true);
+    long through = partition.settledThrough();
+    ByteWriter out =
+        snapshots.write(
+            pass, all, true, (rows, plan) -> partition.census.note(rows, plan, through));
     Copy.write(partition.copy, all, out);
     Copy.write(partition.parked, all, out);
-    return new Checkpoint(
-        partition.number,
-        all,
-        pass.nextSlice,
-        Math.min(partition.covered, pass.vouchesThrough()),
-        out.toPages());
+    return new Checkpoint(partition.number, all, pass.nextSlice, through, out.toPages());
   }
 
   void close(Pass pass) {

@@ -8,7 +8,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
-import io.causeline.engine.state.UsedNumbers;
+import io.causeline.engine.state.RowSurvey;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Definitions;
@@ -57,9 +57,9 @@ final class Snapshots {
 
   /**
    * Threads may write different passes at once. {@code saves} is false for a copy that later
-   * changes will not be added to.
+   * changes will not be added to. {@code surveyed} is told of the rows of a whole one.
    */
-  ByteWriter write(Pass pass, boolean whole, boolean saves) {
+  ByteWriter write(Pass pass, boolean whole, boolean saves, BiConsumer<RowSurvey, Plan> surveyed) {
     ByteWriter out = ByteWriter.paged();
     out.varint(FORMAT_VERSION).varint(pass.scope.partition);
     long follows = whole ? 0 : pass.savedMark;
@@ -70,9 +70,12 @@ final class Snapshots {
     pass.writePosition(out);
     pass.scope.coverage.write(out);
     // Each version of the rules brings types of its own, so only those in use are named.
-    var used = new UsedNumbers(plan.slots().size());
+    var used = new RowSurvey(plan.slots().size());
     ByteWriter rows = ByteWriter.paged();
     pass.rows.write(rows, whole, saves, used::add);
+    if (whole) {
+      surveyed.accept(used, plan);
+    }
     Legend.write(out, used.types().mapToObj(types::get).toList(), plan, used::hasSlot);
     pass.scope.output.counts.write(out, plan);
     out.blob(rows.toPages());

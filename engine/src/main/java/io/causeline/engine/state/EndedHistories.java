@@ -4,12 +4,9 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The histories of a partition whose end has freed their events, so that a second start is not
@@ -19,8 +16,10 @@ public final class EndedHistories {
   /** Those that expire within this part of their time go together. */
   private static final int PARTS = 3;
 
-  private final NavigableMap<Long, LongSet> byExpiry = new TreeMap<>();
-  private final NavigableMap<Long, LongArrayList> unsaved = new TreeMap<>();
+  /** There are few. The one that expires first comes first. */
+  private final List<Group> groups = new ArrayList<>(0);
+
+  private int size;
   private boolean tracksChanges;
 
   /** Some that should be kept until this time were dropped for lack of room. */
@@ -28,39 +27,57 @@ public final class EndedHistories {
 
   private boolean hasForgotten;
 
+  /** The histories that expire together. */
+  private static final class Group {
+    final long expiry;
+    final LongOpenHashSet codes = new LongOpenHashSet();
+    final LongArrayList unsaved = new LongArrayList(0);
+
+    Group(long expiry) {
+      this.expiry = expiry;
+    }
+  }
+
   /** Keeps a history for at least so long, unless there are then more than {@code room}. */
   public void add(long history, long now, long keptFor, int room) {
     long part = keptFor / PARTS;
-    long expiry = ((now + keptFor) / part + 1) * part;
-    byExpiry.computeIfAbsent(expiry, unused -> new LongOpenHashSet()).add(history);
+    Group group = expiringAt(((now + keptFor) / part + 1) * part);
+    size += group.codes.add(history) ? 1 : 0;
     if (tracksChanges) {
-      unsaved.computeIfAbsent(expiry, unused -> new LongArrayList()).add(history);
+      group.unsaved.add(history);
     }
     expire(now);
-    if (size() > room) {
+    if (size > room) {
       forgetOldest();
     }
   }
 
-  public int size() {
-    int size = 0;
-    for (LongSet some : byExpiry.values()) {
-      size += some.size();
+  private Group expiringAt(long expiry) {
+    int after = groups.size();
+    for (; after > 0 && groups.get(after - 1).expiry >= expiry; after--) {
+      if (groups.get(after - 1).expiry == expiry) {
+        return groups.get(after - 1);
+      }
     }
+    groups.add(after, new Group(expiry));
+    return groups.get(after);
+  }
+
+  public int size() {
     return size;
   }
 
   /** Gives up those that would expire first. */
   public void forgetOldest() {
-    if (!byExpiry.isEmpty()) {
-      droppedUntil = Math.max(droppedUntil, byExpiry.firstKey());
-      drop(byExpiry.firstKey());
+    if (!groups.isEmpty()) {
+      droppedUntil = Math.max(droppedUntil, groups.get(0).expiry);
+      dropFirst();
     }
   }
 
   public boolean has(long history) {
-    for (LongSet some : byExpiry.values()) {
-      if (some.contains(history)) {
+    for (int at = 0; at < groups.size(); at++) {
+      if (groups.get(at).codes.contains(history)) {
         return true;
       }
     }
@@ -78,31 +95,29 @@ public final class EndedHistories {
   }
 
   private void expire(long now) {
-    while (!byExpiry.isEmpty() && byExpiry.firstKey() < now) {
-      drop(byExpiry.firstKey());
+    while (!groups.isEmpty() && groups.get(0).expiry < now) {
+      dropFirst();
     }
   }
 
-  private void drop(long expiry) {
+  private void dropFirst() {
     hasForgotten = true;
-    byExpiry.remove(expiry);
-    unsaved.remove(expiry);
+    size -= groups.remove(0).codes.size();
   }
 
   /** As {@link Rows#write}. */
   public void write(ByteWriter out, boolean whole, boolean saves) {
-    Map<Long, ? extends LongCollection> written = whole ? byExpiry : unsaved;
     out.int8(hasForgotten ? 1 : 0);
-    out.varint(droppedUntil).varint(byExpiry.isEmpty() ? 0 : byExpiry.firstKey());
-    out.varint(written.size());
-    for (Map.Entry<Long, ? extends LongCollection> some : written.entrySet()) {
-      long[] codes = some.getValue().toLongArray();
-      out.varint(some.getKey()).varint(codes.length).words(codes, 0, codes.length);
+    out.varint(droppedUntil).varint(groups.isEmpty() ? 0 : groups.get(0).expiry);
+    out.varint(groups.size());
+    for (Group group : groups) {
+      long[] codes = whole ? group.codes.toLongArray() : group.unsaved.toLongArray();
+      out.varint(group.expiry).varint(codes.length).words(codes, 0, codes.length);
+      if (saves) {
+        group.unsaved.clear();
+      }
     }
-    if (saves) {
-      unsaved.clear();
-      tracksChanges = true;
-    }
+    tracksChanges |= saves;
   }
 
   public void read(ByteReader in) {
@@ -110,9 +125,10 @@ public final class EndedHistories {
     droppedUntil = in.varint();
     expire(in.varint());
     for (int left = in.count(); left > 0; left--) {
-      byExpiry
-          .computeIfAbsent(in.varint(), unused -> new LongOpenHashSet())
-          .addAll(LongArrayList.wrap(Messages.words(in)));
+      LongOpenHashSet codes = expiringAt(in.varint()).codes;
+      size -= codes.size();
+      codes.addAll(LongArrayList.wrap(Messages.words(in)));
+      size += codes.size();
     }
   }
 }

@@ -9,7 +9,6 @@ import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -33,16 +32,15 @@ public final class Residences {
   private static final long ALL = 0;
 
   /** By namesakes: the record of the living incarnation's start, unless it is one of the above. */
-  private final Long2LongOpenHashMap homes = new Long2LongOpenHashMap();
+  private HashTable homes = new HashTable();
 
   /** The entities that stopped so lately that a start in a later slice may not be after it. */
   private final LongArrayList justLeft = new LongArrayList();
 
+  /** Since the last checkpoint, in order: an entity, and then its new home. */
   private final LongArrayList changed = new LongArrayList();
-  private boolean tracksChanges;
 
-  /** It keeps the compiler from dropping the reads that warm the cache. */
-  long warmth;
+  private boolean tracksChanges;
 
   /** Says how far apart two nodes' clocks can be. */
   public interface Skews {
@@ -56,7 +54,7 @@ public final class Residences {
       return;
     }
     for (int at = 0; at < end; at += EDGE_WORDS) {
-      warmth += homes.get(edges[at]);
+      homes.warm(edges[at]);
     }
     for (int at : inOrder(edges, end)) {
       long actor = edges[at];
@@ -78,10 +76,17 @@ public final class Residences {
       }
       if (tracksChanges) {
         changed.add(actor);
+        changed.add(homes.get(actor));
       }
     }
-    justLeft.removeIf((long actor) -> dropIfPassed(actor, sliceEnd - skew));
-    tracksChanges &= changed.size() < 4L * homes.size() + 100_000;
+    int kept = 0;
+    for (int at = 0; at < justLeft.size(); at++) {
+      if (!dropIfPassed(justLeft.getLong(at), sliceEnd - skew)) {
+        justLeft.set(kept++, justLeft.getLong(at));
+      }
+    }
+    justLeft.size(kept);
+    tracksChanges &= changed.size() < 4L * homes.size() + 200_000;
   }
 
   /** Returns false while a stop must be kept. A checkpoint's is dropped again after a restore. */
@@ -144,8 +149,7 @@ public final class Residences {
 
   /** Any entity may have a twin from now on, since it may still live where it was last seen. */
   public void forget() {
-    homes.clear();
-    homes.trim();
+    homes = new HashTable();
     homes.put(ALL, OVERLAPPED);
     for (LongArrayList list : List.of(justLeft, changed)) {
       list.clear();
@@ -183,11 +187,20 @@ public final class Residences {
 
   /** As {@link Rows#write}. */
   public void write(ByteWriter out, boolean whole, boolean saves) {
-    long[] actors = whole ? homes.keySet().toLongArray() : changed.toLongArray();
-    out.varint(actors.length).words(actors, 0, actors.length);
-    for (long actor : actors) {
-      out.int64(homes.get(actor));
+    long[] actors = whole ? homes.keys() : new long[changed.size() / 2];
+    long[] theirHomes = whole ? homes.values() : new long[actors.length];
+    for (int at = 0; !whole && at < actors.length; at++) {
+      actors[at] = changed.getLong(2 * at);
+      long home = changed.getLong(2 * at + 1);
+      theirHomes[at] = isLeft(home) ? 0 : home;
     }
+    // The few stops that are still kept come last, in place of what was said of them above.
+    out.varint(actors.length + justLeft.size()).words(actors, 0, actors.length);
+    out.words(justLeft.elements(), 0, justLeft.size());
+    for (long home : theirHomes) {
+      out.varint(home);
+    }
+    justLeft.forEach((long actor) -> out.varint(homes.get(actor)));
     if (saves) {
       changed.clear();
       tracksChanges = true;
@@ -199,7 +212,7 @@ public final class Residences {
     // They come in the order of their hashes, which would pile up in a table that is still growing.
     homes.ensureCapacity(actors.length);
     for (long actor : actors) {
-      long home = in.int64();
+      long home = in.varint();
       if (home == 0) {
         homes.remove(actor);
       } else {

@@ -5,7 +5,6 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -24,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rows {
   public static final long NEVER = Long.MAX_VALUE;
+
+  /** In place of a due time: the row keeps the timer that it has. */
+  public static final long AS_BEFORE = Long.MIN_VALUE;
+
   public static final int WORDS_MAX = Arena.WORDS_MAX - 1;
 
   private static final long HAS_TRIGGER = 1;
@@ -44,7 +47,10 @@ public final class Rows {
 
   private final Arena arena;
   private final int[] ahead = new int[READ_AHEAD];
-  private final Long2IntOpenHashMap blocks = new Long2IntOpenHashMap();
+
+  /** By key: its row's length, and in the low half its block's address. */
+  private final HashTable blocks = new HashTable();
+
   private final Wheel due = new Wheel();
   private final LongArrayList changed = new LongArrayList();
   private final LongArrayList removed = new LongArrayList();
@@ -67,17 +73,17 @@ public final class Rows {
   }
 
   public long[] keys() {
-    return blocks.keySet().toLongArray();
+    return blocks.keys();
   }
 
   public long[] keysWithTrigger() {
     long[] keys = keys();
-    int[] addresses = blocks.values().toIntArray();
+    long[] addresses = blocks.values();
     int count = 0;
     // With no branch on what it reads, the loop's cache misses overlap.
     for (int at = 0; at < keys.length; at++) {
       keys[count] = keys[at];
-      count += (int) (arena.get(addresses[at]) & HAS_TRIGGER);
+      count += (int) (arena.get((int) addresses[at]) & HAS_TRIGGER);
     }
     return Arrays.copyOf(keys, count);
   }
@@ -92,14 +98,23 @@ public final class Rows {
     }
   }
 
-  private void warm(long[] keys, int from, int to) {
+  private void warmHeaders(long[] keys, int from, int to) {
     for (int at = from; at < to; at++) {
-      ahead[at - from] = blocks.get(keys[at]);
+      blocks.warm(keys[at]);
+    }
+    for (int at = from; at < to; at++) {
+      ahead[at - from] = blockOf(keys[at]);
     }
     long sum = 0;
     for (int at = 0; at < to - from; at++) {
       sum += ahead[at] == Arena.NONE ? 0 : arena.get(ahead[at]);
     }
+    warmth += sum;
+  }
+
+  private void warm(long[] keys, int from, int to) {
+    warmHeaders(keys, from, to);
+    long sum = 0;
     for (int at = 0; at < to - from; at++) {
       for (int word = ahead[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(ahead[at])));
           word > 0;
@@ -115,13 +130,13 @@ public final class Rows {
    * words of all rows each stands for.
    */
   public void sample(int count, ObjLongConsumer<Row> visitor) {
-    if (blocks.isEmpty()) {
+    if (blocks.size() == 0) {
       return;
     }
     long[] keys = keys();
-    int[] lengths = blocks.values().toIntArray();
-    Arrays.setAll(lengths, at -> length(arena.get(lengths[at])));
-    long stride = keys.length <= count ? 1 : IntStream.of(lengths).asLongStream().sum() / count;
+    long[] lengths = blocks.values();
+    Arrays.setAll(lengths, at -> lengths[at] >>> Integer.SIZE);
+    long stride = keys.length <= count ? 1 : Arrays.stream(lengths).sum() / count;
     Row row = new Row();
     long words = stride / 2;
     for (int at = 0; at < keys.length; at++) {
@@ -136,7 +151,7 @@ public final class Rows {
 
   /** Completes the cell of a send, if it is still here. A checkpoint can do without this. */
   public void setFirstReceive(long key, long send, long receive, long actor) {
-    int block = blocks.get(key);
+    int block = blockOf(key);
     int end = block == Arena.NONE ? 0 : block + 1 + length(arena.get(block));
     for (int at = block + 1; at < end; ) {
       long head = arena.get(at);
@@ -154,7 +169,7 @@ public final class Rows {
 
   /** Copies a key's row out. It is empty if the key has none. */
   public void load(long key, Row into) {
-    int block = blocks.get(key);
+    int block = blockOf(key);
     int length = block == Arena.NONE ? 0 : length(arena.get(block));
     into.reset(key, block, length);
     if (length > 0) {
@@ -185,8 +200,8 @@ public final class Rows {
         remove(row, header);
         return row.length == 0;
       }
-      blocks.put(row.key, block);
     }
+    place(row, block);
     if (tracksChanges && (header & CHANGED) == 0) {
       changed.add(row.key);
       tracksChanges = changed.size() < 4L * blocks.size() + 100_000;
@@ -212,14 +227,20 @@ public final class Rows {
     }
   }
 
-  /** A timer that is still to come, and early enough, serves as well as a new one. */
+  /**
+   * A far timer that is early enough serves as well as a new one. A near one would cost a visit for
+   * nothing, as that of each window which has closed in time.
+   */
   private long schedule(long key, long header, long dueAt) {
     int oldAhead = header >>> DUE_SHIFT == 0 ? 0 : (int) (header >>> DUE_SHIFT) - (int) slice;
+    if (dueAt == AS_BEFORE) {
+      return oldAhead > 0 ? header >>> DUE_SHIFT : 0;
+    }
     long ahead =
         dueAt == NEVER
             ? Long.MAX_VALUE
             : Math.min(SLICES_AHEAD_MAX, Math.max(1, Slices.of(dueAt) - slice));
-    if (oldAhead > 0 && oldAhead <= ahead) {
+    if (oldAhead == ahead || (oldAhead > NEAR_SLICES - FAR_SLICES_TOGETHER && oldAhead < ahead)) {
       return header >>> DUE_SHIFT;
     } else if (dueAt == NEVER) {
       return 0;
@@ -234,8 +255,7 @@ public final class Rows {
   /** Moves all rows to the start of the arena, so that large rows and other arenas get the rest. */
   public void compact(Row scratch) {
     long[] keys = keys();
-    LongArrays.unstableSort(
-        keys, (one, other) -> Integer.compare(blocks.get(one), blocks.get(other)));
+    LongArrays.unstableSort(keys, (one, other) -> Integer.compare(blockOf(one), blockOf(other)));
     arena.clear();
     // In this order no row moves forward, so none is written over before it is read.
     for (long key : keys) {
@@ -244,7 +264,7 @@ public final class Rows {
       int block = arena.allocate((int) (header >>> SIZE_SHIFT) & 63);
       arena.put(block, header);
       arena.write(block + 1, scratch.words, scratch.length);
-      blocks.put(key, block);
+      place(scratch, block);
     }
     arena.trim();
     blocks.trim();
@@ -255,13 +275,29 @@ public final class Rows {
     slice = lastSlice;
   }
 
-  /** The next keys whose timers have gone off, or null. Some may not be {@link #isDue due}. */
+  /** The next keys whose timers have gone off, or null. One may be there twice. */
   public @Nullable LongArrayList pollDue() {
-    return due.poll(slice);
+    LongArrayList polled = due.poll(slice);
+    if (polled == null) {
+      return null;
+    }
+    // Most have gone since, or have another timer.
+    long[] keys = polled.elements();
+    int kept = 0;
+    for (int from = 0; from < polled.size(); from += READ_AHEAD) {
+      int to = Math.min(polled.size(), from + READ_AHEAD);
+      warmHeaders(keys, from, to);
+      for (int at = from; at < to; at++) {
+        keys[kept] = keys[at];
+        kept += isDue(keys[at]) ? 1 : 0;
+      }
+    }
+    polled.size(kept);
+    return polled;
   }
 
   public boolean isDue(long key) {
-    int block = blocks.get(key);
+    int block = blockOf(key);
     long dueAt = block == Arena.NONE ? 0 : arena.get(block) >>> DUE_SHIFT;
     return dueAt != 0 && (int) dueAt - (int) slice <= 0;
   }
@@ -324,7 +360,7 @@ public final class Rows {
     WordPacker packer = new WordPacker();
     for (int length = in.count(); length > 0; length = in.count()) {
       long key = in.int64();
-      scratch.reset(key, blocks.get(key), Math.min(length, in.remaining()));
+      scratch.reset(key, blockOf(key), Math.min(length, in.remaining()));
       packer.read(in, scratch.words, length);
       translate.accept(scratch);
       if (store(scratch, true, NEVER)) {
@@ -334,6 +370,14 @@ public final class Rows {
         lost.put(key, IntStream.range(0, scratch.useCount).mapToLong(scratch::use).toArray());
       }
     }
+  }
+
+  private void place(Row row, int block) {
+    blocks.put(row.key, (long) row.length << Integer.SIZE | block);
+  }
+
+  private int blockOf(long key) {
+    return (int) blocks.get(key);
   }
 
   private static int length(long header) {
