@@ -191,7 +191,7 @@ final class Crowd {
   private long[] actors(int cell, boolean isEarlier) {
     long head = row.words[cell];
     int from = cell + (isEarlier ? Cell.firstReceiveAt(head) : Cell.sendersAt(head));
-    int to = cell + (isEarlier ? Cell.sendersAt(head) : Cell.valuesAt(head));
+    int to = cell + (isEarlier ? Cell.sendersAt(head) : Cell.namesAt(head));
     long[] actors = new long[1 + (to - from) / 2];
     actors[0] = row.actor(cell);
     for (int at = 1; at < actors.length; at++) {

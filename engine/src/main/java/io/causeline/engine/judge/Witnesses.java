@@ -70,8 +70,8 @@ final class Witnesses {
           || test.passes((head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
         return true;
       }
-      for (int at = cell + Cell.sendersAt(head); at < cell + Cell.valuesAt(head); at += 2) {
-        if (!admits(row.words[at], row.words[at + 1], a, b, through)) {
+      for (int at = cell + Cell.sendersAt(head); at < cell + Cell.namesAt(head); at += 2) {
+        if (!admitsSender(cell, at, a, b, through)) {
           return false;
         } else if (test.passes(row.words[at], row.words[at + 1])) {
           return true;
@@ -133,22 +133,32 @@ final class Witnesses {
     long head = row.words[cell];
     boolean passes = through == null || (head & Cell.LISTS_ALL_SENDERS) != 0;
     for (int at = cell + Cell.sendersAt(head);
-        passes && through != null && at < cell + Cell.valuesAt(head);
+        passes && through != null && at < cell + Cell.namesAt(head);
         at += 2) {
-      passes = admits(row.words[at], row.words[at + 1], a, b, through);
+      passes = admitsSender(cell, at, a, b, through);
     }
     return passes;
   }
 
   private boolean admitsCell(int cell, int a, int b, @Nullable Through through) {
-    return admits(row.id(cell), row.actor(cell), a, b, through);
+    return through == null
+        || admits(row.id(cell), row.actor(cell), a, b, through)
+        || through.surelyNames(key.type(cell).role, () -> row.values(cell, key.type(cell))[0]);
   }
 
-  private boolean admits(long record, long actor, int a, int b, @Nullable Through through) {
-    return through == null
-        || isOwn(record, actor, a)
-        || isOwn(record, actor, b)
-        || through.namesEntity(actor);
+  /** {@code at} is the place of one of the cell's senders. */
+  private boolean admitsSender(int cell, int at, int a, int b, @Nullable Through through) {
+    if (through == null || admits(row.words[at], row.words[at + 1], a, b, through)) {
+      return true;
+    }
+    long head = row.words[cell];
+    int sender = (at - cell - Cell.sendersAt(head)) / 2;
+    return (head & Cell.NAMES_SENDERS) != 0
+        && through.namesSender(row.words[cell + Cell.namesAt(head) + sender]);
+  }
+
+  private boolean admits(long record, long actor, int a, int b, Through through) {
+    return isOwn(record, actor, a) || isOwn(record, actor, b) || through.namesEntity(actor);
   }
 
   /**

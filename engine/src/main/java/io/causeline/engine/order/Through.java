@@ -4,12 +4,15 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.rules.ActorPattern;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
+import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +60,46 @@ public record Through(List<ActorPattern> actors, List<@Nullable Object> ids, Als
   /** Whether it surely names the entity that has this identity. */
   public boolean namesEntity(long identity) {
     for (int at = 0; at < actors.size(); at++) {
-      ActorPattern actor = actors.get(at);
-      if (actor.kind() != null
-          && actor.id() != null
-          && actor.hiddenBy().isEmpty()
-          && ids.get(at) != Route.UNBOUND
-          && Identities.hasAddress(
-              identity, RecordType.address(actor.kind(), Keys.code(ids.get(at))))) {
+      if (hasAddress(at) && Identities.hasAddress(identity, address(at))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether it names a sender of a cell, by that sender's {@linkplain ThroughNames name}. */
+  public boolean namesSender(long name) {
+    for (int at = 0; at < actors.size(); at++) {
+      ActorPattern actor = actors.get(at);
+      if (actor.id() == null
+          ? actor.kind() != null && name == Keys.code(actor.kind())
+          : hasAddress(at) && name == address(at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean surelyNames(Role role, Supplier<@Nullable Object> id) {
+    for (int at = 0; at < actors.size() && role.nature() != Role.Nature.THREAD; at++) {
+      ActorPattern actor = actors.get(at);
+      Object own = actor.id() == null ? Values.UNREADABLE : id.get();
+      if (Route.isActor(role, own, actor, ids.get(at)) == Answer.YES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasAddress(int at) {
+    ActorPattern actor = actors.get(at);
+    return actor.kind() != null
+        && actor.id() != null
+        && actor.hiddenBy().isEmpty()
+        && ids.get(at) != Route.UNBOUND;
+  }
+
+  private long address(int at) {
+    return RecordType.address(Keys.code(actors.get(at).kind()), Keys.code(ids.get(at)));
   }
 }

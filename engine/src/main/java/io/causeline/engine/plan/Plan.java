@@ -32,6 +32,7 @@ public final class Plan {
   private Slot[] byId = new Slot[0];
   private RuleEdition edition = RuleEdition.NONE;
   private List<Check> checks = List.of();
+  private ThroughNames throughNames = new ThroughNames(checks);
   private Set<String> steppedKinds = Set.of();
 
   /** By the type's number. Threads may race to fill it, and then only do the work twice. */
@@ -69,6 +70,7 @@ public final class Plan {
         }
       }
     }
+    throughNames = new ThroughNames(checks);
     byId = slots.toArray(Slot[]::new);
   }
 
@@ -220,6 +222,10 @@ public final class Plan {
   /** The kinds of actor whose steps some window counts. */
   public Set<String> steppedKinds() {
     return steppedKinds;
+  }
+
+  public ThroughNames throughNames() {
+    return throughNames;
   }
 
   /** The longest time between a trigger and an event that bears on it. */

@@ -1,7 +1,10 @@
 package io.causeline.engine.plan;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.rules.Clause;
+import io.causeline.rules.Pattern;
 import io.causeline.rules.Selector;
+import io.causeline.rules.Term;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import java.util.LinkedHashSet;
@@ -108,6 +111,24 @@ public final class Slot {
 
   public static boolean mayBeOwed(Selector selector) {
     return selector.alternatives().stream().anyMatch(it -> it.kind().mayBeOwed());
+  }
+
+  /**
+   * Whether its receives travel with what their step told the actor whose id is the key. That actor
+   * often carries the order on. A short window is searched cheaply without it.
+   */
+  public boolean needsFirstEffect() {
+    return needsFirstReceive
+        && !retired
+        && check != null
+        && check.reachMicros > Timing.RETRY
+        && key.size() == 1
+        && selector.alternatives().stream().anyMatch(this::isReceiveByAnother);
+  }
+
+  private boolean isReceiveByAnother(Pattern pattern) {
+    return pattern.kind() == EventKind.RECEIVE
+        && !new Term.Variable(key.get(0)).equals(pattern.actor().id());
   }
 
   /** Only a history's events are used by their time alone. */

@@ -10,12 +10,14 @@ import java.nio.ByteOrder;
  * they hold <em>witnesses</em>: a few records around it, which prove most orders with no question.
  *
  * <pre>
- * 0  type (20 bits) | uses (12) | words of values (16) | flags (8) | senders (2)
+ * 0  type (20 bits) | uses (12) | words of values (16) | flags (8) | senders (3) | named
  * 1  record      2  clock      3  actor
  * 4  parent: the nearest of its causes that is an event of the same key, or 0
  *    one word for each {@link Use}
  *    [first receive: record, actor]   Both are 0 until it is found. The record is -1 if none is.
+ *                                     For a receive, it is that of a message which its step sent.
  *    [senders, nearest first: record, actor]   A continuation's record is negated.
+ *    [each sender's name, or 0]   See {@link io.causeline.engine.plan.ThroughNames}.
  *    [values: the actor's id and the fields, as batches have them]
  * </pre>
  */
@@ -25,7 +27,7 @@ public final class Cell {
   public static final int ACTOR = 3;
   public static final int PARENT = 4;
   public static final int USES = 5;
-  public static final int SENDERS_MAX = 2;
+  public static final int SENDERS_MAX = 7;
   public static final int USES_MAX = (1 << 12) - 1;
   public static final int VALUE_WORDS_MAX = (1 << 16) - 1;
 
@@ -52,6 +54,8 @@ public final class Cell {
 
   /** Its record is a tentative step or has a provisional role, and has had no outcome. */
   public static final long UNDECIDED = 1L << 55;
+
+  public static final long NAMES_SENDERS = 1L << 59;
 
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
@@ -91,7 +95,7 @@ public final class Cell {
   }
 
   public static int senders(long head) {
-    return (int) (head >>> SENDERS_SHIFT);
+    return (int) (head >>> SENDERS_SHIFT) & SENDERS_MAX;
   }
 
   public static int firstReceiveAt(long head) {
@@ -102,8 +106,12 @@ public final class Cell {
     return firstReceiveAt(head) + ((head & HAS_FIRST_RECEIVE) == 0 ? 0 : 2);
   }
 
-  public static int valuesAt(long head) {
+  public static int namesAt(long head) {
     return sendersAt(head) + 2 * senders(head);
+  }
+
+  public static int valuesAt(long head) {
+    return namesAt(head) + ((head & NAMES_SENDERS) == 0 ? 0 : senders(head));
   }
 
   public static int length(long head) {

@@ -19,6 +19,7 @@ final class CauseWalk {
   static final int READ_AHEAD = 256;
 
   final long[] senders = new long[2 * Cell.SENDERS_MAX];
+  final long[] names = new long[Cell.SENDERS_MAX];
   int senderCount;
   long parent;
   long flags;
@@ -126,6 +127,7 @@ final class CauseWalk {
     } else if (!sameActor && senderCount < senderRoom) {
       long id = records.id(position);
       senders[2 * senderCount] = (hop & Hops.ON_STRAND) != 0 ? -id : id;
+      names[senderCount] = records.hops.names.of(records, position);
       senders[2 * senderCount++ + 1] = records.hops.actor(position);
     } else if (!sameActor) {
       flags &= ~Cell.LISTS_ALL_SENDERS;

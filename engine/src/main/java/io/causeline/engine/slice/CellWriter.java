@@ -4,6 +4,7 @@ import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.rules.Clause;
@@ -35,6 +36,7 @@ final class CellWriter {
   private static final long NEEDS_VALUES = 1L << 36;
   private static final long NEEDS_OWN_STEP = 1L << 37;
   private static final long IS_SEND = 1L << 38;
+  private static final long NEEDS_FIRST_EFFECT = 1L << 39;
 
   private final long[][] cells = new long[Keys.PARTITIONS][256];
   private final int[] ends = new int[Keys.PARTITIONS];
@@ -51,6 +53,8 @@ final class CellWriter {
 
   private int olderStepsTaken;
   private Plan plan = new Plan();
+  private int sendersMax;
+  private boolean findsEffects;
 
   /** By the slot's id. */
   private long[] needsOfSlots = new long[0];
@@ -69,23 +73,30 @@ final class CellWriter {
   }
 
   void reset(Plan rules, int records, long sliceEnd) {
-    plan = rules;
-    needsOfSlots = new long[rules.slots().size() + 1];
-    rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
+    if (!rules.equals(plan)) {
+      plan = rules;
+      sendersMax = Math.min(Cell.SENDERS_MAX, rules.throughNames().senders);
+      findsEffects = rules.slots().stream().anyMatch(Slot::needsFirstEffect);
+      needsOfSlots = new long[rules.slots().size() + 1];
+      rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
+    }
     Arrays.fill(ends, 0);
     draftsEnd = 0;
     olderSteps.clear();
     olderStepsTaken = 0;
     stepsBack.sliceEnd = sliceEnd;
-    receivers.beginSlice(records, sliceEnd);
+    receivers.beginSlice(records, sliceEnd, findsEffects);
     open = new OpenWitnesses();
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
   }
 
-  private static long needsOf(Slot slot) {
+  private long needsOf(Slot slot) {
+    // A long path under a `through` leads by way of other rules' events too.
+    boolean mayBeOnPath = slot.needsOrder() && sendersMax > ThroughNames.USUAL_SENDERS;
     return (slot.needsOrder() || slot.needsSenders ? NEEDS_PARENT : 0)
-        | (slot.needsSenders ? NEEDS_SENDERS : 0)
+        | (slot.needsSenders || mayBeOnPath ? NEEDS_SENDERS : 0)
+        | (slot.needsFirstEffect() ? NEEDS_FIRST_EFFECT : 0)
         | (slot.needsFirstReceive ? NEEDS_FIRST_RECEIVE : 0)
         | (slot.steps != Clause.NONE ? NEEDS_STEPS : 0)
         | (slot.part == Slot.Part.TRIGGER ? NEEDS_OWN_STEP : 0)
@@ -198,7 +209,7 @@ final class CellWriter {
     int position = (int) needs;
     long key = from[draft - 1];
     long bare = from[draft];
-    int senderRoom = (needs & NEEDS_SENDERS) != 0 ? Cell.SENDERS_MAX : 0;
+    int senderRoom = (needs & NEEDS_SENDERS) != 0 ? sendersMax : 0;
     if ((needs & NEEDS_PARENT) != 0) {
       walk.begin(records, position, key, senderRoom);
     } else {
@@ -212,11 +223,13 @@ final class CellWriter {
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
     int receive = needsReceive ? receivers.firstOf(position) : PieceTable.ELSEWHERE;
     boolean received = receive != PieceTable.ELSEWHERE;
-    boolean awaitsReceive = needsReceive && !received && (needs & IS_SEND) != 0;
+    boolean awaitsReceive =
+        needsReceive && !received && (needs & (IS_SEND | NEEDS_FIRST_EFFECT)) != 0;
     if (awaitsReceive) {
       keysOfUnreceived.put(from[draft + Cell.ID], key);
     }
     long flags = walk.flags | (received || awaitsReceive ? Cell.HAS_FIRST_RECEIVE : 0);
+    flags |= records.hops.names.isEmpty() ? 0 : Cell.NAMES_SENDERS;
     long head = bare | Cell.head(0, 0, 0, senderCount, flags);
 
     int partition = Keys.partition(key);
@@ -235,7 +248,9 @@ final class CellWriter {
     }
     at += beforeWitnesses;
     if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
-      out[at++] = received ? records.id(receive) : Stamp.NONE;
+      // Most steps have no such effect, so the key's owner is not to look for one.
+      long notYet = (needs & IS_SEND) != 0 ? Stamp.NONE : Stamp.UNKNOWN;
+      out[at++] = received ? records.id(receive) : notYet;
       out[at++] = received ? records.hops.actor(receive) : 0;
     }
     for (int sender = 0; sender < senderCount; sender++) {
@@ -243,6 +258,9 @@ final class CellWriter {
       boolean found = sender < walk.senderCount;
       out[at++] = found ? walk.senders[2 * sender] : Stamp.NONE;
       out[at++] = found ? walk.senders[2 * sender + 1] : from[draft + Cell.ACTOR];
+    }
+    for (int sender = 0; sender < senderCount && (flags & Cell.NAMES_SENDERS) != 0; sender++) {
+      out[at++] = sender < walk.senderCount ? walk.names[sender] : 0;
     }
     System.arraycopy(from, draft + beforeWitnesses, out, at, Cell.valueWords(head));
   }

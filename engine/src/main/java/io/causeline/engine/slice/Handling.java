@@ -38,6 +38,8 @@ final class Handling {
   final RouteTable table;
   final String[] steppedKinds;
   final long[] steppedKindCodes;
+  final long namedKind;
+  final long kindOfAddress;
   final boolean hasStepsWithoutId;
   final boolean boundsIncarnation;
   final boolean isOfName;
@@ -59,6 +61,8 @@ final class Handling {
     routes = plan.routes(type);
     matched = new boolean[routes.length];
     table = plan.routeTable(type);
+    namedKind = plan.throughNames().kindOf(type.role);
+    kindOfAddress = plan.throughNames().kindOfAddress(type.role);
     tellsFate = type.isUndecided() || type.kind.isOutcome();
     isOfName = type.isOfName();
     boundsIncarnation = type.boundsIncarnation();

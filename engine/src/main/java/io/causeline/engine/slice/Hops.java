@@ -40,6 +40,7 @@ final class Hops {
   private static final int MARK_SHIFT = 42;
   private static final int SEVERAL_KEYS = 1;
 
+  SenderNames names = SenderNames.NONE;
   private long[] words = new long[0];
 
   /** The flags that a record has by its type. */
@@ -58,6 +59,10 @@ final class Hops {
   /** {@link PieceTable#ELSEWHERE} unless the cause is in this slice. */
   static int causeAt(long hop) {
     return (int) hop;
+  }
+
+  static boolean isEvent(long hop) {
+    return hop >>> MARK_SHIFT != 0;
   }
 
   static int markOf(long key) {
@@ -104,6 +109,14 @@ final class Hops {
 
   long hop(int position) {
     return words[2 * position];
+  }
+
+  /** The record that began the step of a send, which names this record. It may be elsewhere. */
+  int stepOf(int named) {
+    long hop = hop(named);
+    return (hop & SEND) == 0
+        ? named
+        : (hop & CAUSE_IS_OWN) == 0 ? PieceTable.ELSEWHERE : causeAt(hop);
   }
 
   long actor(int position) {

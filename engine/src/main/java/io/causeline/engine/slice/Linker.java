@@ -123,6 +123,7 @@ final class Linker {
       return null;
     }
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
+    records.hops.names = new SenderNames(handlings.seen);
     cells.complete(records, earlierThrough);
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());

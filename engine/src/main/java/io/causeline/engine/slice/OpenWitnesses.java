@@ -19,17 +19,19 @@ final class OpenWitnesses {
   /** A walk's key, its parent, its flags with its room for senders, and its last actor. */
   private static final int WALK_WORDS = 4;
 
-  private static final int ROOM_MASK = 3;
-  private static final long UNFINISHED = 4;
+  private static final int RECEIVE_WORDS = 3;
+  private static final int ROOM_MASK = Cell.SENDERS_MAX;
+  private static final long UNFINISHED = ROOM_MASK + 1;
 
   private final LongArrayList walks = new LongArrayList();
 
   /** For each walk: its cell's partition, above the cell's place among that partition's words. */
   private final LongArrayList places = new LongArrayList();
 
+  /** The records that receives name. One is negated if the event that began its step is meant. */
   private final LongArrayList sends = new LongArrayList();
 
-  /** For each of those sends: the receive's record and actor. */
+  /** For each of those sends: the receive's record and actor, and the key that it serves, or 0. */
   private final LongArrayList receives = new LongArrayList();
 
   /** By partition: a key, its send, and the receive's record and actor, and so on. */
@@ -49,9 +51,19 @@ final class OpenWitnesses {
   }
 
   void addReceive(long send, long receive, long actor) {
+    add(send, receive, actor, 0);
+  }
+
+  /** Offers a receive to the event that began its sender's step, if that has this key. */
+  void addEffect(long named, long receive, long actor, long key) {
+    add(-named, receive, actor, key);
+  }
+
+  private void add(long send, long receive, long actor, long key) {
     sends.add(send);
     receives.add(receive);
     receives.add(actor);
+    receives.add(key);
   }
 
   int size() {
@@ -83,19 +95,24 @@ final class OpenWitnesses {
         }
         int position = records.table.position(walks[at + 1]);
         if (position != PieceTable.ELSEWHERE && (records.hops.hop(position) & Hops.PRESENT) != 0) {
-          int room = (int) Math.min(Cell.SENDERS_MAX, walks[at + 2] & ROOM_MASK);
+          int room = (int) walks[at + 2] & ROOM_MASK;
           walk.resume(records, position, walks[at], walks[at + 2], walks[at + 3], room);
           out.varint(at / WALK_WORDS + 1).int64(walk.parent).int64(walk.lastActor);
           out.int64(walk.flags | walk.senderCount | (walk.unfinished ? UNFINISHED : 0));
-          for (int word = 0; word < 2 * walk.senderCount; word++) {
-            out.int64(walk.senders[word]);
+          for (int sender = 0; sender < walk.senderCount; sender++) {
+            out.int64(walk.senders[2 * sender]).int64(walk.senders[2 * sender + 1]);
+            out.varint(walk.names[sender]);
           }
         }
       }
       out.varint(0);
       for (int at = 0; records != null && at < sends.length; at++) {
-        if (records.table.position(sends[at]) != PieceTable.ELSEWHERE) {
-          out.varint(at + 1).int64(keysOfUnreceived.get(sends[at]));
+        long named = Math.abs(sends[at]);
+        int position = records.table.position(named);
+        if (position != PieceTable.ELSEWHERE) {
+          int step = sends[at] > 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(position);
+          long event = step == PieceTable.ELSEWHERE ? named : records.id(step);
+          out.varint(at + 1).int64(keysOfUnreceived.get(event)).varint(named - event);
         }
       }
       out.varint(0);
@@ -124,16 +141,17 @@ final class OpenWitnesses {
     }
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long key = in.int64();
-      long send = sends.set(number - 1, Stamp.NONE);
-      if (key != 0) {
+      long send = Math.abs(sends.set(number - 1, Stamp.NONE)) - in.varint();
+      long served = receives.getLong(RECEIVE_WORDS * number - 1);
+      if (key != 0 && (served == 0 || served == key)) {
         LongArrayList own = lateReceives[Keys.partition(key)];
         own.add(key);
         own.add(send);
-        own.addElements(own.size(), receives.elements(), 2 * (number - 1), 2);
+        own.addElements(own.size(), receives.elements(), RECEIVE_WORDS * (number - 1), 2);
       }
     }
     keepUnfinished(walks, WALK_WORDS, 1, places, 1);
-    keepUnfinished(sends, 1, 0, receives, 2);
+    keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
     return found;
   }
 
@@ -146,8 +164,14 @@ final class OpenWitnesses {
     long head = words[cell];
     words[cell] = head & ~CauseWalk.FLAGS | state & CauseWalk.FLAGS;
     words[cell + Cell.PARENT] = parent;
-    for (int word = 0; word < 2 * senders; word++) {
-      words[cell + Cell.valuesAt(head) - 2 * room + word] = in.int64();
+    int first = Cell.senders(head) - room;
+    for (int sender = first; sender < first + senders; sender++) {
+      words[cell + Cell.sendersAt(head) + 2 * sender] = in.int64();
+      words[cell + Cell.sendersAt(head) + 2 * sender + 1] = in.int64();
+      long name = in.varint();
+      if ((head & Cell.NAMES_SENDERS) != 0) {
+        words[cell + Cell.namesAt(head) + sender] = name;
+      }
     }
     walks.set(walk + 1, (state & UNFINISHED) == 0 ? Stamp.NONE : parent);
     walks.set(walk + 2, state & CauseWalk.FLAGS | room - senders);

@@ -1,6 +1,7 @@
 package io.causeline.engine.slice;
 
 import io.causeline.engine.protocol.Cell;
+import io.causeline.wire.Keys;
 import java.util.Arrays;
 
 /** Finds the first receives of a slice's events. One thread uses it. */
@@ -16,7 +17,11 @@ final class Receivers {
    */
   private long latest;
 
-  void beginSlice(int records, long sliceEnd) {
+  /** 1 if some slot {@linkplain io.causeline.engine.plan.Slot#needsFirstEffect needs} them. */
+  private int withEffects;
+
+  void beginSlice(int records, long sliceEnd, boolean findsEffects) {
+    withEffects = findsEffects ? 1 : 0;
     if (firstOf.length < records) {
       firstOf = new int[records + records / 8];
       receives = new int[firstOf.length];
@@ -33,24 +38,53 @@ final class Receivers {
    */
   void addIf(int isReceive, int receivesCause, Records records, int position) {
     receives[count] = position;
-    count += isReceive & receivesCause & (int) (~(latest - records.clock(position)) >>> 63);
+    count +=
+        isReceive
+            & (receivesCause | withEffects)
+            & (int) (~(latest - records.clock(position)) >>> 63);
   }
 
   /** Call it when all pieces are read. The receives of earlier slices' sends go to {@code open}. */
   void find(Records records, OpenWitnesses open) {
     Arrays.fill(firstOf, 0, records.table.size(), PieceTable.ELSEWHERE);
     for (int at = count - 1; at >= 0; at--) {
-      int receive = receives[at];
-      int send = Hops.causeAt(records.hops.hop(receive));
-      if (send != PieceTable.ELSEWHERE) {
-        firstOf[send] = receive;
+      long hop = records.hops.hop(receives[at]);
+      if (Hops.causeAt(hop) != PieceTable.ELSEWHERE) {
+        noteHere(records, receives[at], hop);
       } else {
-        long cause = records.cause(receive);
-        if (records.table.isEarlier(cause) && WitnessExchange.mayFind(records.table, cause)) {
-          open.addReceive(cause, records.id(receive), records.hops.actor(receive));
-        }
+        noteEarlier(records, receives[at], hop, open);
       }
     }
+  }
+
+  private void noteHere(Records records, int receive, long hop) {
+    if ((hop & Hops.RECEIVES_CAUSE) != 0) {
+      firstOf[Hops.causeAt(hop)] = receive;
+    }
+    int step = withEffects == 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(Hops.causeAt(hop));
+    long ofStep = step == PieceTable.ELSEWHERE ? 0 : records.hops.hop(step);
+    if (Hops.isEvent(ofStep)
+        && Hops.seemsOfKey(ofStep, Hops.markOf(keyOfActor(records, receive)))) {
+      firstOf[step] = receive;
+    }
+  }
+
+  private void noteEarlier(Records records, int receive, long hop, OpenWitnesses open) {
+    long cause = records.cause(receive);
+    if (records.table.isEarlier(cause) && WitnessExchange.mayFind(records.table, cause)) {
+      long actor = records.hops.actor(receive);
+      if ((hop & Hops.RECEIVES_CAUSE) != 0) {
+        open.addReceive(cause, records.id(receive), actor);
+      }
+      if (withEffects != 0) {
+        open.addEffect(cause, records.id(receive), actor, keyOfActor(records, receive));
+      }
+    }
+  }
+
+  /** The key that consists of a record's actor's id. */
+  private static long keyOfActor(Records records, int position) {
+    return Keys.combine(0, records.idCode(position));
   }
 
   int firstOf(int event) {
