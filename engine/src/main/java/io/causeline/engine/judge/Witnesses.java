@@ -161,10 +161,7 @@ final class Witnesses {
     return isOwn(record, actor, a) || isOwn(record, actor, b) || through.namesEntity(actor);
   }
 
-  /**
-   * An actor of another cluster, or with another journal, can have the same identity. A spare
-   * sender has no record.
-   */
+  /** An actor of another cluster, or with another journal, can have the same identity. */
   private boolean isOwn(long record, long actor, int cell) {
     if (actor != row.actor(cell)) {
       return false;
@@ -172,8 +169,7 @@ final class Witnesses {
     Role role = key.type(cell).role;
     int node = Stamp.node(Math.abs(record));
     int own = Stamp.node(row.id(cell));
-    return record == Stamp.NONE
-        || node == own
+    return node == own
         || (role.nature() == Role.Nature.ENTITY
             && key.coverage.shareCluster(node, role.home(), own, role.home()));
   }

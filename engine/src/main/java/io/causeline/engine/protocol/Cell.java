@@ -98,6 +98,10 @@ public final class Cell {
     return (int) (head >>> SENDERS_SHIFT) & SENDERS_MAX;
   }
 
+  public static long withSenders(long head, int senders) {
+    return head & ~((long) SENDERS_MAX << SENDERS_SHIFT) | (long) senders << SENDERS_SHIFT;
+  }
+
   public static int firstReceiveAt(long head) {
     return USES + uses(head);
   }

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.wire.Stamp;
 
@@ -62,6 +63,11 @@ final class CauseWalk {
 
   static long toReadAhead(long key, int position) {
     return (long) Hops.markOf(key) << Integer.SIZE | position;
+  }
+
+  /** A walk that finds no parent goes on through whatever came before the key's first event. */
+  static int sendersWorthListing(int found, long parent) {
+    return parent == Stamp.NONE ? Math.min(found, ThroughNames.USUAL_SENDERS) : found;
   }
 
   void begin(Records records, int position, long ofKey, int room) {
@@ -127,7 +133,7 @@ final class CauseWalk {
     } else if (!sameActor && senderCount < senderRoom) {
       long id = records.id(position);
       senders[2 * senderCount] = (hop & Hops.ON_STRAND) != 0 ? -id : id;
-      names[senderCount] = records.hops.names.of(records, position);
+      names[senderCount] = (hop & Hops.NAMED) == 0 ? 0 : records.hops.names.of(records, position);
       senders[2 * senderCount++ + 1] = records.hops.actor(position);
     } else if (!sameActor) {
       flags &= ~Cell.LISTS_ALL_SENDERS;

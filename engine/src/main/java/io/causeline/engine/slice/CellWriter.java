@@ -38,8 +38,11 @@ final class CellWriter {
   private static final long IS_SEND = 1L << 38;
   private static final long NEEDS_FIRST_EFFECT = 1L << 39;
 
-  private final long[][] cells = new long[Keys.PARTITIONS][256];
-  private final int[] ends = new int[Keys.PARTITIONS];
+  /** In place of a partition, for the {@link OpenCells}. */
+  private static final int OPEN = Keys.PARTITIONS;
+
+  private final long[][] cells = new long[OPEN + 1][256];
+  private final int[] ends = new int[OPEN + 1];
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
   private final ByteWriter values = new ByteWriter();
   private final CauseWalk walk = new CauseWalk();
@@ -163,6 +166,7 @@ final class CellWriter {
         complete(records, cell);
       }
     }
+    open.cells = new OpenCells(Arrays.copyOf(cells[OPEN], ends[OPEN]));
   }
 
   long draftBytes() {
@@ -195,7 +199,11 @@ final class CellWriter {
   }
 
   SliceCells cells() {
-    return new SliceCells(cells, ends);
+    SliceCells all = new SliceCells(Arrays.copyOf(ends, Keys.PARTITIONS));
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      System.arraycopy(cells[partition], 0, all.words, all.start(partition), ends[partition]);
+    }
+    return all;
   }
 
   /** By partition: its entities' {@link Edges}. */
@@ -219,7 +227,8 @@ final class CellWriter {
       compareOlderSteps(records, draft, walk.parentAt);
     }
     boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
-    int senderCount = goesOn ? senderRoom : walk.senderCount;
+    int senderCount =
+        goesOn ? senderRoom : CauseWalk.sendersWorthListing(walk.senderCount, walk.parent);
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
     int receive = needsReceive ? receivers.firstOf(position) : PieceTable.ELSEWHERE;
     boolean received = receive != PieceTable.ELSEWHERE;
@@ -232,7 +241,7 @@ final class CellWriter {
     flags |= records.hops.names.isEmpty() ? 0 : Cell.NAMES_SENDERS;
     long head = bare | Cell.head(0, 0, 0, senderCount, flags);
 
-    int partition = Keys.partition(key);
+    int partition = goesOn ? OPEN : Keys.partition(key);
     int at = ends[partition] + 1;
     ends[partition] = at + Cell.length(head);
     if (ends[partition] > cells[partition].length) {
@@ -254,10 +263,9 @@ final class CellWriter {
       out[at++] = received ? records.hops.actor(receive) : 0;
     }
     for (int sender = 0; sender < senderCount; sender++) {
-      // A sender that is still to be found stands as the event's own actor, which proves nothing.
       boolean found = sender < walk.senderCount;
       out[at++] = found ? walk.senders[2 * sender] : Stamp.NONE;
-      out[at++] = found ? walk.senders[2 * sender + 1] : from[draft + Cell.ACTOR];
+      out[at++] = found ? walk.senders[2 * sender + 1] : 0;
     }
     for (int sender = 0; sender < senderCount && (flags & Cell.NAMES_SENDERS) != 0; sender++) {
       out[at++] = sender < walk.senderCount ? walk.names[sender] : 0;

@@ -82,6 +82,7 @@ final class Handling {
     hasStepsWithoutId = steppedKinds.length > 0 && !type.role.idComparable();
     traits =
         Hops.flagsOf(type)
+            | ((namedKind | kindOfAddress) == 0 ? 0 : Hops.NAMED)
             | bit(STEP, type.mayBeStep())
             | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
             | bit(SETTLED, !type.isTentative())

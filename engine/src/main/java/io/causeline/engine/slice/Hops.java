@@ -9,7 +9,7 @@ import java.util.Arrays;
  * All that a {@link CauseWalk} reads of a slice's records, so that a hop costs one cache miss.
  *
  * <pre>
- * 0  the hop: the mark of its event's key (22 bits) | flags (10) | its cause's position (32)
+ * 0  the hop: the mark of its event's key (21 bits) | flags (11) | its cause's position (32)
  * 1  its actor
  * </pre>
  */
@@ -37,7 +37,10 @@ final class Hops {
   static final long WAIT = 1L << 40;
   static final long SEND = 1L << 41;
 
-  private static final int MARK_SHIFT = 42;
+  /** Its actor is among the {@link #names}. */
+  static final long NAMED = 1L << 42;
+
+  private static final int MARK_SHIFT = 43;
   private static final int SEVERAL_KEYS = 1;
 
   SenderNames names = SenderNames.NONE;

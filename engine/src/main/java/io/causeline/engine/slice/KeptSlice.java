@@ -60,8 +60,10 @@ final class KeptSlice {
   /** It is kept for as long as the cells are. */
   @Nullable ClockFalls falls;
 
-  /** By partition, if the exchange has looked for any. */
-  LongArrayList[] lateReceives = new LongArrayList[0];
+  /** The cells that the exchange has added to, and by partition the receives that it has found. */
+  private SliceCells lateCells = SliceCells.NONE;
+
+  private LongArrayList[] lateReceives = new LongArrayList[0];
 
   /** It is kept for as long as {@link #records} are. */
   Long2LongMap keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
@@ -93,7 +95,13 @@ final class KeptSlice {
     linkedAt = now;
   }
 
+  void takeLate(OpenWitnesses witnesses) {
+    lateCells = witnesses.cells.close();
+    lateReceives = witnesses.lateReceives();
+  }
+
   void dropCells() {
+    lateCells = SliceCells.NONE;
     outline = null;
     cells = SliceCells.NONE;
     edges = new long[0][];
@@ -128,21 +136,21 @@ final class KeptSlice {
     // The message is large, so it is made in its exact size and never copied.
     int size = head.size();
     for (int partition : wanted) {
-      int words =
-          receivesOf(partition).size() + cells.wordCount(partition) + edges[partition].length;
+      int words = lateReceives[partition].size() + cellWords(partition) + edges[partition].length;
       size += (ARRAYS + words) * Long.BYTES;
     }
     ByteWriter out = new ByteWriter(size).raw(head);
     for (int partition : wanted) {
-      LongArrayList receives = receivesOf(partition);
+      LongArrayList receives = lateReceives[partition];
       out.int64(receives.size()).words(receives.elements(), 0, receives.size());
-      cells.write(partition, out);
+      cells.write(partition, out.int64(cellWords(partition)));
+      lateCells.write(partition, out);
       out.int64(edges[partition].length).words(edges[partition], 0, edges[partition].length);
     }
     return out.bytes();
   }
 
-  private LongArrayList receivesOf(int partition) {
-    return partition < lateReceives.length ? lateReceives[partition] : new LongArrayList();
+  private int cellWords(int partition) {
+    return cells.wordCount(partition) + lateCells.wordCount(partition);
   }
 }

@@ -33,7 +33,9 @@ record Linked(
   long cellBytes() {
     return outline.length
         + falls.heapBytes()
-        + (cells.words.length + Stream.of(edges).mapToLong(words -> words.length).sum())
+        + (cells.words.length
+                + open.cells.words.length
+                + Stream.of(edges).mapToLong(words -> words.length).sum())
             * Long.BYTES;
   }
 }

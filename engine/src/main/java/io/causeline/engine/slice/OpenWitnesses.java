@@ -25,7 +25,7 @@ final class OpenWitnesses {
 
   private final LongArrayList walks = new LongArrayList();
 
-  /** For each walk: its cell's partition, above the cell's place among that partition's words. */
+  /** For each walk: its cell's place among the {@link #cells}. */
   private final LongArrayList places = new LongArrayList();
 
   /** The records that receives name. One is negated if the event that began its step is meant. */
@@ -37,17 +37,19 @@ final class OpenWitnesses {
   /** By partition: a key, its send, and the receive's record and actor, and so on. */
   private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
 
+  OpenCells cells = new OpenCells(new long[0]);
+
   OpenWitnesses() {
     Arrays.setAll(lateReceives, unused -> new LongArrayList());
   }
 
-  /** The cell must have {@code room} senders at its end that stand in for those still to come. */
+  /** The cell must have {@code room} for so many more senders. */
   void addWalk(long key, CauseWalk walk, int room, int cell) {
     walks.add(key);
     walks.add(walk.parent);
     walks.add(walk.flags | room);
     walks.add(walk.lastActor);
-    places.add((long) Keys.partition(key) << Integer.SIZE | cell);
+    places.add(cell);
   }
 
   void addReceive(long send, long receive, long actor) {
@@ -132,12 +134,10 @@ final class OpenWitnesses {
   }
 
   /** Writes what a reply has found into the cells, and returns how many entries it had. */
-  int takeReply(ByteReader in, SliceCells cells) {
+  int takeReply(ByteReader in) {
     int found = 0;
     for (int number = in.count(); number > 0; number = in.count(), found++) {
-      long place = places.getLong(number - 1);
-      int partition = (int) (place >>> Integer.SIZE);
-      takeWalk(in, (number - 1) * WALK_WORDS, cells.words, cells.start(partition) + (int) place);
+      takeWalk(in, (number - 1) * WALK_WORDS, cells.words, (int) places.getLong(number - 1));
     }
     for (int number = in.count(); number > 0; number = in.count(), found++) {
       long key = in.int64();

@@ -13,8 +13,7 @@ final class SenderNames {
   private final long[] kindsOfAddress;
 
   SenderNames(List<Handling> types) {
-    List<Handling> named =
-        types.stream().filter(it -> (it.namedKind | it.kindOfAddress) != 0).toList();
+    List<Handling> named = types.stream().filter(it -> (it.traits & Hops.NAMED) != 0).toList();
     kinds = new long[named.stream().mapToInt(it -> it.type.number + 1).max().orElse(0)];
     kindsOfAddress = new long[kinds.length];
     for (Handling handling : named) {
@@ -27,13 +26,10 @@ final class SenderNames {
     return kinds.length == 0;
   }
 
-  /** 0 if the record's actor has none. */
+  /** For a record that is {@link Hops#NAMED}. */
   long of(Records records, int position) {
-    int type = isEmpty() ? 0 : records.typeNumber(position);
-    if (type >= kinds.length) {
-      return 0;
-    }
-    return kinds[type] != 0 || kindsOfAddress[type] == 0
+    int type = records.typeNumber(position);
+    return kinds[type] != 0
         ? kinds[type]
         : RecordType.address(kindsOfAddress[type], records.idCode(position));
   }

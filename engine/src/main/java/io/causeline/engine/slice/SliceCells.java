@@ -7,23 +7,20 @@ import io.causeline.wire.ByteWriter;
  * copies if it is large.
  */
 final class SliceCells {
-  static final SliceCells NONE = new SliceCells(new long[0][], new int[0]);
+  static final SliceCells NONE = new SliceCells(new int[0]);
 
   final long[] words;
 
   /** Where each partition begins, and then the end. */
   private final int[] starts;
 
-  /** Copies so many words of each partition. */
-  SliceCells(long[][] byPartition, int[] counts) {
+  /** Makes room for so many words of each partition. */
+  SliceCells(int[] counts) {
     starts = new int[counts.length + 1];
     for (int partition = 0; partition < counts.length; partition++) {
       starts[partition + 1] = starts[partition] + counts[partition];
     }
     words = new long[starts[counts.length]];
-    for (int partition = 0; partition < counts.length; partition++) {
-      System.arraycopy(byPartition[partition], 0, words, starts[partition], counts[partition]);
-    }
   }
 
   int start(int partition) {
@@ -35,6 +32,6 @@ final class SliceCells {
   }
 
   void write(int partition, ByteWriter out) {
-    out.int64(wordCount(partition)).words(words, starts[partition], wordCount(partition));
+    out.words(words, starts[partition], wordCount(partition));
   }
 }

@@ -95,6 +95,8 @@ final class WitnessExchange {
       slice.awaitsWitnesses = true;
       held.add(more);
       askNext(more, situation);
+    } else {
+      slice.takeLate(linked.open());
     }
   }
 
@@ -132,7 +134,7 @@ final class WitnessExchange {
     if (in.remaining() == 0) {
       return;
     }
-    int found = asking.open.takeReply(in, asking.slice.cells);
+    int found = asking.open.takeReply(in);
     asking.falls.takeReply(in);
     // Some causes are timers of long ago, and they alone are no reason to go on.
     boolean gains =
@@ -185,7 +187,7 @@ final class WitnessExchange {
   }
 
   private static void release(Held done) {
-    done.slice.lateReceives = done.open.lateReceives();
+    done.slice.takeLate(done.open);
     done.slice.awaitsWitnesses = false;
   }
 }
