@@ -8,6 +8,7 @@ import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Persisted;
+import io.causeline.engine.order.RecentWrites;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -198,6 +199,10 @@ final class Key {
     trigger.step = Use.step(row.use(use));
     trigger.setValues(row.encodedValues(cell));
     return trigger;
+  }
+
+  RecentWrites recentWrites() {
+    return graphs.directory().writes;
   }
 
   /** As {@link Graph#fallSince}. */

@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Effects;
+import io.causeline.engine.order.NearestRead;
 import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.order.Through;
@@ -72,7 +73,10 @@ final class Orders {
         asker,
         code,
         () ->
-            shown || hasMoved(a, b, through) || (through == null && meetsNearby(a, b))
+            shown
+                    || hasMoved(a, b, through)
+                    || causesCross(a, b, through)
+                    || (through == null && meetsNearby(a, b))
                 ? Order.YES
                 : search(a, b, through));
   }
@@ -139,6 +143,15 @@ final class Orders {
               return later != null
                   && key.graph().hasMovedSince(Stamp.node(earlier), row.clock(a), received, later);
             });
+  }
+
+  private boolean causesCross(int a, int b, @Nullable Through through) {
+    long since = Math.min(row.clock(a), row.clock(b)) - Slices.MICROS;
+    return key.recentWrites().covers(since)
+        && since > key.moment.horizon()
+        && key.coverage.mayCross(since, row.clock(b))
+        && witnesses.showOrderToRead(
+            NearestRead.before(key.graph(), row.id(b), through, since), a, b, through);
   }
 
   /** Tries the two cheap ways in which orders are usually found, before a search. */

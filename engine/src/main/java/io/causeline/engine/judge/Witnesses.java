@@ -1,9 +1,13 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.RecentWrites;
 import io.causeline.engine.order.Through;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.WriteWitness;
 import io.causeline.engine.state.Row;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -31,7 +35,11 @@ final class Witnesses {
     }
     for (int cell = b; row.is(cell, Cell.SHARES_PARENTS_CAUSES) && passes(cell, a, b, through); ) {
       int parent = row.find(row.words[cell + Cell.PARENT]);
-      if (parent == Row.NO_CELL || key.type(parent).hidesCauses()) {
+      if (parent == Row.NO_CELL) {
+        // The way from a read to a further write shows only an order.
+        RecentWrites.Source source = sourceOf(row.words[cell + Cell.PARENT], a);
+        return source != null && source.isDirect() && isEvent(source, a);
+      } else if (key.type(parent).hidesCauses()) {
         return false;
       } else if (parent == a) {
         return row.is(cell, Cell.CAUSED_BY_PARENT) || key.type(a).causesWhatFollows();
@@ -81,9 +89,47 @@ final class Witnesses {
         return false;
       }
       long parent = row.words[cell + Cell.PARENT];
+      if (WriteWitness.isCode(parent)) {
+        return anyLeadsToRead(parent, a, b, through, test);
+      }
       cell = parent == Stamp.NONE ? Row.NO_CELL : row.find(parent);
     }
     return false;
+  }
+
+  /**
+   * Whether {@code a} is sure to have happened before the reads with this code, on the way to
+   * {@code b}.
+   */
+  boolean showOrderToRead(long code, int a, int b, @Nullable Through through) {
+    return !mayChangeStrands(a, b, through)
+        && anyLeadsToRead(
+            code, a, b, through, (record, actor) -> follows(a, record, actor, through));
+  }
+
+  private boolean anyLeadsToRead(
+      long code, int a, int b, @Nullable Through through, RecordTest test) {
+    RecentWrites.Source source = sourceOf(code, a);
+    return source == null || source.actor() == WriteWitness.EVENT
+        ? isEvent(source, a)
+        : (through == null || admits(source.record(), source.actor(), a, b, through))
+            && test.passes(source.record(), source.actor());
+  }
+
+  private RecentWrites.@Nullable Source sourceOf(long parent, int a) {
+    return WriteWitness.isCode(parent)
+            && !key.coverage
+                .crossings()
+                .mayBeHashedTwoWays(row.clock(a) - Timing.WRITE_AWAITED, Long.MAX_VALUE)
+        ? key.recentWrites().sourceOf(parent, row.clock(a) - key.skewSince(row.clock(a)))
+        : null;
+  }
+
+  private boolean isEvent(RecentWrites.@Nullable Source source, int a) {
+    return source != null
+        && source.actor() == WriteWitness.EVENT
+        && source.record() == row.id(a)
+        && key.type(a).event() == EventKind.PERSIST;
   }
 
   /**

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks the causes relation backward. A record has one cause, or two where a result is read. */
 public final class Causes {
-  /** An element that has waited or read more often than this is not told from its stream's step. */
-  private static final int READS_MAX = 32;
-
   private final Graph graph;
   private final Reached walk = new Reached(-1);
   private final List<Reached.Visit> overruns = new ArrayList<>();
@@ -229,20 +226,9 @@ public final class Causes {
     if (from == null) {
       return false;
     }
-    Vertex parent = graph.find(ownCauseOf(record), Walk.CAUSES, from.clock);
-    return (parent == null || parent.clock < from.clock) && !isForElement(record);
-  }
-
-  private boolean isForElement(Vertex record) {
-    Vertex at = record;
-    for (int left = READS_MAX; left > 0 && at != null && at.type.liesInHidingStep(); left--) {
-      at = graph.find(ownCauseOf(at), Walk.CAUSES, record.clock - Timing.PROMISE);
-    }
-    return at != null && at.type.isForElement() && at.kind() == RecordKind.ASIDE;
-  }
-
-  private static long ownCauseOf(Vertex record) {
-    return record.type.readsResult() ? record.previous : record.cause;
+    Vertex parent = graph.find(ElementPaths.ownCauseOf(record), Walk.CAUSES, from.clock);
+    return (parent == null || parent.clock < from.clock)
+        && !ElementPaths.isForElement(graph, record);
   }
 
   /** A send causes only its own receives. What else hangs on it passes through to its step. */

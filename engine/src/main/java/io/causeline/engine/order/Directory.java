@@ -42,6 +42,8 @@ public final class Directory {
    */
   record Cover(LongArrayList slices, LongArrayList unknown, boolean whole) {}
 
+  public final RecentWrites writes = new RecentWrites();
+
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
   private final Int2ObjectMap<LongArrayList> runsByNode = new Int2ObjectOpenHashMap<>();
   private long droppedBefore;

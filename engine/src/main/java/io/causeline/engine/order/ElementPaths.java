@@ -1,8 +1,10 @@
 package io.causeline.engine.order;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * name their causes, so only the backward side can do that. The forward side stops at the stream.
  */
 final class ElementPaths {
+  /** An element that has waited or read more often than this is not told from its stream's step. */
+  private static final int READS_MAX = 32;
+
   private final Vertex from;
   private final Vertex to;
   private final @Nullable Through through;
@@ -33,6 +38,8 @@ final class ElementPaths {
   private final LongSet guessed = new LongArraySet(0);
 
   private final List<Search.Link> refused = new ArrayList<>(0);
+
+  private final List<Vertex> withEarlyCause = new ArrayList<>(0);
 
   ElementPaths(Vertex from, Vertex to, @Nullable Through through) {
     this.from = from;
@@ -80,12 +87,21 @@ final class ElementPaths {
   /** Notes that what a record names is too early. A step that began then may have polled since. */
   void noteEarlyCauseOf(Vertex later) {
     if (restricts(later) && later.type.liesInHidingStep()) {
-      unknown.add(later.actor);
+      withEarlyCause.add(later);
     }
   }
 
-  /** Gives the links by which such an element may have come. Returns whether it has met any. */
-  boolean guess(Reached backward, Collection<Search.Link> links) {
+  /**
+   * Gives the links by which such an element may have come. Returns whether it has met any. It
+   * throws while it waits.
+   */
+  boolean guess(Graph graph, Reached backward, Collection<Search.Link> links) {
+    for (Vertex record : withEarlyCause) {
+      if (!isForElement(graph, record)) {
+        unknown.add(record.actor);
+      }
+    }
+    withEarlyCause.clear();
     if (unknown.isEmpty()) {
       return false;
     }
@@ -101,6 +117,19 @@ final class ElementPaths {
     guessed.addAll(unknown);
     unknown.clear();
     return true;
+  }
+
+  /** Whether a record within a stream's step was made for an element. It throws while it waits. */
+  static boolean isForElement(Graph graph, Vertex record) {
+    Vertex at = record;
+    for (int left = READS_MAX; left > 0 && at != null && at.type.liesInHidingStep(); left--) {
+      at = graph.find(ownCauseOf(at), Walk.CAUSES, record.clock - Timing.PROMISE);
+    }
+    return at != null && at.type.isForElement() && at.kind() == RecordKind.ASIDE;
+  }
+
+  static long ownCauseOf(Vertex record) {
+    return record.type.readsResult() ? record.previous : record.cause;
   }
 
   boolean hasGuessed() {

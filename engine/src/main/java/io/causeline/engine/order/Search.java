@@ -410,7 +410,7 @@ public final class Search {
     boolean noPath =
         (exhausted && !lostWrite && (mayBeWhole || noLoss)) || (crossed && nothingLost);
     if (noPath) {
-      if (elements.guess(backward, links)) {
+      if (elements.guess(graph, backward, links)) {
         // Only this side knows the reads that a `persists` leads to.
         persisted.reads().forEach(read -> reachForward(read, forward.reached.inOrder.get(0)));
         return null;

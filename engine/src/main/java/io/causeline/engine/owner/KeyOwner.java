@@ -365,6 +365,7 @@ public final class KeyOwner {
     }
     if (next.readLegend(typeReader, plan)) {
       directory.add(next.outline.extent(), next.from);
+      directory.writes.add(next.outline.extent(), next.outline.writes());
     }
     return writers.settle(next, situation) ? next : null;
   }

@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  * <pre>
  * 0  type (20 bits) | uses (12) | words of values (16) | flags (8) | senders (3) | named
  * 1  record      2  clock      3  actor
- * 4  parent: the nearest of its causes that is an event of the same key, or 0
+ * 4  parent: the nearest of its causes that is an event of the same key, a {@link WriteWitness#code}, or 0
  *    one word for each {@link Use}
  *    [first receive: record, actor]   Both are 0 until it is found. The record is -1 if none is.
  *                                     For a receive, it is that of a message which its step sent.

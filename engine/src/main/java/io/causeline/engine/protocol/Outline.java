@@ -11,6 +11,7 @@ import java.util.List;
  * @param retentionMicros how long its owner expects to keep it
  * @param stepped a {@link #print} of the address of each actor that took a step which a window
  *     could count, two to a word
+ * @param writes its {@link WriteWitness}es
  * @param fates its undecided records, and its outcomes
  */
 public record Outline(
@@ -20,6 +21,7 @@ public record Outline(
     long retentionMicros,
     List<Remark> remarks,
     long[] stepped,
+    long[] writes,
     List<Fate> fates) {
 
   /** Two addresses may share a print, which only wakes a trigger for nothing. */
@@ -28,7 +30,8 @@ public record Outline(
   }
 
   public Outline withRemarks(List<Remark> others) {
-    return new Outline(extent, rulesVersion, clockErrors, retentionMicros, others, stepped, fates);
+    return new Outline(
+        extent, rulesVersion, clockErrors, retentionMicros, others, stepped, writes, fates);
   }
 
   public void write(ByteWriter out) {
@@ -37,6 +40,7 @@ public record Outline(
     out.varint(retentionMicros).varint(remarks.size());
     remarks.forEach(remark -> remark.write(out));
     out.varint(stepped.length).words(stepped, 0, stepped.length);
+    out.varint(writes.length).words(writes, 0, writes.length);
     Fate.writeAll(fates, out);
   }
 
@@ -47,6 +51,7 @@ public record Outline(
         StatedErrors.read(in),
         in.varint(),
         in.list(Remark::read),
+        Messages.words(in),
         Messages.words(in),
         Fate.readAll(in));
   }

@@ -2,6 +2,8 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 
 /**
@@ -119,8 +121,26 @@ final class CauseWalk {
       child = at;
       hop = next;
     }
-    parent = Stamp.NONE;
-    flags = 0;
+    if (records.hasReads && CrossingRecord.isRead(records.type(child))) {
+      endAtRead(records, child);
+    } else {
+      parent = Stamp.NONE;
+      flags = 0;
+    }
+  }
+
+  /** A {@code through} passes the thread that has read, or a stream along the element's causes. */
+  private void endAtRead(Records records, int read) {
+    parent = WriteSources.codeOfRead(records, read);
+    flags &= ~Cell.CAUSED_BY_PARENT;
+    flags &= CrossingRecord.isUntracedRead(records.type(read)) ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
+    Role.Nature reader = records.type(read).role.nature();
+    boolean passed =
+        reader == Role.Nature.THREAD
+            || (reader == Role.Nature.OPAQUE && (flags & Cell.SHARES_PARENTS_CAUSES) != 0);
+    if (passed && senderCount > 0 && senders[2 * senderCount - 1] == records.actor(read)) {
+      senderCount--;
+    }
   }
 
   private boolean endsAt(Records records, int position, long hop, boolean sameActor) {

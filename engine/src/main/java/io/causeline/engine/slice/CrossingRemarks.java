@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class CrossingRemarks {
   private static final int OPENED_MAX = 2_048;
 
+  final WriteSources writes = new WriteSources();
+
   private final Remarks remarks;
   private final List<OpenWrite> opened = new ArrayList<>();
   private final LongSet settled = new LongLinkedOpenHashSet(0);

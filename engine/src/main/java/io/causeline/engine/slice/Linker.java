@@ -126,7 +126,7 @@ final class Linker {
     records.hops.names = new SenderNames(handlings.seen);
     cells.complete(records, earlierThrough);
     RecordIndex built = index.toIndex(table.size());
-    byte[] outline = outline(sealed.extent(), lacking, plan, source.retentionMicros());
+    byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
     var falls = new ClockFalls(sealed, lacking, remarks.clockErrors, source.index(), edges, marks);
     return new Linked(
@@ -269,6 +269,8 @@ final class Linker {
   private void indexCrossing(Records records, int position) {
     CrossingRecord crossing = new CrossingRecord(records.vertex(position, values));
     remarks.crossings.add(crossing);
+    remarks.crossings.writes.add(crossing, position);
+    records.hasReads |= crossing.position != 0 && CrossingRecord.isRead(crossing.record.type);
     LongArrayList keys = new LongArrayList(4);
     crossing.addKeys(keys);
     keys.forEach((long key) -> index.addFar(key, position));
@@ -292,7 +294,8 @@ final class Linker {
     }
   }
 
-  private byte[] outline(Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
+  private byte[] outline(
+      Records records, Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
     Events.remarkOnMatches(handlings.seen, remarks);
     List<RecordType> routed = new ArrayList<>();
     for (Handling handling : handlings.seen) {
@@ -321,6 +324,7 @@ final class Linker {
             retentionMicros,
             remarks.all(),
             prints,
+            remarks.crossings.writes.words(records),
             fates)
         .write(out);
     ByteWriter legend = new ByteWriter();

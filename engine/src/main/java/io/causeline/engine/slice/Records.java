@@ -61,12 +61,16 @@ final class Records {
   private int firstPiece;
   private long pieceBytes;
 
+  /** Whether any record reads a journal or a topic. */
+  boolean hasReads;
+
   Records(RecordTypes types) {
     this.types = types;
   }
 
   /** Empties this for the pieces in {@code from..to-1}. */
   void reset(PieceTable pieces, int from, int to) {
+    hasReads = false;
     table = pieces;
     firstPiece = from;
     first = pieces.starts[from];

@@ -46,6 +46,6 @@ class GapBookTest {
   private static Outline outline(long slice, List<Remark> remarks) {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
-        extent, 1, StatedErrors.NONE, Long.MAX_VALUE, remarks, new long[0], List.of());
+        extent, 1, StatedErrors.NONE, Long.MAX_VALUE, remarks, new long[0], new long[0], List.of());
   }
 }

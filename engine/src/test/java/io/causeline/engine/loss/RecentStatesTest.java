@@ -143,12 +143,19 @@ class RecentStatesTest {
     var reached = new Remark(Remark.Kind.STATES_REACHED, 0, time, time, "", "", WRITES, states);
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
-        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(reached), new long[0], List.of());
+        extent,
+        0,
+        StatedErrors.NONE,
+        KEPT_MICROS,
+        List.of(reached),
+        new long[0],
+        new long[0],
+        List.of());
   }
 
   private static Outline lackingANode(long slice) {
     var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
     return new Outline(
-        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], List.of());
+        extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
   }
 }
