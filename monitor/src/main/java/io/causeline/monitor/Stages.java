@@ -240,7 +240,9 @@ public final class Stages {
       }
       case FOR_KEY_OWNER -> {
         keys.receive(peer, body);
-        keyLoop.wake();
+        if (!keys.rests()) {
+          keyLoop.wake();
+        }
       }
       case CHAIN_PART_WANTED -> keeper.partWanted(peer, body);
       case CHAIN_PART -> keeper.partReceived(body);

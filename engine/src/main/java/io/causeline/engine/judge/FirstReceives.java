@@ -18,11 +18,16 @@ final class FirstReceives {
 
   private FirstReceives() {}
 
+  static boolean isLacking(Row row, int cell) {
+    return row.is(cell, Cell.HAS_FIRST_RECEIVE)
+        && row.words[cell + Cell.firstReceiveAt(row.words[cell])] == Stamp.NONE;
+  }
+
   /** Returns when to call it again for this cell. It throws while it waits for an answer. */
   static long complete(Key key, int cell) {
     Row row = key.row;
     int at = cell + Cell.firstReceiveAt(row.words[cell]);
-    if (!row.is(cell, Cell.HAS_FIRST_RECEIVE) || row.words[at] != Stamp.NONE) {
+    if (!isLacking(row, cell)) {
       return Rows.NEVER;
     } else if (row.clock(cell) + SOUGHT_AFTER > key.moment.frontier()) {
       return row.clock(cell) + SOUGHT_AFTER;

@@ -75,6 +75,7 @@ final class Key {
    */
   private Lifetime[] lifetimes = new Lifetime[0];
 
+  private boolean viewsDiffer;
   private long visit;
   private long work;
 
@@ -130,11 +131,12 @@ final class Key {
     visit++;
     row.parse();
     coverage = in.coverage;
+    viewsDiffer = coverage.hasLossOfNode();
   }
 
   /** No path to or from a trigger leaves its node's group, so losses outside that do not count. */
   void lookFrom(int trigger) {
-    if (scope.coverage.hasLossOfNode()) {
+    if (viewsDiffer) {
       coverage = scope.coverage.seenFrom(node(trigger));
       if (graph != null) {
         graph.lookFrom(coverage);

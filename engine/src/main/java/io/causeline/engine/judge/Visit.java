@@ -16,12 +16,10 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.RowSurvey;
 import io.causeline.engine.state.Rows;
-import io.causeline.rules.Clause;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -35,28 +33,17 @@ public final class Visit {
   /** A reason for a visit: something was lost, or a rule has gone. */
   public static final int LOSSES = 2;
 
-  /**
-   * Tidying is never urgent, and a later visit often does it for nothing. Its timers are multiples
-   * of this, so that they share few lists.
-   */
-  private static final long TIDY_DELAY = 400_000;
-
   /** A key with more words than this loses the older half of its busiest slot's events. */
   private static final int WORDS_PER_KEY = Rows.WORDS_MAX * 3 / 4;
 
   public final Row row;
   private final Key key;
   private final int crowd;
-  private final int endedHistoriesMax;
   private final TriggerLifecycle lifecycle;
   private final UseIndex index = new UseIndex();
   private final @Nullable QuickJudge quick;
 
-  /** By check, each good only where the entry of {@link #visitOf} is this visit. */
-  private long[] oldestTrigger = new long[0];
-
-  private long[] visitOf = new long[0];
-  private long visit;
+  private final Tidying tidying;
 
   /** Whether the row has the end of any history. */
   private boolean hasEnd;
@@ -79,7 +66,7 @@ public final class Visit {
     key = new Key(plan, types, graphs);
     row = key.row;
     crowd = limits.crowd;
-    endedHistoriesMax = limits.endedHistoriesMax;
+    tidying = new Tidying(key, limits);
     lifecycle = new TriggerLifecycle(key, limits);
     quick = limits.judgesQuickly ? new QuickJudge(key, index, limits, lifecycle) : null;
   }
@@ -266,11 +253,7 @@ public final class Visit {
   }
 
   private void noteNews() {
-    visit++;
-    if (visitOf.length < key.plan.checksEver().size()) {
-      visitOf = Arrays.copyOf(visitOf, key.plan.checksEver().size());
-      oldestTrigger = new long[visitOf.length];
-    }
+    tidying.begin();
     index.read(row, key.plan, key.moment.frontier());
     hasEnd = false;
     for (int at = 0; at < index.historyCount; at++) {
@@ -302,14 +285,6 @@ public final class Visit {
 
   private boolean isThinned(Slot slot, int use) {
     return slot.part == Slot.Part.TARGET && row.useIs(use, Use.THINNED);
-  }
-
-  private int touch(Check check) {
-    if (visitOf[check.index] != visit) {
-      visitOf[check.index] = visit;
-      oldestTrigger[check.index] = Rows.NEVER;
-    }
-    return check.index;
   }
 
   private long judge(Slot slot, Check check, int use, int reasons) {
@@ -360,100 +335,19 @@ public final class Visit {
     due = Math.min(due, next);
     heldBackTo = Math.min(heldBackTo, lifecycle.outcomes.holdsBackTo(check, use));
     row.notes.keepNotesOf(row.id(cell));
-    oldestTrigger[touch(check)] = Math.min(oldestTrigger[check.index], row.clock(cell));
-    if (check.historyFrom != null) {
-      Key.Lifetime history = key.lifetime(check.historyFrom);
-      history.oldestTrigger = Math.min(history.oldestTrigger, row.clock(cell));
-    }
+    tidying.noteOpen(check, row.clock(cell));
   }
 
   private void tidy() {
-    Moment moment = key.moment;
-    long skew = key.skewSince(0);
-    long tidyAt = Rows.NEVER;
-    NotYet asked = null;
-
-    for (int use = 0; use < row.useCount; use++) {
-      Slot slot = row.slot(use) == 0 ? null : key.slot(use);
-      int cell = row.cellOf(use);
-      if (slot != null && slot.part != Slot.Part.TRIGGER) {
-        long unneededAt =
-            unneededAt(slot, row.clock(cell), skew + readEarlyBy(slot, row.clock(cell)));
-        if (unneededAt < moment.frontier()) {
-          if (slot.part == Slot.Part.HISTORY_UNTIL && !slot.retired && slot.historyFrom != null) {
-            rememberEnd(slot.historyFrom);
-          }
-          row.drop(use);
-          continue;
-        }
-        tidyAt = Math.min(tidyAt, unneededAt);
-      }
-      if (slot != null && slot.needsFirstReceive) {
-        try {
-          tidyAt = Math.min(tidyAt, FirstReceives.complete(key, cell));
-        } catch (NotYet question) {
-          asked = question;
-        }
-      }
-    }
-    if (asked != null) {
-      throw asked;
-    }
+    due = Math.min(due, tidying.run(hasEnd, forgetBefore));
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);
-      if (row.clock(cell) <= moment.frontier()) {
+      if (row.clock(cell) <= key.moment.frontier()) {
         row.set(cell, Cell.NEW, false);
       } else if (hasTrigger) {
         due = Math.min(due, row.clock(cell));
       }
     }
-    due = tidyAt == Rows.NEVER ? due : Math.min(due, (tidyAt / TIDY_DELAY + 2) * TIDY_DELAY);
-  }
-
-  /** An event must be kept for a {@code persists} that is confirmed later, and yet precedes it. */
-  private long readEarlyBy(Slot slot, long clock) {
-    Check check = slot.check;
-    return check == null || !check.namesPersists
-        ? 0
-        : Math.max(key.readEarlyBy(check, clock), key.readEarlyBy(check, key.moment.frontier()));
-  }
-
-  /** An end frees its key's events, so a later start must not pass for the first. */
-  private void rememberEnd(Slot historyFrom) {
-    key.scope.ended.add(
-        key.historyCode(historyFrom),
-        key.moment.frontier(),
-        key.endKeptFor(historyFrom),
-        endedHistoriesMax);
-    for (int use = 0; use < row.useCount; use++) {
-      if (row.slot(use) == historyFrom.id) {
-        row.setUseFlag(use, Use.FOLLOWS_END, true);
-      }
-    }
-  }
-
-  /** When no trigger can need an event any more. While one holds it back, that one's end is due. */
-  private long unneededAt(Slot slot, long clock, long skew) {
-    if (slot.retired || clock < forgetBefore) {
-      return 0;
-    }
-    long unneededAt = Rows.NEVER;
-    if (slot.check != null && slot.lookBack != Clause.FOREVER) {
-      // A trigger's clock can be later than that of an event which follows it.
-      long expires = clock + slot.lookBack + skew;
-      unneededAt = expires < oldestTrigger[touch(slot.check)] ? expires : unneededAt;
-    }
-    Key.Lifetime history =
-        !hasEnd || slot.historyFrom == null ? null : key.lifetime(slot.historyFrom);
-    if (history != null
-        && history.endedAt != Long.MAX_VALUE
-        && history.starts <= 1
-        && !history.isUndecided
-        && clock <= history.endedAt
-        && history.endedAt + skew < history.oldestTrigger) {
-      unneededAt = Math.min(unneededAt, history.endedAt + skew);
-    }
-    return unneededAt;
   }
 
   private void thinOut() {

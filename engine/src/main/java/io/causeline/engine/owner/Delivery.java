@@ -6,12 +6,11 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Request;
+import io.causeline.engine.state.SteppedActors;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
 import io.causeline.wire.WireException;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class Delivery {
   private final byte[] legendBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Legend legend;
-  private @Nullable IntSet stepped;
+  private @Nullable SteppedActors stepped;
 
   /** Until when its recoveries show a writer with no agent, or 0. */
   long unmonitoredUntil;
@@ -109,13 +108,9 @@ final class Delivery {
   }
 
   /** The prints of the actors that have stepped. Any thread may ask. */
-  synchronized IntSet stepped() {
+  synchronized SteppedActors stepped() {
     if (stepped == null) {
-      stepped = new IntOpenHashSet(2 * outline.stepped().length);
-      for (long pair : outline.stepped()) {
-        stepped.add((int) pair);
-        stepped.add((int) (pair >>> Integer.SIZE));
-      }
+      stepped = new SteppedActors(outline.stepped());
     }
     return stepped;
   }

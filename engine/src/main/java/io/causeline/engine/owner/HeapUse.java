@@ -47,7 +47,11 @@ enum HeapUse {
 
   /** What the passes take together, counted in keys. */
   static double inAll(List<Pass> all) {
-    return Stream.of(values()).mapToDouble(use -> use.of(all)).sum();
+    double sum = 0;
+    for (HeapUse use : values()) {
+      sum += use.of(all);
+    }
+    return sum;
   }
 
   private double of(Pass pass) {
@@ -55,6 +59,10 @@ enum HeapUse {
   }
 
   private double of(List<Pass> all) {
-    return all.stream().mapToDouble(this::of).sum();
+    double sum = 0;
+    for (Pass pass : all) {
+      sum += of(pass);
+    }
+    return sum;
   }
 }

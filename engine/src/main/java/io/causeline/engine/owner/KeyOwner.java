@@ -5,6 +5,7 @@ import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.GraphMaker;
 import io.causeline.engine.judge.Limits;
 import io.causeline.engine.judge.Visit;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One monitor's half for keys. One thread calls it, apart from {@link #receive}. */
 public final class KeyOwner {
+  private static final int KEYS_WAITING_AT_REST_MAX = 500;
+
   private record Letter(String from, byte[] message) {}
 
   private final EngineConfig config;
@@ -207,6 +210,21 @@ public final class KeyOwner {
   /** Whether another turn is due at once. */
   public boolean hasWork() {
     return hasWork || !inbox.isEmpty();
+  }
+
+  /** Whether it is so well in time that what comes next may wait for a few tens of milliseconds. */
+  public boolean mayRest() {
+    int waiting = 0;
+    for (Partition partition : partitions.values()) {
+      Pass pass = partition.pass;
+      waiting += pass.waitingKeys();
+      if (partition.latePass != null
+          || supply.of(pass.nextSlice, partition.number) != null
+          || pass.judgedThrough() < pass.moment.frontier() - Timing.RETRY) {
+        return false;
+      }
+    }
+    return waiting < KEYS_WAITING_AT_REST_MAX && pacing.lag() < Timing.RETRY;
   }
 
   /** Takes one turn, in which each partition takes one slice at most. */

@@ -3,7 +3,6 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Outline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.function.Supplier;
@@ -16,15 +15,18 @@ public final class Watches {
     keysByPrint.computeIfAbsent(Outline.print(address), unused -> new LongArrayList(1)).add(key);
   }
 
-  /** Moves the keys of the actors that have stepped to a list. It goes through the smaller side. */
-  public void wake(Supplier<IntSet> stepped, LongCollection woken) {
+  /** Moves the keys of the actors that have stepped to a list. */
+  public void wake(Supplier<SteppedActors> stepped, LongCollection woken) {
     if (keysByPrint.isEmpty()) {
       return;
     }
-    IntSet prints = stepped.get();
-    for (int print :
-        (prints.size() < keysByPrint.size() ? prints : keysByPrint.keySet()).toIntArray()) {
-      LongArrayList keys = prints.contains(print) ? keysByPrint.remove(print) : null;
+    SteppedActors actors = stepped.get();
+    if (keysByPrint.size() < actors.count()
+        && keysByPrint.keySet().intStream().noneMatch(actors::mayHave)) {
+      return;
+    }
+    for (int at = 0; at < actors.count() && !keysByPrint.isEmpty(); at++) {
+      LongArrayList keys = keysByPrint.remove(actors.print(at));
       if (keys != null) {
         woken.addAll(keys);
       }

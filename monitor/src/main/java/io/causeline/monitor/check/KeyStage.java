@@ -37,6 +37,11 @@ public final class KeyStage {
 
   private static final long COSTS_EVERY_MICROS = 1_000_000;
 
+  /** With so many nodes messages come all the time, and a turn for each would be wasted. */
+  private static final int NODES_WORTH_RESTING = 32;
+
+  private static final long RESTING_TURN_MICROS = 33_000;
+
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
   private final Situations situations;
@@ -52,6 +57,7 @@ public final class KeyStage {
   private long costsTakenAt;
   private volatile Standing.Judging judging = Standing.Judging.NONE;
   private volatile boolean stuck;
+  private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
   private volatile Map<String, RuleCost> costs = Map.of();
@@ -75,13 +81,18 @@ public final class KeyStage {
     partitions = new Partitions(keeper, suspects, outbox, around.counters(), bufferBytes);
   }
 
-  /** Any thread may call it, as it may the five that follow. */
+  /** Any thread may call it, as it may the getters that follow. */
   public void receive(String from, byte[] message) {
     mailbox.add(from, message);
   }
 
   public Standing.Judging judging() {
     return judging;
+  }
+
+  /** Whether a message can wait for the next turn, which comes soon. */
+  public boolean rests() {
+    return rests;
   }
 
   /** Whether its findings are not getting stored. */
@@ -108,6 +119,7 @@ public final class KeyStage {
     Situation situation = situations.now();
     boolean idle = Surroundings.isIdle(view);
     boolean more = false;
+    boolean mayRest = false;
     if (outbox.isRefused()) {
       LOG.warn("findings were too long on their way to the ledger, and are made again");
       dropEngine();
@@ -119,6 +131,7 @@ public final class KeyStage {
       try {
         owner = owner != null ? owner : owners.get();
         more = turn(owner, view, situation, idle);
+        mayRest = !idle && view.roster().size() >= NODES_WORTH_RESTING && owner.mayRest();
       } catch (Throwable failure) {
         // Whatever it was, the engine may have stopped between two steps that belong together.
         abandon(situation.now());
@@ -132,7 +145,8 @@ public final class KeyStage {
     // While the ledger is slow for all, moving partitions would only add to the work.
     stuck = outbox.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
-    return more ? 0 : situations.microsToNextTurn();
+    rests = mayRest;
+    return mayRest ? RESTING_TURN_MICROS : more ? 0 : situations.microsToNextTurn();
   }
 
   private boolean turn(KeyOwner engine, View view, Situation situation, boolean idle) {

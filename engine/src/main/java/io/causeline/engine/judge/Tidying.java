@@ -1,0 +1,186 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.order.NotYet;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Row;
+import io.causeline.engine.state.Rows;
+import io.causeline.rules.Clause;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Drops the events of a key that no trigger can need any more. */
+final class Tidying {
+  /** Tidying is never urgent. Its timers are multiples of this, so that they share few lists. */
+  private static final long DELAY = 400_000;
+
+  /** A row with so few uses is tidied once, when the last of them that expires soon has. */
+  private static final int FEW_USES = 32;
+
+  private static final long SOON = 70_000_000;
+
+  /** Later than any clock, and safe to add one to. */
+  private static final long FAR = Long.MAX_VALUE / 4;
+
+  private final Key key;
+  private final Row row;
+  private final int endedHistoriesMax;
+  private int rulesVersion = -1;
+
+  /** By slot, with one for the uses that have been dropped. */
+  private OfSlot[] slots = new OfSlot[0];
+
+  /** By check: the clock of its oldest open trigger. The last is for slots with no check. */
+  private long[] oldestTriggers = new long[0];
+
+  /** The checks that have an open trigger. */
+  private int[] open = new int[0];
+
+  private int openCount;
+
+  /**
+   * @param keptFor how long after an event a new trigger can need it
+   * @param history the one whose end frees its events
+   * @param endKeptFor for the end of a history, how long that is remembered; otherwise 0
+   * @param withPersists its check, if that names a {@code persists}
+   */
+  private record OfSlot(
+      long keptFor,
+      int check,
+      boolean isEvent,
+      boolean needsFirstReceive,
+      @Nullable Slot history,
+      long endKeptFor,
+      @Nullable Check withPersists) {}
+
+  Tidying(Key key, Limits limits) {
+    this.key = key;
+    row = key.row;
+    endedHistoriesMax = limits.endedHistoriesMax;
+  }
+
+  /** Call it as a visit begins. */
+  void begin() {
+    while (openCount > 0) {
+      oldestTriggers[open[--openCount]] = FAR;
+    }
+    if (rulesVersion != key.plan.edition().version()) {
+      rulesVersion = key.plan.edition().version();
+      open = new int[key.plan.checksEver().size()];
+      oldestTriggers = new long[open.length + 1];
+      Arrays.fill(oldestTriggers, FAR);
+      slots = new OfSlot[key.plan.slots().size() + 1];
+      slots[0] = new OfSlot(FAR, open.length, false, false, null, 0, null);
+      key.plan.slots().forEach(slot -> slots[slot.id] = describe(slot));
+    }
+  }
+
+  private OfSlot describe(Slot slot) {
+    Check check = slot.check;
+    if (slot.part == Slot.Part.TRIGGER) {
+      return new OfSlot(FAR, open.length, false, slot.needsFirstReceive, null, 0, null);
+    } else if (slot.retired) {
+      return new OfSlot(-FAR, open.length, true, false, null, 0, null);
+    }
+    Slot history = slot.historyFrom;
+    return new OfSlot(
+        check == null || slot.lookBack == Clause.FOREVER ? FAR : slot.lookBack,
+        check == null ? open.length : check.index,
+        true,
+        slot.needsFirstReceive,
+        history,
+        history != null && slot.part == Slot.Part.HISTORY_UNTIL ? key.endKeptFor(history) : 0,
+        check != null && check.namesPersists ? check : null);
+  }
+
+  /** Says that a trigger stays open, and so holds back the events that it may need. */
+  void noteOpen(Check check, long clock) {
+    if (oldestTriggers[check.index] == FAR) {
+      open[openCount++] = check.index;
+    }
+    oldestTriggers[check.index] = Math.min(oldestTriggers[check.index], clock);
+    if (check.historyFrom != null) {
+      Key.Lifetime history = key.lifetime(check.historyFrom);
+      history.oldestTrigger = Math.min(history.oldestTrigger, clock);
+    }
+  }
+
+  /**
+   * Returns when to tidy again. It throws while it waits for a first receive.
+   *
+   * @param hasEnd whether the row has the end of any history
+   * @param forgetBefore older events are dropped in any case
+   */
+  long run(boolean hasEnd, long forgetBefore) {
+    long frontier = key.moment.frontier();
+    long worstSkew = key.skewSince(0);
+    long first = FAR;
+    long lastSoon = 0;
+    long soughtAt = FAR;
+    NotYet asked = null;
+    for (int use = 0; use < row.useCount; use++) {
+      OfSlot slot = slots[row.slot(use)];
+      int cell = row.cellOf(use);
+      long clock = row.clock(cell);
+      long skew = worstSkew + readEarlyBy(slot.withPersists, clock);
+      // A trigger's clock can be later than that of an event which follows it.
+      long expires = clock + slot.keptFor + skew;
+      long unneededAt = expires < oldestTriggers[slot.check] ? expires : FAR;
+      if (hasEnd && slot.history != null) {
+        unneededAt = Math.min(unneededAt, freedAt(key.lifetime(slot.history), clock, skew));
+      }
+      if (unneededAt < frontier || (clock < forgetBefore && slot.isEvent)) {
+        if (slot.endKeptFor != 0 && slot.history != null) {
+          rememberEnd(slot.history, slot.endKeptFor);
+        }
+        row.drop(use);
+        continue;
+      }
+      first = Math.min(first, unneededAt);
+      lastSoon = Math.max(lastSoon, unneededAt < frontier + SOON ? unneededAt : 0);
+      if (FirstReceives.isLacking(row, cell) && slot.needsFirstReceive) {
+        try {
+          soughtAt = Math.min(soughtAt, FirstReceives.complete(key, cell));
+        } catch (NotYet question) {
+          asked = question;
+        }
+      }
+    }
+    if (asked != null) {
+      throw asked;
+    }
+    boolean mayWait = !hasEnd && row.useCount <= FEW_USES;
+    long next = Math.min(soughtAt, mayWait ? Math.max(first, lastSoon) : first);
+    return next >= FAR ? Rows.NEVER : (next / DELAY + 2) * DELAY;
+  }
+
+  /** When the end of its history frees an event. While a trigger holds it back, that one is due. */
+  private static long freedAt(Key.Lifetime history, long clock, long skew) {
+    boolean frees =
+        history.endedAt != Long.MAX_VALUE
+            && history.starts <= 1
+            && !history.isUndecided
+            && clock <= history.endedAt
+            && history.endedAt + skew < history.oldestTrigger;
+    return frees ? history.endedAt + skew : FAR;
+  }
+
+  /** An event must be kept for a {@code persists} that is confirmed later, and yet precedes it. */
+  private long readEarlyBy(@Nullable Check check, long clock) {
+    return check == null
+        ? 0
+        : Math.max(key.readEarlyBy(check, clock), key.readEarlyBy(check, key.moment.frontier()));
+  }
+
+  /** An end frees its key's events, so a later start must not pass for the first. */
+  private void rememberEnd(Slot historyFrom, long keptFor) {
+    key.scope.ended.add(
+        key.historyCode(historyFrom), key.moment.frontier(), keptFor, endedHistoriesMax);
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) == historyFrom.id) {
+        row.setUseFlag(use, Use.FOLLOWS_END, true);
+      }
+    }
+  }
+}

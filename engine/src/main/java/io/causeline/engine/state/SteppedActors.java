@@ -1,0 +1,43 @@
+package io.causeline.engine.state;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * The prints of the actors that have stepped in one slice. Few are watched, so a filter that rules
+ * those out costs far less to make than a set of them all.
+ */
+public final class SteppedActors {
+  private final long[] pairs;
+
+  /** A print sets two bits of one word. */
+  private final long[] filter;
+
+  /** Takes them as an outline has them, two to a word. */
+  public SteppedActors(long[] pairs) {
+    this.pairs = pairs;
+    filter = new long[HashCommon.nextPowerOfTwo(pairs.length / 2 + 1)];
+    for (int at = 0; at < count(); at++) {
+      filter[wordOf(print(at))] |= bitsOf(print(at));
+    }
+  }
+
+  int count() {
+    return 2 * pairs.length;
+  }
+
+  int print(int at) {
+    return (int) (pairs[at / 2] >>> (at % 2 * Integer.SIZE));
+  }
+
+  boolean mayHave(int print) {
+    return (filter[wordOf(print)] & bitsOf(print)) == bitsOf(print);
+  }
+
+  private int wordOf(int print) {
+    return (print >>> 12) & (filter.length - 1);
+  }
+
+  private static long bitsOf(int print) {
+    return (1L << (print & 63)) | (1L << ((print >>> 6) & 63));
+  }
+}
