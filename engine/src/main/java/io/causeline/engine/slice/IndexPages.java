@@ -20,13 +20,12 @@ final class IndexPages {
   /** A copy of a {@link RecordIndex}. */
   static final class Paged implements RecordFinder {
     private final List<LongBuffer> pages;
-    private final int length;
     private final int records;
 
     private Paged(List<LongBuffer> pages, int[] entries, int records) {
       this.pages = pages;
       this.records = records;
-      length = entries.length;
+      int length = entries.length;
       for (int word = 0; 2 * word < length; word++) {
         long second = entries[Math.min(2 * word + 1, length - 1)];
         long both = second << Integer.SIZE | Integer.toUnsignedLong(entries[2 * word]);
@@ -36,7 +35,7 @@ final class IndexPages {
 
     @Override
     public void find(long key, IntArrayList positions) {
-      RecordIndex.find(key, length, records, this::entry, positions);
+      RecordIndex.find(key, records, this::entry, positions);
     }
 
     private int entry(int at) {

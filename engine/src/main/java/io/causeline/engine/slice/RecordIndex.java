@@ -8,24 +8,33 @@ import java.util.function.IntUnaryOperator;
  * Finds a slice's records by what they follow, or by their actor, without decoding the slice. An
  * entry is one int: a position, under a few bits of its key's hash. So it now and then gives a
  * position that has another key, and the caller must check each.
+ *
+ * <p>The entries lie in buckets, behind a table of where each bucket begins and the last ends.
  */
 final class RecordIndex implements RecordFinder {
+  private static final int ENTRIES_PER_BUCKET = 8;
+
   private final int[] entries;
   private final int records;
 
   /** Takes pairs of a key and a position. */
   RecordIndex(long[] keys, int[] positions, int count, int records) {
-    entries = new int[count + count / 2 + 1];
-    this.records = records;
+    int buckets = count / ENTRIES_PER_BUCKET + 1;
+    int[] all = new int[buckets + 1 + count];
+    all[0] = buckets + 1;
+    for (int at = 0; at < count; at++) {
+      all[bucketOf(hash(keys[at]), buckets)]++;
+    }
+    for (int bucket = 1; bucket <= buckets; bucket++) {
+      all[bucket] += all[bucket - 1];
+    }
     int positionMask = positionMask(records);
     for (int at = 0; at < count; at++) {
       long hash = hash(keys[at]);
-      int slot = slotOf(hash, entries.length);
-      while (entries[slot] != 0) {
-        slot = slot + 1 == entries.length ? 0 : slot + 1;
-      }
-      entries[slot] = (int) hash & ~positionMask | positions[at] + 1;
+      all[--all[bucketOf(hash, buckets)]] = (int) hash & ~positionMask | positions[at];
     }
+    entries = all;
+    this.records = records;
   }
 
   /** The key of the last step, in each piece, of the actors with this address. */
@@ -44,20 +53,20 @@ final class RecordIndex implements RecordFinder {
 
   @Override
   public void find(long key, IntArrayList positions) {
-    find(key, entries.length, records, slot -> entries[slot], positions);
+    find(key, records, slot -> entries[slot], positions);
   }
 
-  /** Looks a key up in so many {@link #entries}, wherever they are kept. */
-  static void find(
-      long key, int length, int records, IntUnaryOperator entries, IntArrayList positions) {
+  /** Looks a key up in the {@link #entries}, wherever they are kept. */
+  static void find(long key, int records, IntUnaryOperator entries, IntArrayList positions) {
     long hash = hash(key);
     int positionMask = positionMask(records);
-    int slot = slotOf(hash, length);
-    for (int entry = entries.applyAsInt(slot); entry != 0; entry = entries.applyAsInt(slot)) {
-      if ((entry & ~positionMask) == ((int) hash & ~positionMask)) {
-        positions.add((entry & positionMask) - 1);
+    int bucket = bucketOf(hash, entries.applyAsInt(0) - 1);
+    int end = entries.applyAsInt(bucket + 1);
+    for (int at = entries.applyAsInt(bucket); at < end; at++) {
+      int entry = entries.applyAsInt(at);
+      if (((entry ^ (int) hash) & ~positionMask) == 0) {
+        positions.add(entry & positionMask);
       }
-      slot = slot + 1 == length ? 0 : slot + 1;
     }
   }
 
@@ -66,10 +75,10 @@ final class RecordIndex implements RecordFinder {
   }
 
   private static long hash(long key) {
-    return HashCommon.murmurHash3(key);
+    return HashCommon.mix(key);
   }
 
-  private static int slotOf(long hash, int length) {
-    return (int) ((hash >>> 32) * length >>> 32);
+  private static int bucketOf(long hash, int buckets) {
+    return (int) ((hash >>> 32) * buckets >>> 32);
   }
 }
