@@ -20,12 +20,15 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private final int lengthMax;
 
   private final Patience patience;
+  private final Runnable whenCutShort;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private byte @Nullable [] body;
   private int filled;
   private boolean broken;
 
-  FrameReader(int lengthMax, Patience patience) {
+  /** {@code whenCutShort} runs if a read ends inside a frame. */
+  FrameReader(int lengthMax, Patience patience, Runnable whenCutShort) {
+    this.whenCutShort = whenCutShort;
 
     this.patience = patience;
     this.lengthMax = lengthMax;
@@ -53,6 +56,14 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
         context.fireChannelRead(frame);
       }
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (body != null) {
+      whenCutShort.run();
+    }
+    context.fireChannelReadComplete();
   }
 
   /** Returns an array for the body, once the header is whole. */

@@ -124,6 +124,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
+    transport.moreFollows();
     if (context.channel().isWritable()) {
       wake(writeDueNow, 0);
     }

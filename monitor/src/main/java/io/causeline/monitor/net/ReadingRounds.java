@@ -17,6 +17,14 @@ import java.util.concurrent.locks.LockSupport;
  * moment when all send their heartbeats, and agents never do.
  */
 final class ReadingRounds {
+  /**
+   * Off by default, since it makes the sockets' threads dearer. It takes a little off a report's
+   * delay, so set it where that matters more than processors. journal/reading-in-rounds.md has both
+   * figures.
+   */
+  private static final boolean WAKES_FOR_EACH_FRAME =
+      Boolean.getBoolean("causeline.wakeForEachFrame");
+
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
   private static final long WRITTEN_AHEAD_NANOS = MILLISECONDS.toNanos(3);
   private static final long SLICE_NANOS = Slices.MICROS * 1_000;
@@ -29,13 +37,19 @@ final class ReadingRounds {
       DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
 
   private volatile boolean allowed;
+  private volatile long bulkAt = System.nanoTime() - ROUND_NANOS;
 
   /** A time at which heartbeats were due: in the middle of a slice, when agents are quiet. */
   private volatile long origin;
 
   void allow(boolean allowing, long clusterMicros, long now) {
     origin = now - clusterMicros * 1_000 + SLICE_NANOS / 2;
-    allowed = allowing;
+    allowed = allowing && !WAKES_FOR_EACH_FRAME;
+  }
+
+  /** Says that a peer's socket could not hold all. It would otherwise carry one buffer a round. */
+  void moreFollows(long now) {
+    bulkAt = now;
   }
 
   /** A tick that has just run is not repeated because cluster time was set back a little. */
@@ -46,7 +60,9 @@ final class ReadingRounds {
   /** For how long a thread for peers may sleep; 0 if it must wake for each frame. */
   long sleepNanos(boolean writes, long now) {
     long untilPrompt = nanosToNext(SLICE_NANOS, now + AROUND_HEARTBEATS_NANOS);
-    if (!allowed || untilPrompt > SLICE_NANOS - 2 * AROUND_HEARTBEATS_NANOS) {
+    if (!allowed
+        || Math.abs(now - bulkAt) < ROUND_NANOS / 2
+        || untilPrompt > SLICE_NANOS - 2 * AROUND_HEARTBEATS_NANOS) {
       return 0;
     }
     return Math.min(

@@ -137,6 +137,11 @@ public final class Transport implements Executor, AutoCloseable {
     }
   }
 
+  /** As {@link ReadingRounds#moreFollows}. */
+  void moreFollows() {
+    rounds.moreFollows(System.nanoTime());
+  }
+
   EventLoop nextNetworkThread() {
     return writers.next();
   }
@@ -191,8 +196,11 @@ public final class Transport implements Executor, AutoCloseable {
 
   void accept(Channel channel, Access role, int frameBytesMax, ChannelHandler handler) {
     secure(channel, false, role);
+    Runnable whenCutShort = role == Access.AGENT ? () -> {} : this::moreFollows;
 
-    channel.pipeline().addLast(new FrameReader(frameBytesMax, new Patience(channel)), handler);
+    channel
+        .pipeline()
+        .addLast(new FrameReader(frameBytesMax, new Patience(channel), whenCutShort), handler);
   }
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */

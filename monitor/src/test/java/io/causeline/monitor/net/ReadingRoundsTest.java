@@ -29,6 +29,14 @@ class ReadingRoundsTest {
   }
 
   @Test
+  void nobodySleepsWhileASocketIsTooSmallForARound() {
+    rounds.moreFollows(START + 10 * MILLI);
+
+    assertThat(rounds.sleepNanos(false, START + 19 * MILLI)).isZero();
+    assertThat(rounds.sleepNanos(false, START + 20 * MILLI)).isEqualTo(10 * MILLI);
+  }
+
+  @Test
   void nobodySleepsUnlessThatIsAllowed() throws Exception {
     rounds.allow(false, 0, START);
 
