@@ -23,10 +23,14 @@ final class Merge {
   private final long total;
   private final long width;
   private final List<Reading> readings = new ArrayList<>();
-  private final PostingPages unwritten;
+  private final PostingPages packer;
   private long[] gathered = new long[0];
   private int[] table = new int[0];
+
+  /** It begins with the postings that did not fill a page. */
   private long[] sorted = new long[0];
+
+  private int leftOver;
   private long low;
   private long address;
 
@@ -55,7 +59,7 @@ final class Merge {
       readings.add(new Reading(input.postings, slices));
       slices += input.slices.size();
     }
-    unwritten = new PostingPages(total, slices);
+    packer = new PostingPages(total, slices);
   }
 
   /** Returns whether that was the last step. */
@@ -65,11 +69,13 @@ final class Merge {
     for (Reading input : readings) {
       count = gather(input, high, count);
     }
-    sorted = LongArrays.grow(sorted, count, 0);
-    table = Postings.sort(gathered, count, low, high, table, sorted);
-    unwritten.add(sorted, count);
+    sorted = LongArrays.grow(sorted, leftOver + count);
+    table = Postings.sort(gathered, count, low, high, table, sorted, leftOver);
     boolean last = high == Long.MAX_VALUE;
-    address = pages.append(file, address, List.of(ByteBuffer.wrap(unwritten.take(last))));
+    int packed = packer.add(sorted, leftOver + count, last);
+    leftOver += count - packed;
+    System.arraycopy(sorted, packed, sorted, 0, leftOver);
+    address = pages.append(file, address, List.of(ByteBuffer.wrap(packer.take())));
     low = last ? high : high + 1;
     return last;
   }

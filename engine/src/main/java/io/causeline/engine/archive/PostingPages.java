@@ -27,68 +27,76 @@ final class PostingPages {
 
   private final int lowBits;
   private final int numberBits;
-  private byte[] bytes = new byte[SLACK];
+  private byte[] bytes;
 
-  /** The end of the page that is being filled. */
+  /** Where the next page begins. */
   private int end;
-
-  private long bit;
-  private int count = POSTINGS_MAX;
-  private long lastHash;
 
   /** For about so many postings, of so many slices. */
   PostingPages(long postings, int slices) {
     // The best width is a little less than that of the mean difference.
     lowBits = Math.max(0, HASH_BITS - widthOf(postings + postings / 16));
+    bytes = new byte[SLACK + Integer.BYTES * (int) Math.min(postings, 1 << 17)];
     numberBits = widthOf(slices - 1L);
   }
 
-  /** Adds the first postings of an array. */
-  void add(long[] postings, int size) {
-    for (int at = 0; at < size; at++) {
-      long hash = postings[at] >>> Postings.NUMBER_BITS;
-      long difference = hash - lastHash;
-      lastHash = hash;
-      int zeros = (int) Math.min(ZEROS_MAX, difference >>> lowBits);
-      int width = zeros == ZEROS_MAX ? HASH_BITS : lowBits;
-      if (count == POSTINGS_MAX || bit + zeros + 1 + width + numberBits > 8L * end) {
-        beginPage(postings[at]);
-      } else {
-        put(((difference & (1L << width) - 1) << 1 | 1) << zeros, zeros + 1 + width);
-        if (numberBits > 0) {
-          put(postings[at] & (1L << numberBits) - 1, numberBits);
-        }
-      }
-      bytes[end - Pages.CONTENT_BYTES + Long.BYTES] = (byte) ++count;
+  /**
+   * Packs the first postings of an array, and returns how many. Unless they are the last, it leaves
+   * those that might not fill a page.
+   */
+  int add(long[] postings, int size, boolean last) {
+    int at = 0;
+    while (size - at >= (last ? 1 : POSTINGS_MAX)) {
+      at = addPage(postings, at, Math.min(size, at + POSTINGS_MAX));
     }
+    return at;
   }
 
-  private void put(long bits, int width) {
-    int at = (int) (bit >>> 3);
-    WORDS.set(bytes, at, bytes[at] & 0xFF | bits << (bit & 7));
-    bit += width;
-  }
-
-  private void beginPage(long first) {
+  /** Returns the place of the first posting that did not fit. */
+  private int addPage(long[] postings, int from, int to) {
     if (end + Pages.CONTENT_BYTES + SLACK > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * bytes.length + Pages.CONTENT_BYTES);
     }
-    WORDS.set(bytes, end, first);
-    bytes[end + Long.BYTES + 1] = (byte) lowBits;
-    bytes[end + Long.BYTES + 2] = (byte) numberBits;
-    bit = 8L * (end + HEAD_BYTES);
+    byte[] page = bytes;
+    int start = end;
     end += Pages.CONTENT_BYTES;
-    count = 0;
+    int endBit = 8 * end;
+    int bit = 8 * (start + HEAD_BYTES);
+    long unfinished = 0;
+    int at = from + 1;
+    for (; at < to; at++) {
+      long difference =
+          (postings[at] >>> Postings.NUMBER_BITS) - (postings[at - 1] >>> Postings.NUMBER_BITS);
+      int zeros = (int) Math.min(ZEROS_MAX, difference >>> lowBits);
+      int width = zeros == ZEROS_MAX ? HASH_BITS : lowBits;
+      int length = zeros + 1 + width;
+      if (bit + length + numberBits > endBit) {
+        break;
+      }
+      long code = ((difference & (1L << width) - 1) << 1 | 1) << zeros;
+      unfinished = put(page, bit, unfinished, code, length);
+      bit += length;
+      unfinished = put(page, bit, unfinished, postings[at] & (1L << numberBits) - 1, numberBits);
+      bit += numberBits;
+    }
+    WORDS.set(page, start, postings[from]);
+    page[start + Long.BYTES] = (byte) (at - from);
+    page[start + Long.BYTES + 1] = (byte) lowBits;
+    page[start + Long.BYTES + 2] = (byte) numberBits;
+    return at;
   }
 
-  /** Removes and returns the pages that are full, or at the end all of them. */
-  byte[] take(boolean all) {
-    int length = all ? end : Math.max(0, end - Pages.CONTENT_BYTES);
-    byte[] taken = Arrays.copyOf(bytes, length);
-    System.arraycopy(bytes, length, bytes, 0, end - length);
-    Arrays.fill(bytes, end - length, end, (byte) 0);
-    end -= length;
-    bit -= 8L * length;
+  /** Takes the bits of the last byte that is not full, and returns those of the new one. */
+  private static long put(byte[] page, int bit, long unfinished, long bits, int width) {
+    long word = unfinished | bits << (bit & 7);
+    WORDS.set(page, bit >>> 3, word);
+    return word >>> ((bit & 7) + width & -8);
+  }
+
+  /** Removes and returns the pages so far. */
+  byte[] take() {
+    byte[] taken = Arrays.copyOf(bytes, end);
+    end = 0;
     return taken;
   }
 

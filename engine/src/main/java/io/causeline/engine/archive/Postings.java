@@ -37,15 +37,17 @@ record Postings(String file, long address, long count, long bytes, boolean isPac
   }
 
   /**
-   * Sorts the first postings of an array, which are spread evenly over {@code low..high}, into
-   * another. It returns the table that it has used, for the next time.
+   * Sorts the first postings of an array, which are spread evenly over {@code low..high}, into a
+   * part of another. It returns the table that it has used, for the next time.
    */
-  static int[] sort(long[] postings, int count, long low, long high, int[] table, long[] sorted) {
+  static int[] sort(
+      long[] postings, int count, long low, long high, int[] table, long[] sorted, int from) {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(high - low);
     int shift = Math.max(0, bits - (Integer.SIZE - Integer.numberOfLeadingZeros(count)));
     int buckets = (int) ((high - low) >>> shift) + 2;
     int[] starts = table.length < buckets ? new int[buckets] : table;
     Arrays.fill(starts, 0, buckets, 0);
+    starts[0] = from;
     for (int at = 0; at < count; at++) {
       starts[(int) ((postings[at] - low) >>> shift) + 1]++;
     }
@@ -56,15 +58,35 @@ record Postings(String file, long address, long count, long bytes, boolean isPac
       sorted[starts[(int) ((postings[at] - low) >>> shift)]++] = postings[at];
     }
     // Only the few postings within a bucket are still out of order.
-    for (int at = 1; at < count; at++) {
+    sortNeighbours(sorted, from, from + count);
+    for (int at = from + 1; at < from + count; at++) {
       long posting = sorted[at];
       int place = at;
-      for (; place > 0 && sorted[place - 1] > posting; place--) {
+      for (; place > from && sorted[place - 1] > posting; place--) {
         sorted[place] = sorted[place - 1];
       }
       sorted[place] = posting;
     }
     return starts;
+  }
+
+  /** Moves each posting back by up to two places. It has no branch, which would be mispredicted. */
+  private static void sortNeighbours(long[] postings, int from, int to) {
+    if (to - from < 3) {
+      return;
+    }
+    long middle = Math.min(postings[from], postings[from + 1]);
+    long top = Math.max(postings[from], postings[from + 1]);
+    for (int at = from + 2; at < to; at++) {
+      long belowTop = postings[at] - top & postings[at] - top >> 63;
+      long lower = top + belowTop;
+      top = postings[at] - belowTop;
+      long belowMiddle = lower - middle & lower - middle >> 63;
+      postings[at - 2] = middle + belowMiddle;
+      middle = lower - belowMiddle;
+    }
+    postings[to - 2] = middle;
+    postings[to - 1] = top;
   }
 
   long pageCount() {

@@ -14,15 +14,15 @@ public record SliceKeys(int count, byte[] pages) {
       keys[at] = Postings.of(keys[at]);
     }
     long[] sorted = new long[count];
-    Postings.sort(keys, count, 0, Long.MAX_VALUE, new int[0], sorted);
+    Postings.sort(keys, count, 0, Long.MAX_VALUE, new int[0], sorted, 0);
     int distinct = Math.min(1, count);
     for (int at = 1; at < count; at++) {
       sorted[distinct] = sorted[at];
       distinct += sorted[at] == sorted[distinct - 1] ? 0 : 1;
     }
     PostingPages packed = new PostingPages(distinct, 1);
-    packed.add(sorted, distinct);
-    return new SliceKeys(distinct, packed.take(true));
+    packed.add(sorted, distinct, true);
+    return new SliceKeys(distinct, packed.take());
   }
 
   public void write(ByteWriter out) {
