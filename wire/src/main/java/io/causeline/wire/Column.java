@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list of numbers that is packed at one width in bits.
@@ -10,10 +11,10 @@ import java.util.Arrays;
  * least                       it is taken off each number
  * byte    width, and a flag if the numbers are in zigzag form because one is negative
  * wider                       how many numbers need more than that width
- * [byte]  how many more bits those get
+ * [byte]  how many more bits those get, or 0
  * bits    each number's low bits
  * [bits]  which are wider: their places, or one bit for each number if that is less
- * [bits]  their high bits
+ * [bits]  their high bits; after that 0, as a column of their own
  * </pre>
  *
  * Each run of bits is filled up to a byte. Bits are read a word at a time, so at least {@link
@@ -27,8 +28,15 @@ final class Column {
   /** A wider number could reach into a ninth byte, so it gets a whole word. */
   private static final int SHIFTED_WIDTH_MAX = 57;
 
+  /** So often the high bits may be a column again. */
+  private static final int NESTING_MAX = 2;
+
+  /** Fewer would not make up for a column's first bytes. */
+  private static final int NESTED_BITS_MIN = 512;
+
   long[] numbers = new long[16];
   int count;
+  private @Nullable Column highs;
 
   void add(long number) {
     if (count == numbers.length) {
@@ -39,6 +47,10 @@ final class Column {
 
   /** Writes the numbers and forgets them. */
   void pack(ByteWriter out) {
+    pack(out, NESTING_MAX);
+  }
+
+  private void pack(ByteWriter out, int nesting) {
     int size = count;
     count = 0;
     out.varint(size);
@@ -60,7 +72,7 @@ final class Column {
       ofWidth[widthOf(number)]++;
     }
     int widest = widthOf(any);
-    int width = cheapestWidth(ofWidth, widest, size);
+    int width = cheapestWidth(ofWidth, widest, size, nesting > 0);
     int wider = 0;
     for (int more = width + 1; more <= widest; more++) {
       wider += ofWidth[more];
@@ -69,24 +81,34 @@ final class Column {
     if (wider == 0) {
       packBits(all, size, width, out);
     } else {
-      packBits(all, size, width, out.int8(widest - width));
-      packWider(size, wider, width, widest - width, out);
+      boolean nests =
+          nesting > 0
+              && bitsOfHighs(ofWidth, width, widest, wider) < (long) wider * (widest - width);
+      packBits(all, size, width, out.int8(nests ? 0 : widest - width));
+      packPlaces(size, wider, width, out);
+      if (nests) {
+        count = wider;
+        pack(out, nesting - 1);
+      } else {
+        packBits(all, wider, widest - width, out);
+      }
     }
   }
 
-  private static int cheapestWidth(int[] ofWidth, int widest, int size) {
+  private static int cheapestWidth(int[] ofWidth, int widest, int size, boolean mayNest) {
     if (widest > SHIFTED_WIDTH_MAX) {
       return Long.SIZE;
     }
     int best = widest;
     long bestBits = (long) size * widest;
-    long wider = 0;
+    int wider = 0;
     for (int width = widest - 1; width >= 0; width--) {
       wider += ofWidth[width + 1];
       long bits =
-          (long) size * width + wider * (widest - width) + Math.min(size, wider * widthOf(size));
-      // One more byte is needed, and two more runs of bits are filled up.
-      bits += 2 * Byte.SIZE;
+          bitsOfLows(size, width, wider)
+              + (mayNest
+                  ? bitsOfHighs(ofWidth, width, widest, wider)
+                  : (long) wider * (widest - width));
       if (bits < bestBits) {
         bestBits = bits;
         best = width;
@@ -95,7 +117,26 @@ final class Column {
     return best;
   }
 
-  private void packWider(int size, int wider, int width, int highWidth, ByteWriter out) {
+  /** What the bits above a width take, as they are or as a column, whichever is less. */
+  private static long bitsOfHighs(int[] ofWidth, int low, int widest, int size) {
+    long best = (long) size * (widest - low);
+    int wider = 0;
+    for (int width = best < NESTED_BITS_MIN ? low : widest - 1; width > low; width--) {
+      wider += ofWidth[width + 1];
+      long bits = bitsOfLows(size, width - low, wider) + (long) wider * (widest - width);
+      // It is slower to read, so it must save something beyond its own first bytes.
+      best = Math.min(best, bits + Long.SIZE + size / 4);
+    }
+    return best;
+  }
+
+  /** With the places of the wider ones, one more byte, and what fills two more runs of bits up. */
+  private static long bitsOfLows(int size, int width, int wider) {
+    return (long) size * width + Math.min(size, (long) wider * widthOf(size)) + 2 * Byte.SIZE;
+  }
+
+  /** It leaves the wider numbers' high bits at the start of the array. */
+  private void packPlaces(int size, int wider, int width, ByteWriter out) {
     long[] all = numbers;
     boolean listed = isListed(size, wider);
     long[] places = new long[listed ? wider + 1 : (size + 7) / 8];
@@ -112,7 +153,6 @@ final class Column {
       found += (int) isWider;
     }
     packBits(places, listed ? wider : places.length, listed ? widthOf(size) : Byte.SIZE, out);
-    packBits(all, wider, highWidth, out);
   }
 
   private static void packBits(long[] from, int size, int width, ByteWriter out) {
@@ -139,18 +179,20 @@ final class Column {
    * read it without looking at the count, and {@link #requireUsed} afterwards.
    */
   long[] unpack(ByteReader in, int most) {
+    return unpack(in, most, NESTING_MAX);
+  }
+
+  private long[] unpack(ByteReader in, int most, int nesting) {
     count = in.count();
     require(count <= most);
-    if (numbers.length <= most) {
-      numbers = new long[most + most / 4 + 1];
-    }
+    withRoomFor(most);
     if (count > 0) {
-      unpackNumbers(in);
+      unpackNumbers(in, nesting);
     }
     return numbers;
   }
 
-  private void unpackNumbers(ByteReader in) {
+  private void unpackNumbers(ByteReader in, int nesting) {
     long least = in.varint();
     int flags = in.int8();
     int width = flags & ~ZIGZAG;
@@ -161,7 +203,7 @@ final class Column {
             && (width + highWidth <= SHIFTED_WIDTH_MAX || (width == Long.SIZE && wider == 0)));
     unpackBits(in.bytes(), skipBits(in, count, width), width, least, numbers, count);
     if (wider > 0) {
-      unpackWider(in, wider, width, highWidth);
+      unpackWider(in, wider, width, highWidth, nesting);
     }
     if ((flags & ZIGZAG) != 0) {
       long[] all = numbers;
@@ -179,33 +221,52 @@ final class Column {
     }
   }
 
-  private void unpackWider(ByteReader in, int wider, int width, int highWidth) {
+  private void unpackWider(ByteReader in, int wider, int width, int highWidth, int nesting) {
     byte[] bytes = in.bytes();
     long[] all = numbers;
     int size = count;
     boolean listed = isListed(size, wider);
     int placeWidth = widthOf(size);
     int places = listed ? skipBits(in, wider, placeWidth) : skipBits(in, size, 1);
-    int high = skipBits(in, wider, highWidth);
-    long highMask = mask(highWidth);
+    long[] high = unpackHighs(in, wider, highWidth, nesting);
     if (listed) {
-      for (int left = wider; left > 0; left--, places += placeWidth, high += highWidth) {
+      for (int next = 0; next < wider; next++, places += placeWidth) {
         int at = (int) (bitsAt(bytes, places) & mask(placeWidth));
         require(at < size);
-        all[at] += (bitsAt(bytes, high) & highMask) << width;
+        all[at] += high[next] << width;
       }
       return;
     }
-    int left = wider;
+    int next = 0;
     for (int first = 0; first < size; first += Long.SIZE) {
       long marks = bitsAt(bytes, places + first) & mask(Math.min(Long.SIZE, size - first));
-      left -= Long.bitCount(marks);
-      require(left >= 0);
-      for (; marks != 0; marks &= marks - 1, high += highWidth) {
-        all[first + Long.numberOfTrailingZeros(marks)] += (bitsAt(bytes, high) & highMask) << width;
+      require(next + Long.bitCount(marks) <= wider);
+      for (; marks != 0; marks &= marks - 1) {
+        all[first + Long.numberOfTrailingZeros(marks)] += high[next++] << width;
       }
     }
-    require(left == 0);
+    require(next == wider);
+  }
+
+  private long[] unpackHighs(ByteReader in, int size, int width, int nesting) {
+    if (highs == null) {
+      highs = new Column();
+    }
+    if (width == 0) {
+      require(nesting > 0);
+      highs.unpack(in, size, nesting - 1);
+      highs.requireUsed(size);
+    } else {
+      unpackBits(in.bytes(), skipBits(in, size, width), width, 0, highs.withRoomFor(size), size);
+    }
+    return highs.numbers;
+  }
+
+  private long[] withRoomFor(int most) {
+    if (numbers.length <= most) {
+      numbers = new long[most + most / 4 + 1];
+    }
+    return numbers;
   }
 
   /** Returns the place of the first of the bits that it passes over. */

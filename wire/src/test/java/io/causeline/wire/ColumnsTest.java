@@ -84,7 +84,7 @@ class ColumnsTest {
   @Test
   void aDamagedBatchIsRefusedOrKeepsTheRules() throws IOException {
     var records = new RandomRecords(3, 12);
-    List<byte[]> seeds = List.of(ofFormat3(), records.batch(6), records.batch(80));
+    List<byte[]> seeds = List.of(ofFormat3(), records.batch(6), records.batch(300));
     Random dice = new Random(1);
     int refused = 0;
     for (int round = 0; round < CASES; round++) {
