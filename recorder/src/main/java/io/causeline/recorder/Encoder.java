@@ -181,6 +181,7 @@ final class Encoder {
 
   /** Encodes what is published, and makes a batch of each slice that is complete. */
   void drain(Courtesy courtesy) {
+    writer.pauseWith(courtesy::giveWay);
     checkApplication();
     // The time first: a record that is claimed after the tail is read has no earlier clock.
     long time = clock.now() - 1;

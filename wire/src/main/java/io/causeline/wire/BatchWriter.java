@@ -129,6 +129,11 @@ public final class BatchWriter {
     notices.add(notice);
   }
 
+  /** Has it run an action after each small part of the work of ending a batch. */
+  public void pauseWith(Runnable between) {
+    body.between = between;
+  }
+
   /** Ends the batch. {@link BatchHeader} explains the arguments. */
   public byte[] finish(long watermark, int clockErrorMicros, int planVersion, boolean last) {
     since = number == 0 ? Math.min(earliest, watermark + 1) : since;

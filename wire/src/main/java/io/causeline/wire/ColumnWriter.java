@@ -19,6 +19,7 @@ final class ColumnWriter {
   private final Columns columns = new Columns();
   final ValueWriter values = new ValueWriter(columns);
   private final long[] lastCauses = new long[Columns.PEERS];
+  Runnable between = () -> {};
   private long firstClock;
   private long lastClock;
   private long sinceLast;
@@ -130,7 +131,7 @@ final class ColumnWriter {
       int end = out.size() + Math.max(header.records(), columns.sources.count);
       byte[] itsLegend = legend.finish(columns.forms, size());
       out.blob(itsLegend).signed(firstClock - header.since()).varint(columns.sources.count);
-      columns.pack(out);
+      columns.pack(out, between);
       values.finish(out);
       do {
         out.int64(0);

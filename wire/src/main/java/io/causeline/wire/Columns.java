@@ -18,6 +18,8 @@ final class Columns {
   /** Causes on other nodes are remembered in a table of this size, by the node's low bits. */
   static final int PEERS = 1024;
 
+  private static final int PACKED_AT_ONCE = 1024;
+
   /** Each record's number in the legend. */
   final Column forms = new Column();
 
@@ -74,9 +76,15 @@ final class Columns {
     templates
   };
 
-  void pack(ByteWriter out) {
+  void pack(ByteWriter out, Runnable between) {
+    int numbers = 0;
     for (Column column : all) {
+      numbers += column.count;
       column.pack(out);
+      if (numbers >= PACKED_AT_ONCE) {
+        numbers = 0;
+        between.run();
+      }
     }
   }
 }
