@@ -22,8 +22,11 @@ import io.causeline.engine.Scene.Strand;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Witnesses decide a correct flow across a crossing, and no flow that a search would not. */
 class CrossingWitnessTest {
@@ -71,6 +74,42 @@ class CrossingWitnessTest {
     play(writer, reader);
 
     assertThat(verdict()).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 600, 900})
+  void aReportWaitsForAnOffsetThatCameWhileItsKeyWasAsking(int millis) throws RuleException {
+    Scene slow =
+        new Scene(
+            """
+            rule crossed {
+              when Dock sends Release(shipment: s)
+              must not be preceded by Payment(s) sends Ack(shipment: s) within 5s
+            }""");
+    slow.pass(ofSeconds(6));
+    slow.delayMessages(ofMillis(100));
+    List<Sent> writes = new ArrayList<>();
+    List<Sent> news = new ArrayList<>();
+    for (int s = 1; s <= 4; s++) {
+      Entity payment = slow.east.start("Payment", s);
+      payment.wakes().sends(new Ack(s));
+      writes.add(payment.records(publishes("paid")));
+      Strand poller = slow.west.thread("poller");
+      poller.records(polls(record("paid", s, PROOF)));
+      news.add(poller.sends("paid"));
+    }
+    slow.pass(ofMillis(100));
+    for (int s = 1; s <= 4; s++) {
+      slow.west.start("Dock", s).receives(news.get(s - 1)).sends(new Release(s));
+    }
+    slow.pass(ofMillis(millis));
+    for (int s = 1; s <= 4; s++) {
+      slow.east.thread("network").records(placed(writes.get(s - 1), s, ONCE));
+    }
+    slow.pass(ofSeconds(15));
+
+    assertThat(slow.gaps()).isEmpty();
+    assertThat(slow.reports()).hasSize(4);
   }
 
   private void play(String writer, String reader) {

@@ -121,7 +121,8 @@ final class Witnesses {
             && !key.coverage
                 .crossings()
                 .mayBeHashedTwoWays(row.clock(a) - Timing.WRITE_AWAITED, Long.MAX_VALUE)
-        ? key.recentWrites().sourceOf(parent, row.clock(a) - key.skewSince(row.clock(a)))
+        ? key.recentWrites()
+            .sourceOf(parent, row.clock(a) - key.skewSince(row.clock(a)), key.moment)
         : null;
   }
 

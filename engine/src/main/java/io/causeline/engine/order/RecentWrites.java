@@ -24,7 +24,7 @@ public final class RecentWrites {
   public record Source(long record, long actor, boolean isDirect) {}
 
   private static final class Half {
-    /** Where a key's record and actor end among the words. */
+    /** Where a key's slice, record and actor end among the words. */
     final Long2IntOpenHashMap ends = new Long2IntOpenHashMap(0);
 
     final LongArrayList words = new LongArrayList(0);
@@ -45,11 +45,11 @@ public final class RecentWrites {
     firstSlice = extent.slice() > lastSlice + 1 ? extent.slice() : firstSlice;
     lastSlice = Math.max(lastSlice, extent.lastSlice());
     for (int at = 0; at + WORDS <= witnesses.length; at += WORDS) {
-      put(witnesses[at], witnesses[at + 1], witnesses[at + 2]);
+      put(extent.slice(), witnesses[at], witnesses[at + 1], witnesses[at + 2]);
     }
   }
 
-  private void put(long key, long record, long actor) {
+  private void put(long slice, long key, long record, long actor) {
     Half half = halfOf(key);
     int end = half.ends.get(key);
     if (key == WriteWitness.ANY_CODE) {
@@ -57,11 +57,12 @@ public final class RecentWrites {
       return;
     } else if (end != 0 && half.words.getLong(end - 2) == record) {
       return;
-    } else if (newer.words.size() >= 2 * KEYS_OF_HALF) {
+    } else if (newer.words.size() >= 3 * KEYS_OF_HALF) {
       firstSlice = Math.max(firstSlice, older.lastSlice + 1);
       older = newer;
       newer = new Half();
     }
+    newer.words.add(slice);
     // Of two writes that look alike, neither is known to be the one that was read.
     newer.words.add(end == 0 ? record : Stamp.NONE);
     newer.words.add(end == 0 ? actor : WriteWitness.LOOK_UP);
@@ -75,12 +76,13 @@ public final class RecentWrites {
   }
 
   /** Null unless exactly one write from that time on has this code, and its source is known. */
-  public @Nullable Source sourceOf(long code, long since) {
+  public @Nullable Source sourceOf(long code, long since, Moment moment) {
     long key = code;
     for (int left = covers(since) ? LOOK_UPS_MAX : 0; left > 0; left--) {
       Half half = halfOf(key);
       int end = half.ends.get(key);
-      if (end == 0) {
+      // A report needs the path too, and a search does not look beyond its moment.
+      if (end == 0 || half.words.getLong(end - 3) > moment.lastSlice()) {
         return null;
       }
       key = half.words.getLong(end - 2);
