@@ -20,10 +20,10 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.state.EndedHistories;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.engine.state.ShownSuspects;
-import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -288,7 +288,7 @@ final class Key {
 
   /** It stands for this key's history among those that have ended, on every monitor. */
   long historyCode(Slot historyFrom) {
-    return Keys.combine(row.key, historyFrom.code);
+    return EndedHistories.code(row.key, historyFrom.code);
   }
 
   /** How long the end of a history is remembered: the longest window of its rules, if longer. */

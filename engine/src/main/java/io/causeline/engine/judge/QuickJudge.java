@@ -43,6 +43,7 @@ final class QuickJudge {
   private final RelationCounter counter;
   private final Judge judge;
   private final Ruling ruling = new Ruling();
+  private @Nullable Trial reused;
 
   /** The uses of the target that may count for the trigger at hand, the last one first. */
   private final int[] events = new int[EVENTS_MAX];
@@ -72,7 +73,7 @@ final class QuickJudge {
     if (!isUsual(check, use)) {
       return UNSURE;
     }
-    Trial trial = new Trial(row, check, use, Trial.NO_VALUES, List.of());
+    Trial trial = trialOf(check, use);
     Layout layout = check.needsValues ? values.layout(check.trigger, trial.cell) : null;
     int found = findEvents(trial);
     if (found < 0 || (check.needsValues && layout == null) || !hasBegun(trial, layout)) {
@@ -80,6 +81,14 @@ final class QuickJudge {
     }
     judge.frame(trial);
     return found < check.clause.count() ? withTooFew(trial, found) : prove(trial, layout, found);
+  }
+
+  private Trial trialOf(Check check, int use) {
+    if (reused == null) {
+      reused = new Trial(row, check, use, Trial.NO_VALUES, List.of());
+    }
+    reused.turnTo(row, check, use);
+    return reused;
   }
 
   private boolean isUsual(Check check, int use) {

@@ -15,11 +15,11 @@ final class Trial {
   /** In place of bindings, for a clause that needs none. */
   static final Object[] NO_VALUES = new Object[0];
 
-  final Check check;
-  final int use;
-  final int cell;
-  final long record;
-  final long clock;
+  Check check;
+  int use;
+  int cell;
+  long record;
+  long clock;
 
   /** The cells of the earlier events of a {@code when} sequence. */
   final List<Integer> earlier;
@@ -40,10 +40,16 @@ final class Trial {
   boolean watched;
 
   Trial(Row row, Check check, int use, @Nullable Object[] bindings, List<Integer> earlier) {
-    this.check = check;
-    this.use = use;
     this.bindings = bindings;
     this.earlier = earlier;
+    turnTo(row, check, use);
+  }
+
+  /** The short path has one trial for all its triggers. */
+  void turnTo(Row row, Check ofCheck, int ofUse) {
+    check = ofCheck;
+    use = ofUse;
+    closingDoubt = null;
     cell = row.cellOf(use);
     record = row.id(cell);
     clock = row.clock(cell);

@@ -37,6 +37,7 @@ public final class Visit {
   private static final int WORDS_PER_KEY = Rows.WORDS_MAX * 3 / 4;
 
   public final Row row;
+  public final HistoriesAhead historiesAhead;
   private final Key key;
   private final int crowd;
   private final TriggerLifecycle lifecycle;
@@ -65,6 +66,7 @@ public final class Visit {
   public Visit(Plan plan, RecordTypes types, GraphMaker graphs, Limits limits) {
     key = new Key(plan, types, graphs);
     row = key.row;
+    historiesAhead = new HistoriesAhead(plan);
     crowd = limits.crowd;
     tidying = new Tidying(key, limits);
     lifecycle = new TriggerLifecycle(key, limits);

@@ -64,7 +64,9 @@ final class Partition {
 
   /** The oldest first. */
   List<Copy> copies() {
-    return Stream.of(parked, copy).filter(Objects::nonNull).toList();
+    return parked == null && copy == null
+        ? List.of()
+        : Stream.of(parked, copy).filter(Objects::nonNull).toList();
   }
 
   boolean owesLateCheck() {

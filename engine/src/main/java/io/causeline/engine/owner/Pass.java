@@ -321,7 +321,8 @@ final class Pass {
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);
     setFirstReceives(worker.words, receiveWords / 4);
-    worker.group(in, delivery.legend());
+    int cellWords = worker.group(in, delivery.legend());
+    worker.visit.historiesAhead.read(worker.words, cellWords, scope.ended);
     addNews(worker, woken);
     int edgeWords = worker.read(in);
     long skew = scope.coverage.clocks.skewSince(moment.previousFrontier());

@@ -47,8 +47,9 @@ final class Worker {
 
   /**
    * Reads the cells, and groups them by key. They come latest first, and each list earliest first.
+   * Returns how many words they take.
    */
-  void group(ByteReader in, Legend legend) {
+  int group(ByteReader in, Legend legend) {
     int end = read(in);
     int most = end / (1 + Cell.USES) + 1;
     if (keys.length < most) {
@@ -75,6 +76,7 @@ final class Worker {
       firsts[table[slot] - 1] = cell;
     }
     sampleEvents();
+    return end;
   }
 
   private void sampleEvents() {

@@ -3,6 +3,8 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -30,12 +32,35 @@ public final class EndedHistories {
   /** The histories that expire together. */
   private static final class Group {
     final long expiry;
-    final LongOpenHashSet codes = new LongOpenHashSet();
+    final Codes codes = new Codes();
     final LongArrayList unsaved = new LongArrayList(0);
 
     Group(long expiry) {
       this.expiry = expiry;
     }
+  }
+
+  @SuppressWarnings("serial") // It is never serialised.
+  private static final class Codes extends LongOpenHashSet {
+    /** It keeps the compiler from dropping the reads. */
+    @SuppressWarnings("unused")
+    long warmth;
+
+    void warm(long[] codes, int count) {
+      for (int at = 0; at < count; at++) {
+        warmth += key[(int) HashCommon.mix(codes[at]) & mask];
+      }
+    }
+  }
+
+  /** It stands for one key's history on every monitor. {@code start} is its first slot's code. */
+  public static long code(long key, long start) {
+    return Keys.combine(key, start);
+  }
+
+  /** Reads the places where these would be, which are then in the cache. */
+  public void warm(long[] histories, int count) {
+    groups.forEach(group -> group.codes.warm(histories, count));
   }
 
   /** Keeps a history for at least so long, unless there are then more than {@code room}. */
