@@ -15,6 +15,7 @@ import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +85,36 @@ class WitnessTest {
     scene.pass(ofSeconds(20));
 
     assertHeldWithNoQuestionOrViolated(scene, toldFirst);
+  }
+
+  @Test
+  void anotherRulesEventOnThePathSoonCostsNoMoreQuestions() throws RuleException {
+    Scene scene =
+        askingEarlierSlices(
+            """
+            rule confirmed { when any sends Ack(shipment: s) must cause any sends Confirm(shipment: s) within 5s }
+            rule once { when any sends Release(shipment: s) must be caused by any sends Ack(shipment: s) within 1s }
+            """);
+    Entity clerk = scene.east.start("Clerk", 1);
+    int flows = 100;
+    long[] asked = new long[3];
+    for (int round = 0; round < asked.length; round++) {
+      List<Sent> sent = new ArrayList<>();
+      for (int hop = 0; hop < 3 * flows; hop++) {
+        long id = 1_000L * round + hop % flows;
+        Object message = List.of(new Ack(id), new Release(id), new Confirm(id)).get(hop / flows);
+        sent.add(
+            (hop < flows ? clerk.wakes() : clerk.receives(sent.get(hop - flows))).sends(message));
+        if (sent.size() % flows == 0) {
+          scene.pass(ofMillis(100));
+        }
+      }
+      scene.pass(ofSeconds(2));
+      asked[round] = scene.engine.questions();
+    }
+
+    assertThat(scene.counts("confirmed").held()).isEqualTo(3L * flows);
+    assertThat(asked[2]).isEqualTo(asked[0]).isPositive();
   }
 
   private static void assertHeldWithNoQuestionOrViolated(Scene scene, boolean held) {

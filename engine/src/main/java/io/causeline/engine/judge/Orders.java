@@ -70,15 +70,22 @@ final class Orders {
     }
     long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
     return noted(
-        asker,
-        code,
-        () ->
-            shown
-                    || hasMoved(a, b, through)
-                    || causesCross(a, b, through)
-                    || (through == null && meetsNearby(a, b))
-                ? Order.YES
-                : search(a, b, through));
+        asker, code, () -> shown ? Order.YES : searched(asker, a, b, findOrder(a, b, through)));
+  }
+
+  private Order findOrder(int a, int b, @Nullable Through through) {
+    return hasMoved(a, b, through)
+            || causesCross(a, b, through)
+            || (through == null && meetsNearby(a, b))
+        ? Order.YES
+        : search(a, b, through);
+  }
+
+  private Order searched(Trial asker, int a, int b, Order found) {
+    if (found.answer() == Answer.YES) {
+      Waypoints.noteSearched(key, asker.check, a, b);
+    }
+    return found;
   }
 
   Answer causes(Trial asker, int a, int b, @Nullable Through through) {
@@ -92,7 +99,8 @@ final class Orders {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
-    return noted(asker, code, () -> shown ? Order.YES : walkCauses(a, b, through));
+    return noted(
+        asker, code, () -> shown ? Order.YES : searched(asker, a, b, walkCauses(a, b, through)));
   }
 
   /** The exact answer with its path, which witnesses do not have. */

@@ -25,6 +25,7 @@ final class Tidying {
 
   private final Key key;
   private final Row row;
+  private final Waypoints waypoints;
   private final int endedHistoriesMax;
   private int rulesVersion = -1;
 
@@ -57,6 +58,7 @@ final class Tidying {
   Tidying(Key key, Limits limits) {
     this.key = key;
     row = key.row;
+    waypoints = new Waypoints(key);
     endedHistoriesMax = limits.endedHistoriesMax;
   }
 
@@ -147,6 +149,7 @@ final class Tidying {
         }
       }
     }
+    waypoints.keep();
     if (asked != null) {
       throw asked;
     }

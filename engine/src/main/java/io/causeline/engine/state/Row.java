@@ -5,6 +5,7 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
@@ -35,6 +36,8 @@ public final class Row {
   private int[] useCells = new int[64];
   private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
   private boolean mapped;
+  private boolean hasUnusedCell;
+  private long keepsCellsFrom;
   private final ByteReader in = new ByteReader(new byte[0]);
   private byte[] valueBytes = new byte[64];
 
@@ -63,6 +66,8 @@ public final class Row {
     cellCount = 0;
     useCount = 0;
     mapped = false;
+    hasUnusedCell = false;
+    keepsCellsFrom = Long.MAX_VALUE;
     notes.clear();
     for (int at = 0; at < length; ) {
       long head = words[at];
@@ -71,6 +76,7 @@ public final class Row {
         continue;
       }
       int uses = Cell.uses(head);
+      hasUnusedCell |= uses == 0;
       if (cellCount == cells.length) {
         cells = Arrays.copyOf(cells, 2 * cellCount);
       }
@@ -87,14 +93,20 @@ public final class Row {
     }
   }
 
+  /** The next {@link #compact} keeps the cells from this clock on that may lie on a path. */
+  public void keepCellsFrom(long clock) {
+    keepsCellsFrom = Math.min(keepsCellsFrom, clock);
+  }
+
   /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
   public void compact() {
     // Notes may lie between the cells. With none, all before the first dropped use stays in place.
-    int use = notes.isEmpty() ? firstDropped() : 0;
-    if (use == useCount && notes.isEmpty()) {
+    boolean isPlain = notes.isEmpty() && !hasUnusedCell;
+    int use = isPlain ? firstDropped() : 0;
+    if (use == useCount && isPlain) {
       return;
     }
-    int end = notes.isEmpty() ? useCells[use] : 0;
+    int end = isPlain ? useCells[use] : 0;
     for (int number = 0, first = end; number < cellCount; number++) {
       end = cells[number] < first ? end : moveKept(cells[number], end);
     }
@@ -126,13 +138,19 @@ public final class Row {
       all[end] = use;
       end += Math.min(1, Use.slot(use));
     }
-    if (end == to + Cell.USES) {
+    if (end == to + Cell.USES && !mayLieOnPath(head, to)) {
       return to;
     }
     all[to] = Cell.withUses(head, end - to - Cell.USES);
     int restWords = cell + Cell.length(head) - rest;
     System.arraycopy(all, rest, all, end, restWords);
     return end + restWords;
+  }
+
+  private boolean mayLieOnPath(long head, int cell) {
+    return clock(cell) >= keepsCellsFrom
+        && words[cell + Cell.PARENT] != Stamp.NONE
+        && (head & Cell.UNDECIDED) == 0;
   }
 
   public int cellAt(int number) {
