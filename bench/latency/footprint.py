@@ -43,7 +43,7 @@ CALL_ENDS_AFTER = 40
 NATIVE = "native"
 REST = "the application and the framework"
 # Before JDK 21 the compiler names a hook for some of its host's instructions, so this is too high.
-INLINED = "of which inlined into the framework"
+INLINED = "hooks that are inlined into the framework, at most"
 COLUMNS = ("calls", "instructions", "code lines", "data lines", "fences")
 
 
@@ -173,9 +173,9 @@ class Counts:
         table: dict[str, Counter[str]] = defaultdict(Counter)
         for column, counts in self.of.items():
             for (hook, method), count in counts.items():
-                names = [REST] if hook == REST else ["the agent", f"  {hook}"]
+                names = [REST] if hook == REST else ["the agent's own methods", f"  {hook}"]
                 if method == INLINED:
-                    names.append(INLINED)
+                    names = [INLINED]
                 elif method and by_method:
                     names.append(f"    {method}")
                 for name in names:

@@ -83,7 +83,7 @@ public final class Activation {
   /** Notes what a behavior gets, which an interceptor may have made from the message in hand. */
   public void interpret(Object message) {
     if (message != delivered && inStep) {
-      intercepted = Messages.unwrap(message);
+      intercepted = message;
     }
   }
 
@@ -114,7 +114,11 @@ public final class Activation {
   }
 
   private boolean standsForCurrent(Object content) {
-    return content == intercepted && !isCurrent(content) && owed == Owed.STEP && stashed == null;
+    return intercepted != null
+        && content == Messages.unwrap(intercepted)
+        && !isCurrent(content)
+        && owed == Owed.STEP
+        && stashed == null;
   }
 
   /** Notes that the handler puts the message that it was given in a stash. */

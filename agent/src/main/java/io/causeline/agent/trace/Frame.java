@@ -317,7 +317,9 @@ public final class Frame extends Slot {
   @DontInline
   private void stampOther(Object message, Slot out) {
     Kind kind = Messages.kindOf(message);
-    if (kind == Kind.LOG) {
+    if (kind == Kind.FRAMEWORK) {
+      send(message, false, false, out);
+    } else if (kind == Kind.LOG) {
       Omissions.published(message);
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && message instanceof Carrier signal) {

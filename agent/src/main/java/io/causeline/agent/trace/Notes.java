@@ -7,7 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */
 public final class Notes {
+  private static final ClassFacts<Boolean> RESPONSES = named("InternalProtocol$JournalResponse");
+  private static final ClassFacts<Boolean> UPSERTS = named("InternalProtocol$UpsertSuccess$");
+
   private Notes() {}
+
+  private static ClassFacts<Boolean> named(String ending) {
+    return ClassFacts.from(type -> Framework.nameOf(type).endsWith(ending));
+  }
 
   /**
    * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
@@ -37,14 +44,13 @@ public final class Notes {
     if (cell == null || written == null) {
       return;
     }
-    String name = Framework.nameOf(message.getClass());
-    if (name.endsWith("InternalProtocol$JournalResponse")) {
+    if (RESPONSES.get(message.getClass())) {
       Object reply = Reflect.call(message, "msg");
       if (!isConfirmation(reply)) {
         cell.writing = Messages.isFailedWrite(reply) ? null : written;
         return;
       }
-    } else if (!name.endsWith("InternalProtocol$UpsertSuccess$")) {
+    } else if (!UPSERTS.get(message.getClass())) {
       return;
     }
     cell.writing = null;

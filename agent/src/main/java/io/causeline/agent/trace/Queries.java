@@ -13,7 +13,12 @@ public final class Queries {
   private static final ThreadLocal<@Nullable Original> LOOKED_AT = new ThreadLocal<>();
 
   private record Original(
-      String persistenceId, long number, long timestamp, long writer, long firstReadAt) {
+      String persistenceId, long number, long timestamp, Object writer, long firstReadAt) {
+    /** An event's writer is a text. Most are only written, so their code is never needed. */
+    long writerCode() {
+      return writer instanceof String uuid ? JournalPlace.writerCode(uuid) : (Long) writer;
+    }
+
     /** The very same string shows that the id was taken from here, and not from another journal. */
     @SuppressWarnings("ReferenceEquality")
     boolean is(String otherId, long otherNumber, long otherTimestamp) {
@@ -32,8 +37,7 @@ public final class Queries {
 
   /** Notes that the running code takes the timestamp of an event as its journal has it. */
   public static void lookAtEvent(String persistenceId, long number, long timestamp, String writer) {
-    LOOKED_AT.set(
-        new Original(persistenceId, number, timestamp, JournalPlace.writerCode(writer), 0));
+    LOOKED_AT.set(new Original(persistenceId, number, timestamp, writer, 0));
   }
 
   /** The same for an envelope. */
@@ -52,7 +56,7 @@ public final class Queries {
     }
     Original seen = LOOKED_AT.get();
     Original original = seen != null && seen.is(persistenceId, number, timestamp) ? seen : null;
-    long writer = original == null ? 0 : original.writer;
+    long writer = original == null ? 0 : original.writerCode();
     long position = JournalPlace.positionOfEvent(persistenceId, number);
     Read read = new Read(Transport.JOURNAL, persistenceId, position, writer, 0, number, 0, 0);
     Element element = new Element(read, timestamp, null);
