@@ -1,7 +1,11 @@
 package io.causeline.monitor;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +85,8 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   }
 
   /**
-   * Off the heap, and taken only as it is needed. State that the machine has no room for goes to a
-   * file, which is slower, but does not get the process killed.
+   * Off the heap, and taken as it is needed or ahead of a burst. State that the machine has no room
+   * for goes to a file, which is slower, but does not get the process killed.
    */
   long stateBytes() {
     return Math.max(0, Math.min(ofHeap(0.25), spareBytes()));
@@ -91,6 +95,22 @@ record MemoryPlan(long heapBytes, long machineBytes) {
   /** In a file, and taken only once the heap has no more room for indexes, as in a burst. */
   long indexFileBytes() {
     return Math.max(SMALL_HEAP_BYTES, ofHeap(0.5));
+  }
+
+  /** How much of the heap may be taken ahead of a burst. The collector keeps the rest free. */
+  long reservedHeapBytesMax() {
+    return spareBytes() < 0 ? 0 : ofHeap(0.8);
+  }
+
+  /** Whether Linux could still hand out a quarter of the memory. Other monitors may share it. */
+  boolean machineHasRoom() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
+      return lines
+          .filter(line -> line.startsWith("MemAvailable:"))
+          .anyMatch(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10 > machineBytes / 4);
+    } catch (IOException notLinux) {
+      return false;
+    }
   }
 
   void warnIfTooLarge() {

@@ -170,6 +170,10 @@ final class RealMachine implements Machine, AutoCloseable {
     return config.dir().toFile().getUsableSpace() > 2 * DiskRoom.bytesToLeave(config.dir());
   }
 
+  void reserveState(long bytes) {
+    state.reserve(bytes);
+  }
+
   private void link(Runnable task) {
     linkers.execute(
         () -> {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RunningStages implements AutoCloseable {
   private static final int SEGMENT_BYTES = 8 << 20;
 
+  /** In a burst the heap grows about this many times as much as the log's memory, or the state. */
+  private static final int HEAP_PER_OFF_HEAP = 16;
+
   private final MonitorConfig config;
   private final MemoryPlan memory;
   private final Counters counters;
@@ -81,6 +84,7 @@ final class RunningStages implements AutoCloseable {
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
       stages.start();
+      reserveForBursts(stages, machine);
 
       this.stages = stages;
       statusPage = new StatusPage(stages, network);
@@ -107,6 +111,26 @@ final class RunningStages implements AutoCloseable {
     workers.stopLoops();
     Monitor.closeAll(opened, counters);
     workers.close();
+  }
+
+  private void reserveForBursts(Stages running, RealMachine machine) {
+    BurstReserve.Memory all =
+        (fromHeapBytes, toHeapBytes) -> {
+          running.store.reserve(toHeapBytes / HEAP_PER_OFF_HEAP);
+          machine.reserveState(toHeapBytes / HEAP_PER_OFF_HEAP);
+          HeapPages heap = HeapPages.ofThisProcess();
+          if (heap != null) {
+            heap.touch(fromHeapBytes, toHeapBytes);
+          }
+        };
+    var reserve =
+        new BurstReserve(
+            memory.reservedHeapBytesMax(),
+            running::messages,
+            memory::machineHasRoom,
+            all,
+            machine.monotonic());
+    workers.loop("reserve").start(() -> reserve.tick(machine.monotonic()));
   }
 
   private Stages.Limits limits() {

@@ -56,6 +56,13 @@ public final class SpillingState implements StateMemory, AutoCloseable {
     return regions.get(region).slice(used - longs, longs);
   }
 
+  /** Takes memory for so many bytes now, as far as its limit allows. */
+  public synchronized void reserve(long bytes) {
+    while (regions.size() < Math.min(memoryRegions, bytes / REGION_BYTES)) {
+      grow();
+    }
+  }
+
   /** Takes everything back, for a new engine. */
   public synchronized SpillingState emptied() {
     region = 0;

@@ -86,6 +86,14 @@ public final class PieceStore {
     return open != null;
   }
 
+  /** Takes memory for so many bytes of pieces now, as far as its limit allows. */
+  public void reserve(long bytes) {
+    Segments open = segments;
+    if (open != null) {
+      open.reserve(Math.min(bytes, limits.memoryBytes()) / limits.segmentBytes());
+    }
+  }
+
   /** Whether the upkeep is due early, so that a rush of pieces is written while it is in memory. */
   public boolean hasBacklog() {
     Segments open = segments;

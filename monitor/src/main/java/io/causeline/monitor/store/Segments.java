@@ -58,6 +58,7 @@ final class Segments {
   private final PieceIndex index;
   private final TreeMap<Long, Segment> all = new TreeMap<>();
   private final ArrayDeque<Segment> inMemory = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuffer> reserved = new ArrayDeque<>();
   private final ArrayDeque<Long> unloaded;
   private long nextId;
   private long totalBytes;
@@ -184,6 +185,20 @@ final class Segments {
       }
       totalBytes += PREFIX_BYTES + batch.length;
     }
+  }
+
+  /** Takes memory for so many segments, with those that have it. */
+  void reserve(long segments) {
+    while (segmentsWithMemory() < segments) {
+      ByteBuffer memory = ByteBuffer.allocateDirect(limits.segmentBytes());
+      synchronized (this) {
+        reserved.add(memory);
+      }
+    }
+  }
+
+  private synchronized int segmentsWithMemory() {
+    return inMemory.size() + reserved.size();
   }
 
   /** Writes what is only in memory. One thread calls it. */
@@ -345,6 +360,7 @@ final class Segments {
         forgetUnwritten(oldest);
       }
     }
+    memory = memory != null ? memory : reserved.poll();
     Segment segment = new Segment(nextId++);
     segment.memory = memory != null ? memory : ByteBuffer.allocateDirect(limits.segmentBytes());
     segment.memory.putInt(0, FORMAT).putLong(Integer.BYTES, cluster);
