@@ -25,6 +25,7 @@ class QuickJudgeTest {
           """
           when B(k: x) must be preceded by A(k: x)                                | A1 B1
           when A(k: x, v: y) must be followed by B(k: x, v: y) within 5s          | Aten wait Bten
+          when A(k: x, v: y) then B(k: x, v: y) must be preceded by C(k: x)       | Aten C1 Bten
           when B(k: x) must be preceded by 2 of A(k: x)                           | A1 A1 B1
           when B(k: x) must be preceded by 2 distinct y of A(k: x, v: y)          | A1 A1 A2 B1
           when A(k: x) must not be followed by 2 of B(k: x) within 5s             | A1 B1
@@ -50,7 +51,8 @@ class QuickJudgeTest {
           violated  | A1 B1                | when B(k: x, v: y) must be preceded by A(k: x, v: z) where z > y
           violated  | A1 A1 A1 A1 A1 A1 A1 B1 | when B(k: x) must not be preceded by 7 of A(k: x)
           violated  | C1 A2 B1             | when A(k: x, v: y) then B(k: x) must be preceded by C(k: x, v: y)
-          violated  | A1 B1                | when B(k: x, v: y) or B(k: x, w: y) must be preceded by A(k: x, v: y)
+          violated  | A1 B1                | when B(k: x, v: y) or B(k: x, w: y) \
+          must be preceded by A(k: x, v: z) where z >= y
           unchecked | A? B1                | when B(k: x) must be preceded by A(k: x, v: 1)
           unchecked | A1 B?                | when B(k: x, v: 1) must be preceded by A(k: x)
           unchecked | C1 A1 wait lose wait B1 | \
@@ -58,7 +60,9 @@ class QuickJudgeTest {
           """)
   void itLeavesTheseToTheGeneralPath(String verdict, String sends, String rule)
       throws RuleException {
-    assertThat(verdicts(playBothWays(rule, sends))).isEqualTo(verdict);
+    Scene scene = playBothWays(rule, sends);
+
+    assertThat(verdicts(scene)).as("%s", scene.counts("r")).isEqualTo(verdict);
   }
 
   private static Scene playBothWays(String rule, String sends) throws RuleException {

@@ -7,6 +7,8 @@ import java.util.HexFormat;
 
 /** Ids of reports and gaps, which every monitor must work out alike. */
 public final class Ids {
+  private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Ids::newDigest);
+
   private Ids() {}
 
   /** 128 bits of a hash of the parts' text. */
@@ -15,9 +17,12 @@ public final class Ids {
     for (Object part : parts) {
       out.text(part.toString());
     }
+    return HexFormat.of().formatHex(SHA.get().digest(out.toArray()), 0, 16);
+  }
+
+  private static MessageDigest newDigest() {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(out.toArray()), 0, 16);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException requiredOfEveryJdk) {
       throw new IllegalStateException(requiredOfEveryJdk);
     }

@@ -122,6 +122,9 @@ final class PeerWitnesses {
    * Forgets the nodes that can say no more, and gives those with which a peer went out of sight.
    */
   List<Last> takeLast() {
+    if (byNode.isEmpty()) {
+      return List.of();
+    }
     List<Witness> unheard =
         byNode.values().stream()
             .filter(it -> blindSince(it) < (it.isLate ? lateReached : progress.reached()))

@@ -120,17 +120,23 @@ final class Key {
   }
 
   /** Call it once the row has been loaded. */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
   void begin(Scope in, Moment at, @Nullable Graph fetched) {
-    scope = in;
-    moment = at;
+    // Storing a reference costs the collector's barrier, and a slice's keys all have the same.
+    if (scope != in || moment != at || coverage != in.coverage) {
+      scope = in;
+      moment = at;
+      coverage = in.coverage;
+    }
     graph = fetched;
     hasWaited = fetched != null;
 
     watched.clear();
-    crowds.clear();
+    if (!crowds.isEmpty()) {
+      crowds.clear();
+    }
     visit++;
     row.parse();
-    coverage = in.coverage;
     viewsDiffer = coverage.hasLossOfNode();
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.engine.judge;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -19,6 +20,7 @@ final class Tidying {
   private static final int FEW_USES = 32;
 
   private static final long SOON = 70_000_000;
+  private static final long RECENT = 1_000_000;
 
   /** Later than any clock, and safe to add one to. */
   private static final long FAR = Long.MAX_VALUE / 4;
@@ -117,6 +119,9 @@ final class Tidying {
   long run(boolean hasEnd, long forgetBefore) {
     long frontier = key.moment.frontier();
     long worstSkew = key.skewSince(0);
+    // A large error of long ago would cost each flow one more visit, just to drop its last events.
+    long recentSkew = key.skewSince(frontier - RECENT - 4 * Timing.CLOCK_ERROR_MAX);
+    long recent = frontier - RECENT;
     long first = FAR;
     long lastSoon = 0;
     long soughtAt = FAR;
@@ -125,12 +130,14 @@ final class Tidying {
       OfSlot slot = slots[row.slot(use)];
       int cell = row.cellOf(use);
       long clock = row.clock(cell);
-      long skew = worstSkew + readEarlyBy(slot.withPersists, clock);
+      long early = readEarlyBy(slot.withPersists, clock);
       // A trigger's clock can be later than that of an event which follows it.
-      long expires = clock + slot.keptFor + skew;
+      long expires = clock + slot.keptFor + early + (clock >= recent ? recentSkew : worstSkew);
       long unneededAt = expires < oldestTriggers[slot.check] ? expires : FAR;
       if (hasEnd && slot.history != null) {
-        unneededAt = Math.min(unneededAt, freedAt(key.lifetime(slot.history), clock, skew));
+        Key.Lifetime history = key.lifetime(slot.history);
+        long skew = early + (history.endedAt >= recent ? recentSkew : worstSkew);
+        unneededAt = Math.min(unneededAt, freedAt(history, clock, skew));
       }
       if (unneededAt < frontier || (clock < forgetBefore && slot.isEvent)) {
         if (slot.endKeptFor != 0 && slot.history != null) {

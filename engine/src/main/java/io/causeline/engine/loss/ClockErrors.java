@@ -81,10 +81,19 @@ public final class ClockErrors {
   }
 
   long worstSince(long time) {
-    int at = times.size() - 1;
-    while (at > 0 && times.getLong(at - 1) >= time) {
-      at--;
+    long[] all = times.elements();
+    int high = times.size() - 1;
+    // Most callers ask about all time, or about the last moments.
+    int low = high > 1 && all[high - 2] < time ? high - 1 : 0;
+    high = high > 0 && time <= 0 && all[0] >= time ? 0 : high;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (all[middle] >= time) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
     }
-    return at < 0 ? 0 : errors.getLong(at);
+    return high < 0 ? 0 : errors.getLong(high);
   }
 }

@@ -102,6 +102,9 @@ final class UnseenSlices {
 
   /** What lies after a slice, the latest first. */
   List<Span> after(long slice) {
+    if (lastByFirst.isEmpty() || lastByFirst.lastEntry().getValue() <= slice) {
+      return List.of();
+    }
     return lastByFirst.descendingMap().entrySet().stream()
         .filter(span -> span.getValue() > slice)
         .map(span -> new Span(Math.max(span.getKey(), slice + 1), span.getValue()))

@@ -4,7 +4,6 @@ import io.causeline.engine.protocol.Cell;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * What a key remembers beside its events. A <em>note</em> is a number under a code, such as the
@@ -20,7 +19,7 @@ public final class Notes {
   private record Note(long owner, long value) {}
 
   private final Long2ObjectLinkedOpenHashMap<Note> byCode = new Long2ObjectLinkedOpenHashMap<>(0);
-  private final LongSet keptNotes = new LongOpenHashSet(0);
+  private final LongOpenHashSet keptNotes = new LongOpenHashSet(0);
 
   static boolean isNote(long head) {
     return Cell.type(head) == 0;
@@ -36,6 +35,7 @@ public final class Notes {
       byCode.trim(16);
 
       keptNotes.clear();
+      keptNotes.trim(16);
     }
   }
 

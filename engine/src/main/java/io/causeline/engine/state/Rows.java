@@ -44,6 +44,7 @@ public final class Rows {
   private static final long SLICES_AHEAD_MAX = 1 << 30;
 
   private static final int READ_AHEAD = 32;
+  private static final int WORDS_READ_AHEAD = 128;
 
   private final Arena arena;
   private final int[] ahead = new int[READ_AHEAD];
@@ -116,7 +117,10 @@ public final class Rows {
     warmHeaders(keys, from, to);
     long sum = 0;
     for (int at = 0; at < to - from; at++) {
-      for (int word = ahead[at] == Arena.NONE ? 0 : Math.min(64, length(arena.get(ahead[at])));
+      for (int word =
+              ahead[at] == Arena.NONE
+                  ? 0
+                  : Math.min(WORDS_READ_AHEAD, length(arena.get(ahead[at])));
           word > 0;
           word -= 8) {
         sum += arena.get(ahead[at] + word);
