@@ -388,13 +388,15 @@ class CrossingsTest {
     long awaited = Times.micros(scene.now());
     long notifying =
         twist.equals("same call") ? awaited : twist.equals("unknown call") ? 0 : awaited + 1;
-    acks(leaves(HTTP_REQUEST, notifying));
+    Sent notice = acks(leaves(HTTP_REQUEST, notifying));
     scene.pass(ofMillis(100));
     long served = Times.micros(scene.now());
     Strand server = scene.west.thread("server");
     server.records(entersWithin(HTTP_REQUEST, served));
     Sent task = server.sends(BuiltIn.TASK);
     server.records(leaves(HTTP_RESPONSE, served));
+    scene.east.thread("client").records(answered(notice, true));
+    scene.pass(ofMillis(100));
     Strand reader = scene.east.thread("reader");
     reader.records(entersWithin(HTTP_RESPONSE, awaited));
     if (twist.equals("onward call")) {

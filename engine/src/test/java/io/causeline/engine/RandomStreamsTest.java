@@ -153,7 +153,7 @@ class RandomStreamsTest {
           payment.wakes().records(persists(new Ack(7), 2, stored));
           outbox.receive(payment.sends("captured"), new Past(Answer.YES, Answer.NO));
         }
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
           case 0 -> outbox.read(pick(written));
           case 1 -> outbox.publish();
           case 2, 3 -> pick(flows).read(pick(written));
@@ -168,6 +168,15 @@ class RandomStreamsTest {
             Traced<Strand> from = pick(flows).act();
             Sent on = truck.receives(from.thing.sends("news")).sends("on");
             pick(flows).receive(on, new Past(Answer.NO, from.past.caused));
+          }
+          case 7 -> {
+            Traced<Read> copied = pick(written);
+            Strand poller = scene.west.thread("poller");
+            poller.records(polls(copied.thing));
+            place(
+                scene.west,
+                poller.records(publishes("paid")),
+                new Past(copied.past.through, copied.past.possibly().caused));
           }
           default -> scene.pass(ofMillis(150));
         }
