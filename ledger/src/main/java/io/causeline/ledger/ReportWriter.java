@@ -36,12 +36,14 @@ final class ReportWriter {
       gaps.dropSuspect(report.id());
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       Report known = old.whole();
-      Report grown = known.grownWhileStored(report.unpack());
+      Report stated = report.unpack();
+      Report grown = known.grownWhileStored(stated);
       if (!grown.equals(known)) {
         writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
         head.reportBytes -= old.diskBytes();
         // A match that turns up late shows which bug this is.
-        PackedReport packed = PackedReport.of(grown);
+        PackedReport packed =
+            grown.acknowledged(null).equals(stated) ? report : PackedReport.of(grown);
         if (!packed.group().equals(old.group())) {
           Layout.indexKeys(old).forEach(writing::delete);
           leaveGroup(old);
