@@ -27,6 +27,7 @@ final class ReadingRounds {
 
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
   private static final long WRITTEN_AHEAD_NANOS = MILLISECONDS.toNanos(3);
+  private static final long BULK_SLEEP_NANOS = MILLISECONDS.toNanos(2);
   private static final long SLICE_NANOS = Slices.MICROS * 1_000;
   private static final long AROUND_HEARTBEATS_NANOS = MILLISECONDS.toNanos(3);
 
@@ -60,13 +61,12 @@ final class ReadingRounds {
   /** For how long a thread for peers may sleep; 0 if it must wake for each frame. */
   long sleepNanos(boolean writes, long now) {
     long untilPrompt = nanosToNext(SLICE_NANOS, now + AROUND_HEARTBEATS_NANOS);
-    if (!allowed
-        || Math.abs(now - bulkAt) < ROUND_NANOS / 2
-        || untilPrompt > SLICE_NANOS - 2 * AROUND_HEARTBEATS_NANOS) {
+    if (!allowed || untilPrompt > SLICE_NANOS - 2 * AROUND_HEARTBEATS_NANOS) {
       return 0;
     }
-    return Math.min(
-        untilPrompt, nanosToNext(ROUND_NANOS, writes ? now + WRITTEN_AHEAD_NANOS : now));
+    long untilRound = nanosToNext(ROUND_NANOS, writes ? now + WRITTEN_AHEAD_NANOS : now);
+    boolean inBulk = Math.abs(now - bulkAt) < ROUND_NANOS / 2;
+    return Math.min(untilPrompt, inBulk ? BULK_SLEEP_NANOS : untilRound);
   }
 
   SelectStrategy forReading() {

@@ -29,10 +29,10 @@ class ReadingRoundsTest {
   }
 
   @Test
-  void nobodySleepsWhileASocketIsTooSmallForARound() {
+  void sleepsAreShortWhileASocketIsTooSmallForARound() {
     rounds.moreFollows(START + 10 * MILLI);
 
-    assertThat(rounds.sleepNanos(false, START + 19 * MILLI)).isZero();
+    assertThat(rounds.sleepNanos(false, START + 19 * MILLI)).isEqualTo(2 * MILLI);
     assertThat(rounds.sleepNanos(false, START + 20 * MILLI)).isEqualTo(10 * MILLI);
   }
 
