@@ -1,7 +1,7 @@
 # Attaches the agent to a Deployment whose container is named "app", with no new image:
 #   kubectl patch deployment YOURS --patch-file agent-patch.yaml
 # It replaces that container's JAVA_TOOL_OPTIONS, so first add any that you have to the value below.
-# The container's memory limit must exceed the heap by 245 MB, or the node is a gap: see docs/agent.md.
+# The container's memory limit must exceed the heap by 242 MB, or the node is a gap: see docs/agent.md.
 spec:
   template:
     spec:

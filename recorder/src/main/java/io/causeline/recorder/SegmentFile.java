@@ -45,7 +45,7 @@ final class SegmentFile {
     return SavedNode.bytes(ringRecords) + segmentBytes(ringRecords);
   }
 
-  private static long segmentBytes(int ringRecords) {
+  static long segmentBytes(int ringRecords) {
     return (long) Segment.words(ringRecords) * Long.BYTES;
   }
 
