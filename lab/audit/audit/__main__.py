@@ -32,6 +32,7 @@ SCENARIOS = {
         scenarios.membership,
         scenarios.more_monitors,
         application.node_killed,
+        application.container_killed,
         application.unrelated_killed,
         application.node_paused,
         application.long_pause,

@@ -17,14 +17,26 @@ TOUCHED_BY_ANY_LOSS = {"one-yard-per-bay", "picked-up", "billed-as-debited"}
 
 
 def node_killed(trial: Trial) -> None:
-    """One application node in 40 dies for good, halfway through a minute. An operator says so."""
+    """One application node in 40 dies with its machine, halfway through a minute. An operator says so."""
     trial.load(60, "--kill", "7=30")
     trial.at(30)
     wait_until(lambda: is_silent(trial, "sim-7"), "the dead node is silent")
     trial.cluster.run("nodes", "gone", "sim-7")
     gone_at = datetime.now(timezone.utc).isoformat()
     trial.fault(30, trial.recorder.now() - trial.began)
-    trial.judge("--killed", "sim-7", "--gone-at", gone_at)
+    trial.judge("--killed", "sim-7", "--machine-lost", "--gone-at", gone_at)
+    expect_confined_loss(trial)
+
+
+def container_killed(trial: Trial) -> None:
+    """The same node's container is killed. Its successor starts 2 s later, and no operator acts."""
+    trial.load(60, "--kill", "7=30", "--deaths", "container")
+    trial.fault(30, 32)
+    trial.judge("--killed", "sim-7", "--witness-seconds", "2")
+    expect_confined_loss(trial)
+
+
+def expect_confined_loss(trial: Trial) -> None:
     lines = (trial.cluster.folder / "verify.log").read_text().splitlines()
     limits = [line for line in lines if line.startswith(("Kept: ", "BROKEN: "))]
     kept = [line.startswith("Kept: ") for line in limits] == [True] * DEAD_NODE_LIMITS

@@ -36,6 +36,10 @@ final class VerifyLostNode {
   private static final Set<String> TOUCHED_BY_ANY_LOSS =
       Set.of("one-yard-per-bay", "picked-up", "billed-as-debited");
 
+  /** The event that they miss may be among those that were lost with a machine. */
+  private static final Set<String> MAY_BE_SUSPECTS =
+      Set.of("customs-quorum", "claim-paid", "lost-label-copied");
+
   private static final long BATCH_MICROS = 100_000;
   private static final long GONE_MICROS_MAX = 10_000_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
@@ -62,6 +66,17 @@ final class VerifyLostNode {
       description = "With --killed: when 'nodes gone' was run. Default: at the node's removal.")
   @Nullable Instant declaredGone;
 
+  @Option(
+      names = "--witness-seconds",
+      paramLabel = "N",
+      description = "With --killed: as given to sim, in place of --gone-at.")
+  @Nullable Double witnessSeconds;
+
+  @Option(
+      names = "--machine-lost",
+      description = "With --killed: its records were lost too, so three rules may give suspects.")
+  boolean machineLost;
+
   private final Map<Long, Flow> flows = new HashMap<>();
   private long killedAt;
 
@@ -84,7 +99,9 @@ final class VerifyLostNode {
     long heardAt = Times.micros(lastHeard) - Sighting.medianClusterAhead(claims.sightings());
     long watermark = heardAt <= killedAt ? heardAt : killedAt - BATCH_MICROS;
     long removedAt = killedAt + Math.round(removalSeconds * 1e6);
-    long goneAt = declaredGone == null ? removedAt : Times.micros(declaredGone);
+    long witnessedAt =
+        witnessSeconds == null ? removedAt : killedAt + Math.round(witnessSeconds * 1e6);
+    long goneAt = declaredGone == null ? witnessedAt : Times.micros(declaredGone);
     if (goneAt - killedAt > Math.max(GONE_MICROS_MAX, removedAt - killedAt)) {
       throw Refusal.badInput("'nodes gone' came over 10 s after the death, which excuses too much");
     }
@@ -109,11 +126,15 @@ final class VerifyLostNode {
                     flow.first <= killedAt
                         && (flow.last > killedAt || flow.undelivered > 0)
                         && !flow.onDeadNode,
+                Verdict.Violated::reported,
                 IN_FLIGHT_SHARE_MIN),
             reported(
                 "planted violations in flows begun after the removal are reports",
                 decidable,
                 flow -> flow.first > removedAt,
+                it ->
+                    it.reported()
+                        || (machineLost && it.suspected() && MAY_BE_SUSPECTS.contains(it.rule())),
                 1),
             limit(
                 "violations are reports",
@@ -190,12 +211,16 @@ final class VerifyLostNode {
   }
 
   private boolean reported(
-      String what, List<Verdict.Violated> planted, Predicate<Flow> chosen, double least) {
+      String what,
+      List<Verdict.Violated> planted,
+      Predicate<Flow> chosen,
+      Predicate<Verdict.Violated> told,
+      double least) {
     List<Verdict.Violated> these =
         planted.stream().filter(violation -> chosen.test(flow(violation))).toList();
     return limit(
         what,
-        these.stream().filter(Verdict.Violated::reported).count(),
+        these.stream().filter(told).count(),
         these.size(),
         "at least " + Math.round(100 * least) + "%",
         share -> share >= least);
