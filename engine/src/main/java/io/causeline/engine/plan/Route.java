@@ -181,6 +181,12 @@ public final class Route {
     };
   }
 
+  /** Whether the two give a record the same key. */
+  boolean isKeyedAs(Route other) {
+    return Arrays.equals(keyPlaces, other.keyPlaces)
+        && (keyPlaces.length > 0 || slot.emptyKeyHash == other.slot.emptyKeyHash);
+  }
+
   IntStream placesRead() {
     return IntStream.of(places).filter(place -> place >= 0);
   }

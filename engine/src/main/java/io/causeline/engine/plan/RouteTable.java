@@ -18,6 +18,8 @@ public final class RouteTable {
   /** How many words a set of its routes takes, with a bit for each. */
   public final int words;
 
+  private final int[] slots;
+  private final int[] keyings;
   private final int[] placesRead;
   private final Ranges[] subjects;
   private final long[] all;
@@ -29,6 +31,8 @@ public final class RouteTable {
     this.routes = routes;
     words = (routes.length + Long.SIZE - 1) / Long.SIZE;
     placesRead = Stream.of(routes).flatMapToInt(Route::placesRead).distinct().toArray();
+    slots = Stream.of(routes).mapToInt(route -> route.slot.id).toArray();
+    keyings = Stream.of(routes).mapToInt(this::firstKeyedAs).toArray();
     all = Ranges.bits(IntStream.range(0, routes.length), words);
     Map<Subject, Map<Integer, List<Demand>>> bySubject = new LinkedHashMap<>();
     IntStream.Builder undecided = IntStream.builder();
@@ -49,6 +53,23 @@ public final class RouteTable {
         bySubject.entrySet().stream()
             .map(own -> new Ranges(own.getKey(), own.getValue(), words))
             .toArray(Ranges[]::new);
+  }
+
+  private int firstKeyedAs(Route route) {
+    int first = 0;
+    while (!routes[first].isKeyedAs(route)) {
+      first++;
+    }
+    return first;
+  }
+
+  /** A number that routes share if they give a record the same key. */
+  public int keying(int route) {
+    return keyings[route];
+  }
+
+  public int slot(int route) {
+    return slots[route];
   }
 
   /** Fills two sets of routes. The record matches those that are possible and not undecided. */

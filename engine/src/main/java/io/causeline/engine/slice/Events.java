@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.wire.BatchValues;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
@@ -33,22 +34,33 @@ final class Events {
 
   /** The values of the record that is being matched. */
   private static final class AtHand implements RecordValues {
-    Records records = new Records(new RecordTypes());
-    int position;
+    private @SuppressWarnings("NullAway.Init") BatchValues values;
+    private int idPlace;
+    private int beforeFields;
+
+    void set(Records records, int position) {
+      values = records.valuesOf(position);
+      idPlace = records.idPlace(position);
+      beforeFields = records.fieldsPlace(position) - 1;
+    }
+
+    private int inPiece(int place) {
+      return place == 0 ? idPlace : beforeFields + place;
+    }
 
     @Override
     public long whole(int place) {
-      return records.whole(position, place, NOT_WHOLE);
+      return values.whole(inPiece(place), NOT_WHOLE);
     }
 
     @Override
     public long code(int place) {
-      return place == 0 ? records.idCode(position) : records.fieldCode(position, place - 1);
+      return values.code(inPiece(place));
     }
 
     @Override
     public @Nullable Object get(int place) {
-      return place == 0 ? records.actorId(position) : records.field(position, place - 1);
+      return values.get(inPiece(place));
     }
   }
 
@@ -67,17 +79,22 @@ final class Events {
     }
     count = 0;
     unreadableSlot = 0;
-    atHand.records = records;
-    atHand.position = position;
+    atHand.set(records, position);
+    int keying = -1;
+    long key = 0;
     handling.table.match(atHand, possible, undecided);
     for (int word = 0; word < handling.table.words; word++) {
       for (long left = possible[word]; left != 0; left &= left - 1) {
         int at = word * Long.SIZE + Long.numberOfTrailingZeros(left);
         if ((undecided[word] & Long.lowestOneBit(left)) == 0) {
           handling.matched[at] = true;
-          note(routes[at].keyHash(atHand), routes[at].slot.id);
+          if (handling.table.keying(at) != keying) {
+            keying = handling.table.keying(at);
+            key = routes[at].keyHash(atHand);
+          }
+          note(key, handling.table.slot(at));
         } else {
-          handling.matched[at] |= bind(routes[at], handling.type, remarks);
+          handling.matched[at] |= bind(routes[at], handling.type, records.clock(position), remarks);
         }
       }
     }
@@ -87,7 +104,7 @@ final class Events {
   }
 
   /** Returns whether the record is sure to match. */
-  private boolean bind(Route route, RecordType type, Remarks remarks) {
+  private boolean bind(Route route, RecordType type, long clock, Remarks remarks) {
     @Nullable Object[] values = new Object[1 + type.fields().size()];
     Arrays.setAll(values, atHand::get);
     @Nullable Object[] bindings = Route.unbound(route.slot.variables);
@@ -95,14 +112,13 @@ final class Events {
     if (answer == Answer.YES) {
       note(route.keyHash(bindings), route.slot.id);
     } else if (answer == Answer.UNKNOWN) {
-      noteDoubt(route, route.problem(values), bindings, remarks);
+      noteDoubt(route, route.problem(values), bindings, clock, remarks);
     }
     return answer == Answer.YES;
   }
 
   private void noteDoubt(
-      Route route, String problem, @Nullable Object[] bindings, Remarks remarks) {
-    long clock = atHand.records.clock(atHand.position);
+      Route route, String problem, @Nullable Object[] bindings, long clock, Remarks remarks) {
     String slot = route.slot.name;
     List<@Nullable Object> meant = route.ownClassMeant();
     if (!meant.isEmpty()) {

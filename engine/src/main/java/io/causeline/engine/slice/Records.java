@@ -211,12 +211,6 @@ final class Records {
     return valuesOf(position).code(fieldsPlace(position) + field);
   }
 
-  /** The actor's id has the place 0, and the fields follow it. */
-  long whole(int position, int place, long otherwise) {
-    int at = place == 0 ? idPlace(position) : fieldsPlace(position) + place - 1;
-    return valuesOf(position).whole(at, otherwise);
-  }
-
   @Nullable Object actorId(int position) {
     return valuesOf(position).get(idPlace(position));
   }
@@ -225,11 +219,11 @@ final class Records {
     return valuesOf(position).get(fieldsPlace(position) + field);
   }
 
-  private int idPlace(int position) {
+  int idPlace(int position) {
     return (int) actors[2 * actorNumber(position) + 1] & OFFSET_MASK;
   }
 
-  private int fieldsPlace(int position) {
+  int fieldsPlace(int position) {
     return (int) stepsAndOffsets[position - first] & OFFSET_MASK;
   }
 
@@ -258,7 +252,7 @@ final class Records {
     }
   }
 
-  private BatchValues valuesOf(int position) {
+  BatchValues valuesOf(int position) {
     return Objects.requireNonNull(values[piece(position) - firstPiece]);
   }
 }
