@@ -4,7 +4,7 @@ import io.causeline.wire.Stamp;
 import java.util.Arrays;
 
 /**
- * The one loop that every record of a piece passes through. It writes their {@link Hops}, indexes
+ * The loops that every record of a piece passes through. It writes their {@link Hops}, indexes
  * their links, and lists the few that need more. One record is unlike the next, so it calculates
  * with 0 and 1 where a branch would be mispredicted. See journal/leaner-linker.md.
  */
@@ -44,6 +44,10 @@ final class PieceScan {
   private final IndexKeys index;
   private final NodeRuns runs = new NodeRuns();
 
+  // By the record's place in the piece.
+  private long[] traitsOf = new long[0];
+  private int[] causesAt = new int[0];
+
   // By the actor's number in the piece, from 1: a position, or -1. What is not wanted goes to 0.
   private int[] lastStepOf = new int[0];
   private int[] lastRecordOf = new int[0];
@@ -66,6 +70,8 @@ final class PieceScan {
     int end = records.table.starts[piece + 1];
     int actors = records.actorCount() - firstActor;
     clear(end - start, actors);
+    lookUp(records, start, end);
+    index(records, start, end);
     link(records, start, end, receivers);
     list(records, start, end, firstActor - 1);
     for (int actor = 1; actor <= actors; actor++) {
@@ -75,6 +81,10 @@ final class PieceScan {
   }
 
   private void clear(int records, int actors) {
+    if (traitsOf.length < records) {
+      traitsOf = new long[2 * records];
+      causesAt = new int[2 * records];
+    }
     events.clear(records);
     special.clear(records);
     lastSteps.clear(records);
@@ -88,13 +98,30 @@ final class PieceScan {
     Arrays.fill(lastRecordOf, 0, actors + 1, -1);
   }
 
-  private void link(Records records, int start, int end, Receivers receivers) {
+  /** Only this loop calls anything, so the others keep their arrays in registers. */
+  private void lookUp(Records records, int start, int end) {
+    for (int position = start; position < end; position++) {
+      traitsOf[position - start] = handlings.traits(records.typeNumber(position));
+      causesAt[position - start] = runs.position(records.cause(position));
+    }
+  }
+
+  private void index(Records records, int start, int end) {
     long firstId = records.id(start);
     for (int position = start; position < end; position++) {
-      long traits = handlings.traits(records.typeNumber(position));
       long cause = records.cause(position);
       long previous = records.previous(position);
-      int causeAt = runs.position(cause);
+      int isFar = causesAt[position - start] >>> 31;
+      index.addIf(isRecord(cause) & ~isZero(cause ^ previous), isFar, cause, position);
+      index.addIf(isRecord(previous) & (int) ((previous - firstId) >>> 63), 1, previous, position);
+    }
+  }
+
+  private void link(Records records, int start, int end, Receivers receivers) {
+    for (int position = start; position < end; position++) {
+      long traits = traitsOf[position - start];
+      long cause = records.cause(position);
+      int causeAt = causesAt[position - start];
       int inPiece = ~(causeAt - start | end - 1 - causeAt) >>> 31;
       int compared = position + (causeAt - position) * inPiece;
       int isOwn = inPiece & isZero(records.order(compared) ^ records.order(position));
@@ -107,8 +134,6 @@ final class PieceScan {
               | receivesCause * Hops.RECEIVES_CAUSE
               | isOwn * Hops.CAUSE_IS_OWN;
       records.hops.put(position, flags, causeAt, records.actor(position));
-      index.addIf(isRecord(cause) & ~isZero(cause ^ previous), causeAt >>> 31, cause, position);
-      index.addIf(isRecord(previous) & (int) (previous - firstId >>> 63), 1, previous, position);
       int isReceive = isRecord(cause) & ~isZero(records.causeIndex(position) ^ Stamp.OWN);
       receivers.addIf(
           isReceive & ~onStrand & has(traits, Handling.SETTLED), receivesCause, records, position);
@@ -118,7 +143,7 @@ final class PieceScan {
   private void list(Records records, int start, int end, int actorBefore) {
     int steps = 0;
     for (int position = start; position < end; position++) {
-      long traits = handlings.traits(records.typeNumber(position));
+      long traits = traitsOf[position - start];
       long previous = records.previous(position);
       int hasUnknownLink = (int) ((records.cause(position) | previous) >>> 63);
       steps += has(traits, Handling.STEP);
