@@ -68,7 +68,8 @@ final class CellWriter {
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
 
-  OpenWitnesses open = new OpenWitnesses();
+  OpenWitnesses open = new OpenWitnesses(0);
+  private int openInLastSlice;
   Long2LongMap keysOfUnreceived = new Long2LongOpenHashMap();
 
   CellWriter() {
@@ -89,7 +90,7 @@ final class CellWriter {
     olderStepsTaken = 0;
     stepsBack.sliceEnd = sliceEnd;
     receivers.beginSlice(records, sliceEnd, findsEffects);
-    open = new OpenWitnesses();
+    open = new OpenWitnesses(openInLastSlice);
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
   }
@@ -166,6 +167,7 @@ final class CellWriter {
         complete(records, cell);
       }
     }
+    openInLastSlice = open.size();
     open.cells = new OpenCells(Arrays.copyOf(cells[OPEN], ends[OPEN]));
   }
 

@@ -72,9 +72,11 @@ final class ClockFalls {
     extent = sealed.extent();
     this.lacking = lacking;
     this.errorByNode = errorByNode;
-    LongArrayList all = new LongArrayList(marks);
+    LongArrayList all =
+        new LongArrayList(marks.size() + Stream.of(byPartition).mapToInt(own -> own.length).sum());
+    all.addAll(marks);
     Stream.of(byPartition).forEach(own -> all.addElements(all.size(), own));
-    edges = all.toLongArray();
+    edges = all.elements();
     long[] actors = new long[edges.length / Edges.WORDS];
     Arrays.setAll(actors, at -> edges[at * Edges.WORDS]);
     byActor =
@@ -93,7 +95,7 @@ final class ClockFalls {
     IntArrayList found = new IntArrayList();
     for (int at = 0; at < edges.length && !possible; at += Edges.WORDS) {
       int error = errorOf(at);
-      possible = pairsWith(edges, at, error, found);
+      possible = Edges.isStop(edges, at) && pairsWith(edges, at, error, found);
       if (errorToPair(edges, at, error) <= errorAllowed) {
         open.addElements(open.size(), edges, at, Edges.WORDS);
         open.add(error);

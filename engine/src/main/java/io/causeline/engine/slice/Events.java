@@ -1,14 +1,13 @@
 package io.causeline.engine.slice;
 
-import io.causeline.wire.BatchValues;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.RecordType;
-import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
+import io.causeline.wire.BatchValues;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

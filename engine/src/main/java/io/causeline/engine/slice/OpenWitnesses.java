@@ -23,23 +23,28 @@ final class OpenWitnesses {
   private static final int ROOM_MASK = Cell.SENDERS_MAX;
   private static final long UNFINISHED = ROOM_MASK + 1;
 
-  private final LongArrayList walks = new LongArrayList();
+  private final LongArrayList walks;
 
   /** For each walk: its cell's place among the {@link #cells}. */
-  private final LongArrayList places = new LongArrayList();
+  private final LongArrayList places;
 
   /** The records that receives name. One is negated if the event that began its step is meant. */
-  private final LongArrayList sends = new LongArrayList();
+  private final LongArrayList sends;
 
   /** For each of those sends: the receive's record and actor, and the key that it serves, or 0. */
-  private final LongArrayList receives = new LongArrayList();
+  private final LongArrayList receives;
 
   /** By partition: a key, its send, and the receive's record and actor, and so on. */
   private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
 
   OpenCells cells = new OpenCells(new long[0]);
 
-  OpenWitnesses() {
+  /** It has room for so many walks, and as many receives, before it must grow. */
+  OpenWitnesses(int room) {
+    walks = new LongArrayList(WALK_WORDS * room);
+    places = new LongArrayList(room);
+    sends = new LongArrayList(room);
+    receives = new LongArrayList(RECEIVE_WORDS * room);
     Arrays.setAll(lateReceives, unused -> new LongArrayList());
   }
 
