@@ -73,6 +73,15 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Violations are not being reported in time. See: causeline status"}
 
+  - name: waiting for slow handlers or nodes does not page
+    interval: 15s
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x16"}
+      - {series: 'causeline_checked_lag_seconds{instance="a"}', values: "6x16"}
+      - {series: 'causeline_monitor_work_lag_seconds{instance="a"}', values: "1x16"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CauselineNotChecking, exp_alerts: []}
+
   - name: a skip warns
     interval: 15s
     input_series:

@@ -87,7 +87,9 @@ groups:
 
       # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
-        expr: min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 5 or absent(causeline_ready == 1)
+        expr: >
+          (min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 5
+          unless max(causeline_monitor_work_lag_seconds) < 3) or absent(causeline_ready == 1)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -95,7 +97,7 @@ groups:
 
       # What is skipped need not show as an open gap, or among the unchecked triggers.
       - alert: CauselineOverloaded
-        expr: max(increase(causeline_monitor_skips_total[5m])) > 0
+        expr: max(increase(causeline_monitor_skips_total[5m])) > 0 or max(increase(causeline_monitor_queues_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The monitors are giving up checking to keep pace. See: causeline gaps"

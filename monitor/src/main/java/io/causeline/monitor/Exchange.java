@@ -102,6 +102,7 @@ public final class Exchange {
     figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
+    figures.put("workLagMs", stages.keys.workLagMicros() / 1_000);
     figures.put("clockErrorMicros", clock.error());
     return new Heartbeat.Details(agents, figures, stages.keys.costs());
   }
@@ -157,7 +158,7 @@ public final class Exchange {
     boolean behind = judging.frontier() > 0 && now - judging.frontier() > Timing.RETRY;
     starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
     answerWasSlow = false;
-    machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
+    machine.giveWay(isStarved() || now - judging.overloadedAt() < Timing.PROMISE);
   }
 
   private void tellKeyOwners(List<Gap> leadersGaps) {

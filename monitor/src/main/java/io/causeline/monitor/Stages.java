@@ -121,7 +121,7 @@ public final class Stages {
     relay = new Relay(around, assigned, marks, this::hold, bytes);
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
-    refill = new Refill(around, store, fetcher, assigned);
+    refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
     fetchServer = new FetchServer(around, store, intake, machine.readerThread());
     keeper = new Keeper(around, machine.chainFiles(), assigned, keeperLoop::wake, bytes);
     Post post = new EnginePost();
@@ -261,6 +261,10 @@ public final class Stages {
     }
   }
 
+  private boolean keepsUp() {
+    return keys.workLagMicros() < Timing.AGENT_RESENDS;
+  }
+
   /** Whether it has the copies of records that it should, recent and archived. */
   boolean hasItsShare() {
     return refill.isDone() && old.hasItsShare();
@@ -278,7 +282,7 @@ public final class Stages {
     boolean own = assignment.ofSlice(header.slice()).equals(around.peers().self());
     long rosterTime = around.ledger().view().rosterTime();
     // An overloaded monitor reads little of what it writes, and needs the processor.
-    boolean likelyRead = own && rosterTime - judging().skippedAt() > Timing.PROMISE;
+    boolean likelyRead = own && rosterTime - judging().overloadedAt() > Timing.PROMISE;
     boolean held = store.add(header, batch, likelyRead);
     if (store.hasBacklog()) {
       storeLoop.wake();

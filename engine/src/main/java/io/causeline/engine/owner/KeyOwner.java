@@ -96,7 +96,7 @@ public final class KeyOwner {
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
     limits = new Limits(config);
-    pacing = new Pacing(config, plan, limits, toSlices, toKeys, this::skip);
+    pacing = new Pacing(config, plan, limits, questions, toSlices, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
     lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
     supply = new Supply(Request.Purpose.CHECKING, config, null);
@@ -256,6 +256,7 @@ public final class KeyOwner {
     toKeys.send(post::toKeyOwner);
     hasWork |= allPasses().anyMatch(pass -> !pass.answered.isEmpty());
     directory.dropBefore(Slices.of(earliest(pass -> pass.moment.frontier()) - config.searchMicros));
+    pacing.endTurn();
     return findings;
   }
 
@@ -373,7 +374,7 @@ public final class KeyOwner {
   /** A slice is taken only once this monitor too knows all its nodes and rules. */
   private @Nullable Delivery next(Pass pass, Supply from, Situation situation) {
     Delivery next =
-        storeIsBehind || pacing.flood.holdsSlicesBack() || !pass.canTake()
+        storeIsBehind || pacing.holdsSlicesBack() || !pass.canTake()
             ? null
             : from.of(pass.nextSlice, pass.scope.partition);
     if (next == null
@@ -447,9 +448,9 @@ public final class KeyOwner {
     pacing.skips.follow(slice);
   }
 
-  /** How far it is behind the slices that could be sealed. */
-  public long lagMicros() {
-    return pacing.lag();
+  /** How far checking would have come if it had waited for no node, slow handler or long search. */
+  public long workedThrough() {
+    return pacing.workedThrough();
   }
 
   /** Whether it is too late and goes on in order, since it could not keep up with the present. */

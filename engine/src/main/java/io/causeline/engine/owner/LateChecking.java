@@ -25,7 +25,7 @@ final class LateChecking {
   /** The others' records are checked late without a node that has been silent for this long. */
   private static final long LONG_SILENCE_MICROS = Timing.NODE_SILENT + Timing.PROMISE;
 
-  private static final int WAITING_MAX = 50;
+  private static final int WAITING_MAX = 400;
 
   private final EngineConfig config;
   private final Plan plan;
@@ -280,7 +280,7 @@ final class LateChecking {
       // A late pass with keys that still wait for old answers would hold the present up.
       if (late.nextSlice >= partition.pass.nextSlice
           && partition.pass.hasSwept()
-          && late.judgedThrough() >= partition.pass.judgedThrough() - CALM_MICROS) {
+          && late.judgedThrough() >= partition.pass.judgedOrFlaggedThrough() - CALM_MICROS) {
         replace(partition, copy, late, checked);
       } else if (late.nextSlice >= stopsAt) {
         keepProgress(partition, copy, late);

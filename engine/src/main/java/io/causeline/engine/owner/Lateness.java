@@ -10,8 +10,6 @@ import io.causeline.wire.Slices;
  * since all that it checked between two skips would have to be checked again.
  */
 final class Lateness {
-  /** Off until it has been measured against skipping. */
-  private static final boolean QUEUES = false;
 
   private static final long MEASURED_OVER = 3 * Timing.RETRY / 2;
 
@@ -43,6 +41,7 @@ final class Lateness {
 
   private long work;
   private long queueMax = QUEUE_MAX;
+  private boolean mayQueue;
   private boolean queues;
 
   /** The end of the slice for whose nodes it last waited, and until when it did so. */
@@ -105,7 +104,7 @@ final class Lateness {
     lastPresent = present;
     long excess = present - Math.max(covered, frontier) - Timing.OVERLOADED;
     queues &= excess >= 0;
-    boolean mayQueue = QUEUES && lag < queueMax && wouldFallBehindAgain(present, arriving);
+    mayQueue = lag < queueMax && wouldFallBehindAgain(present, arriving);
     if (queues && mayQueue) {
       deadline = Math.max(deadline, present + CATCHING_UP);
     }
@@ -117,6 +116,8 @@ final class Lateness {
     if (gain * (double) timeLeft > (double) (lag - Timing.OVERLOADED)) {
       return 0;
     }
+    // The seconds before the present are then still part of the overload.
+    timeLeft = queues ? 0 : timeLeft;
     queues = mayQueue;
     if (queues) {
       return 0;
@@ -157,8 +158,10 @@ final class Lateness {
    */
   long answersOverdueBefore(long covered, long frontier, long margin) {
     long overdue = lastPresent - ANSWERS_OVERDUE;
-    // The leader's gap has all of a queue, so giving up on its keys gains nothing.
-    boolean holdUp = !queues && Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
+    // If it is about to queue, giving up on single keys gains nothing.
+    boolean holdUp =
+        !(mayQueue && lastPresent - sealableAt(frontier) > Timing.NODE_SILENT)
+            && Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
     return Math.max(
         skippedTo - Timing.RETRY, holdUp ? Math.min(overdue + margin, frontier - Timing.RETRY) : 0);
   }

@@ -8,6 +8,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Outline;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -27,10 +28,16 @@ final class Pacing {
 
   private static final int FEW_LONG_SEARCHES = 4;
 
+  /** Off until it has been measured against skipping. */
+  private static final boolean QUEUES = false;
+
+  private static final int SLOW_ANSWERS_MAX = 100;
+  private static final double BUSY_SHARE = 0.5;
+
   /** How many keys of late passes may wait for answers. */
   private static final int LATE_SEARCHES_MIN = 32;
 
-  private static final int LATE_SEARCHES_MAX = 600;
+  private static final int LATE_SEARCHES_MAX = 4_000;
 
   final StoredProgress stored;
   final Arrivals arrivals;
@@ -38,26 +45,37 @@ final class Pacing {
   final Skips skips = new Skips();
 
   private final boolean timeIsReal;
+  private final LongSupplier stopwatch;
+  private final Questions questions;
   private final Plan plan;
   private final Limits limits;
   private final ObjLongConsumer<Partition> skip;
+  private long turnBegunAt;
+  private long turnMicros;
+  private double busyShare;
   private long lag;
+  private long workedThrough;
   private long steadySince;
   private long gaveWayAt;
   private int lateSearches = LATE_SEARCHES_MIN;
   private long adjustedAt;
   private boolean hasTimeToSpare = true;
   private boolean queues;
+  private boolean hasBacklog;
+  private boolean wasInTime;
 
   /** {@code skip} makes a partition go on from a slice, unless it has come that far. */
   Pacing(
       EngineConfig config,
       Plan plan,
       Limits limits,
+      Questions questions,
       Letters toSlices,
       Letters toKeys,
       ObjLongConsumer<Partition> skip) {
     timeIsReal = config.skipsWhenLate;
+    stopwatch = config.stopwatch;
+    this.questions = questions;
     this.plan = plan;
     this.limits = limits;
     this.skip = skip;
@@ -96,12 +114,42 @@ final class Pacing {
       allStored = Math.max(allStored, partition.sealableAt(inLedger));
     }
     lag = Math.max(0, present - done);
+    workedThrough = Math.min(done, allStored);
     arrivals.review(lag, situation);
     flood.review(all, now, done, inLedger == 0 ? now : allStored);
-    limits.reviewEfforts(plan.checks(), now, done, covered);
+    boolean judgingIsSlow =
+        measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
+    // If it only waits for slices to be linked, a clause that gave way would gain nothing.
+    limits.reviewEfforts(plan.checks(), now, done, judgingIsSlow ? covered : now);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);
+  }
+
+  /** Call it after each turn. */
+  void endTurn() {
+    turnMicros = stopwatch.getAsLong() - turnBegunAt;
+  }
+
+  /** The part of about the last second that its turns have taken. */
+  private double measureBusyShare() {
+    long passed = stopwatch.getAsLong() - turnBegunAt;
+    turnBegunAt += passed;
+    if (passed > 0) {
+      double kept = Math.exp((double) -passed / Timing.RETRY);
+      busyShare = kept * busyShare + (1 - kept) * (double) turnMicros / (double) passed;
+    }
+    return busyShare;
+  }
+
+  private boolean searchesAreSlow(List<Partition> all) {
+    return questions.slowAnswers() > 0
+        || all.stream()
+            .map(each -> each.pass)
+            .anyMatch(
+                pass ->
+                    !pass.canTake()
+                        || pass.keysWaitingBefore(pass.moment.frontier() - Timing.RETRY) > 0);
   }
 
   /** Late passes ask the same monitors as the present does, so they pause while any is behind. */
@@ -112,10 +160,13 @@ final class Pacing {
         all.stream()
             .mapToLong(each -> each.latePass == null ? 0 : each.latePass.waitingKeys())
             .sum();
-    adjustLateSearches(inTime, waiting, now);
+    // An idle ledger's time moves by a second at once, which makes a single turn look late.
+    adjustLateSearches((inTime || wasInTime) && !answersPileUp(), waiting, now);
+    wasInTime = inTime;
     hasTimeToSpare =
         inTime
             && waiting < lateSearches
+            && !answersPileUp()
             && lagOfAll < Timing.AGENT_RESENDS + Timing.RETRY
             && flood.leavesRoomForLatePasses();
   }
@@ -133,12 +184,15 @@ final class Pacing {
 
   private void skipWhereLate(List<Partition> all, long present) {
     queues = false;
+    hasBacklog = false;
     for (Partition partition : all) {
       Lateness lateness = partition.lateness;
       long reached = partition.sealableAt(partition.frontier());
       skip.accept(
-          partition, lateness.review(present, partition.covered, reached, arrivals.perSlice()));
+          partition,
+          lateness.review(present, partition.covered, reached, QUEUES ? arrivals.perSlice() : 0));
       queues |= lateness.queues();
+      hasBacklog |= present - reached > Timing.OVERLOADED / 2;
     }
     skips.follow(skips.ownTarget());
     for (Partition partition : all) {
@@ -161,9 +215,26 @@ final class Pacing {
     return lag;
   }
 
+  /** How far all monitors have done the work that they could do. */
+  long workedThrough() {
+    return workedThrough;
+  }
+
   /** Whether it goes on in order although that is too late, since it could not keep up anyway. */
   boolean queues() {
     return queues;
+  }
+
+  private boolean answersPileUp() {
+    return questions.slowAnswers() > SLOW_ANSWERS_MAX;
+  }
+
+  /**
+   * A monitor that is behind has many slices at hand. Their questions would make the open ones time
+   * out, which gives suspects, whose chains take more questions still.
+   */
+  boolean holdsSlicesBack() {
+    return flood.holdsSlicesBack() || (hasBacklog && answersPileUp());
   }
 
   boolean hasTimeToSpare() {

@@ -142,6 +142,11 @@ final class Pass {
     return count;
   }
 
+  /** The same, but for the keys that wait on under a gap. */
+  long judgedOrFlaggedThrough() {
+    return through(true);
+  }
+
   private long through(boolean gapsCount) {
     long through = Math.min(moment.frontier(), sweepOwedFrom - 1);
     for (Waiting key : waiting.values()) {

@@ -99,6 +99,7 @@ final class Questions {
   long written;
 
   private long reviewedAt;
+  private int slowAnswers;
   private long lastTurnAt;
 
   /** How long this monitor has taken no turns. No answer could be read then, so none is late. */
@@ -209,6 +210,11 @@ final class Questions {
     }
   }
 
+  /** How many questions about recent slices had gone unanswered for long at the last review. */
+  int slowAnswers() {
+    return slowAnswers;
+  }
+
   /** Asks again what is overdue, and gives up on what has waited too long. */
   void review(Situation situation) {
     stoodStill += lastTurnAt == 0 ? 0 : Math.max(0, situation.now() - lastTurnAt - Timing.RETRY);
@@ -223,6 +229,11 @@ final class Questions {
     }
     reviewedAt = now;
     surveys.values().removeIf(it -> situation.now() - it.askedAt > Timing.ANSWER_AWAITED);
+    slowAnswers = 0;
+    for (Part part : byTicket.values()) {
+      slowAnswers += !part.lookup.ofArchives && now - part.firstAskedAt >= Timing.RETRY / 2 ? 1 : 0;
+    }
+
     List<Part> overdue = new ArrayList<>();
     byTicket
         .values()

@@ -6,7 +6,8 @@ import io.causeline.engine.plan.RecordTypes;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,8 +106,10 @@ final class KeptSlices {
     long cellRoom = config.sliceBytes / 4;
     heapIndexBytes = 0;
     long indexRoom = config.sliceBytes / 4;
-    for (Iterator<KeptSlice> all = slices.descendingMap().values().iterator(); all.hasNext(); ) {
-      KeptSlice slice = all.next();
+    // Late checking links old slices, and all key owners should still find them.
+    List<KeptSlice> lastLinkedFirst = new ArrayList<>(slices.descendingMap().values());
+    lastLinkedFirst.sort(Comparator.comparingLong(slice -> -slice.linkedAt));
+    for (KeptSlice slice : lastLinkedFirst) {
       Records records = slice.records;
       decodedRoom -= records == null ? 0 : records.heapBytes();
       if (records != null && (decodedRoom < 0 || now - slice.linkedAt > DECODED_MICROS)) {
@@ -143,7 +146,7 @@ final class KeptSlices {
       if (idle
           && now - Math.max(slice.usedAt, Slices.lastMicro(slice.number()))
               > config.searchMicros + Timing.PROMISE) {
-        all.remove();
+        remove(slice);
       }
     }
     offHeap.entrySet().removeIf(entry -> releaseIfUnused(entry.getKey(), entry.getValue()));

@@ -15,6 +15,7 @@ import io.causeline.report.RuleCost;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,10 +54,11 @@ public final class KeyStage {
   private int failures;
   private long failedAt;
   private long skipsCounted;
-  private long skippedAt;
+  private long overloadedAt;
   private long costsTakenAt;
   private volatile Standing.Judging judging = Standing.Judging.NONE;
   private volatile boolean stuck;
+  private volatile long workedThrough;
   private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
@@ -98,6 +100,11 @@ public final class KeyStage {
   /** Whether its findings are not getting stored. */
   public boolean isStuck() {
     return stuck;
+  }
+
+  /** The age of {@link KeyOwner#workedThrough}, up to a day. */
+  public long workLagMicros() {
+    return Math.max(0, Math.min(TimeUnit.DAYS.toMicros(1), around.clock().now() - workedThrough));
   }
 
   public long stateBytes() {
@@ -168,17 +175,23 @@ public final class KeyStage {
       outbox.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
-      skippedAt = now;
+      overloadedAt = now;
       around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
     }
-    skippedAt = engine.queues() ? now : skippedAt;
+    if (engine.queues() && now - overloadedAt > Timing.PROMISE) {
+      around
+          .counters()
+          .warn(Counters.Count.QUEUES, "checking cannot keep up, and goes on in order");
+    }
+    overloadedAt = engine.queues() ? now : overloadedAt;
+    workedThrough = engine.workedThrough();
     judging =
         new Standing.Judging(
             partitions.held(engine),
             partitions.awaited(),
             engine.frontier(),
             engine.needsFrom(),
-            skippedAt,
+            overloadedAt,
             engine.skippedTo());
     stateBytes = engine.stateBytes();
     checkedLate = engine.partitionsCheckedLate();

@@ -56,6 +56,7 @@ public final class Watchdog {
   private long flaggedThrough;
   private long stalledAt;
   private long overdueAt;
+  private long ledgerWasSlowAt;
   private Set<Integer> joinsFlagged = Set.of();
 
   /** {@code stored} is told of its gaps, on any thread. */
@@ -83,9 +84,15 @@ public final class Watchdog {
       long sinceOutage,
       long starvedAt) {
     boolean skipping =
-        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < SKIPS_COUNT_MICROS);
+        live.values().stream()
+            .anyMatch(it -> now - it.judging().overloadedAt() < SKIPS_COUNT_MICROS);
     boolean overloaded = skipping || areSaturated(view.workers(), live);
-    long overdue = overloaded ? overdueUnderOverload(view, now, starvedAt) : Timing.OVERDUE;
+    ledgerWasSlowAt = overloaded && now - view.rosterTime() > Timing.RETRY ? now : ledgerWasSlowAt;
+    boolean takesCare = now - Math.max(starvedAt, ledgerWasSlowAt) < SKIPS_COUNT_MICROS;
+    long overdue =
+        !overloaded
+            ? Timing.OVERDUE
+            : takesCare ? overdueWithRoomForAnElection(view, now) : Timing.OVERLOADED;
     // A view that stands still says nothing of what has been checked, and what an outage has made
     // late already gets the usual time from its end. But overload slows the ledger down too,
     // and a gap that was open before a long election must go on at once.
@@ -102,10 +109,8 @@ public final class Watchdog {
   }
 
   /** Under overload a gap is coming anyway, and this monitor's death must fit in the time left. */
-  private long overdueUnderOverload(View view, long now, long starvedAt) {
-    if (now - starvedAt >= SKIPS_COUNT_MICROS) {
-      return Timing.OVERLOADED;
-    } else if (now - view.overallCheckedThrough() >= Timing.OVERDUE_WHILE_STARVED) {
+  private long overdueWithRoomForAnElection(View view, long now) {
+    if (now - view.overallCheckedThrough() >= Timing.OVERDUE_WHILE_STARVED) {
       overdueAt = now;
     }
     return now - overdueAt < Timing.PROMISE

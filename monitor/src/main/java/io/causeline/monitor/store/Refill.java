@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,10 @@ public final class Refill {
   private final PieceStore store;
   private final Fetcher fetcher;
   private final Supplier<Assignment> assignment;
+
+  /** Whether checking, if it is late, only waits. */
+  private final BooleanSupplier keepsUp;
+
   private final List<Long> underWay = new ArrayList<>();
 
   /** The monitors that could be asked throughout the latest round. */
@@ -49,7 +54,12 @@ public final class Refill {
   private volatile boolean done;
 
   public Refill(
-      Surroundings around, PieceStore store, Fetcher fetcher, Supplier<Assignment> assignment) {
+      Surroundings around,
+      PieceStore store,
+      Fetcher fetcher,
+      Supplier<Assignment> assignment,
+      BooleanSupplier keepsUp) {
+    this.keepsUp = keepsUp;
     this.around = around;
     this.store = store;
     this.fetcher = fetcher;
@@ -90,7 +100,7 @@ public final class Refill {
     }
     asked.retainAll(storing);
     if (store.hasBacklog()
-        || Surroundings.isLate(view)
+        || (Surroundings.isLate(view) && !keepsUp.getAsBoolean())
         || !assignment.get().live().contains(self)) {
       return false;
     }
