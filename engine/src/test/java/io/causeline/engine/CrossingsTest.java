@@ -218,6 +218,19 @@ class CrossingsTest {
   }
 
   @Test
+  void aLoopThatCopiesAJournalToATopicHidesCauses() throws RuleException {
+    begin("persists");
+    Sent write = payment.wakes().records(stores(2));
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    Strand loop = scene.east.thread("outbox");
+    loop.records(polls(event(2, PROOF)));
+    loop.records(placed(loop.records(publishes("paid")), 17, ONCE));
+    releaseAfter(reads(record("paid", 17, PROOF)));
+
+    assertVerdicts("H?H?H");
+  }
+
+  @Test
   void aPersistsMayLeadThroughAStreamThatReadsForNoKnownElement() throws RuleException {
     begin("persists");
     Sent write = payment.wakes().records(stores(2));
