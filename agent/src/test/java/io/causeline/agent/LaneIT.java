@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Plays the scenes on the general path, on the short one, and changing at random hooks. With {@code
@@ -21,12 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LaneIT {
   @ParameterizedTest
-  @ValueSource(strings = {"LocalApp", "ClusterApp"})
-  void eachPathLeavesTheSameRecords(String application) throws Exception {
+  @CsvSource({"LocalApp, false", "ClusterApp, false", "ClusterApp, true"})
+  void eachPathLeavesTheSameRecords(String application, boolean sendsNamed) throws Exception {
     assumeTrue(Runtime.getRuntime().availableProcessors() >= 4, "three JVMs run at once");
     List<FutureTask<Map<String, Map<String, Long>>>> runs = new ArrayList<>();
     for (int percent : List.of(0, 100, 70)) {
-      var run = new FutureTask<>(() -> recordsByScene(application, percent));
+      var run = new FutureTask<>(() -> recordsByScene(application, sendsNamed, percent));
       new Thread(run).start();
       runs.add(run);
     }
@@ -41,9 +41,11 @@ class LaneIT {
   }
 
   /** A key is a scene and the length of its log. */
-  private static Map<String, Map<String, Long>> recordsByScene(String application, int percent)
-      throws Exception {
-    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+  private static Map<String, Map<String, Long>> recordsByScene(
+      String application, boolean sendsNamed, int percent) throws Exception {
+    try (FakeMonitor monitor =
+        new FakeMonitor(
+            sendsNamed ? FakeMonitor.NAMED : FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS)) {
       List<String> options = List.of(App.lane(percent), App.agent(monitor, "lane"));
       List<App.Logged> log = App.run(options, application).log();
       Records records = monitor.records();

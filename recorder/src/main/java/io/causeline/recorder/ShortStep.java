@@ -50,10 +50,9 @@ public abstract class ShortStep {
       return false;
     }
     Registration in = current.registration();
-    Reading reading = role.knownReceive(message);
+    Reading reading = admitted(role.knownReceive(message), role, message, false);
     long sentAt = Stamp.clock(bits);
     if (reading == null
-        || !isShort(reading, message)
         || actor.generation != in.generation()
         || !Stamp.isRecord(id)
         || !Scribe.isBelieved(in, id, sentAt, actor.clock)) {
@@ -88,12 +87,11 @@ public abstract class ShortStep {
     return true;
   }
 
-  /** Whether {@link #send} would take a message of this class. It changes nothing. */
+  /** Null unless {@link #send} takes messages of this class. It records nothing. */
   @ForceInline
   protected final @Nullable Object wayToSend(ActorState actor, Object message) {
     RoleReader role = actor.reader;
-    Reading reading = role == null ? null : role.knownSend(message);
-    return reading != null && isShort(reading, message) ? reading : null;
+    return role == null ? null : admitted(role.knownSend(message), role, message, true);
   }
 
   /**
@@ -156,17 +154,25 @@ public abstract class ShortStep {
     }
   }
 
+  /** The message's reading, or null if it cannot take the short path. */
   @ForceInline
-  private boolean isShort(Reading reading, Object message) {
-    return reading.takesShortPath || admit(reading, message);
+  private @Nullable Reading admitted(
+      @Nullable Reading known, RoleReader role, Object message, boolean sent) {
+    return known != null && known.takesShortPath ? known : admit(role, message, sent);
   }
 
+  /** A class's first message is admitted too, so that every test reaches the short path. */
   @DontInline
-  private boolean admit(Reading reading, Object message) {
-    if (isOrdinary(message) && !reading.role.kindOpen && !reading.callsMethod) {
-      reading.takesShortPath = true;
+  private @Nullable Reading admit(RoleReader role, Object message, boolean sent) {
+    if (!isOrdinary(message) || role.kindOpen) {
+      return null;
     }
-    return reading.takesShortPath;
+    Reading reading = sent ? role.send(message) : role.receive(message);
+    if (reading.callsMethod) {
+      return null;
+    }
+    reading.takesShortPath = true;
+    return reading;
   }
 
   @ForceInline

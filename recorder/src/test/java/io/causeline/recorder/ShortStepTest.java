@@ -48,6 +48,7 @@ class ShortStepTest {
   private static final class Run extends ShortStep {
     private final List<String> output = new ArrayList<>();
     private final Context context = new Context();
+    private final Counter counter = new Counter();
     private final Hold hold = new Hold();
     private final Random random;
     private final Random paths = new Random(1);
@@ -97,6 +98,10 @@ class ShortStepTest {
     private void step(ActorState actor) {
       Object message = message();
       undecided = random.nextBoolean();
+      if (random.nextInt(100) == 0) {
+        // As if its last record were from before the node registered anew.
+        actor.generation--;
+      }
       if (random.nextInt(4) == 0) {
         stampId = random.nextInt(5) == 0 ? Stamp.NONE : Stamp.record(2, random.nextInt(99));
         stampBits = Stamp.tick(micros + (random.nextInt(9) == 0 ? 900_000 : 40), 3);
@@ -180,7 +185,7 @@ class ShortStepTest {
       return switch (random.nextInt(4)) {
         case 0 -> new Load(random.nextLong() >> 3, new Order("o".repeat(random.nextInt(30))));
         case 1 -> new Bill(random.nextInt());
-        case 2 -> new Counter();
+        case 2 -> counter;
         default -> "plain";
       };
     }
