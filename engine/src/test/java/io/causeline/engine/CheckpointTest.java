@@ -61,6 +61,16 @@ class CheckpointTest {
   }
 
   @Test
+  void rowsThatWereOnlyRestoredAreSavedAgainWithTheirTypes() {
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.pass(ofSeconds(1));
+
+    newMonitorsStillHaveTheAck();
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
   void itKeepsNothingOfPastEditsThatItsRowsDoNotUse() throws RuleException {
     int before = scene.engine.checkpoint(PARTITION, true).bytes().length;
     int edits = 50;

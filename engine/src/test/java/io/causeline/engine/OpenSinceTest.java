@@ -1,5 +1,6 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A rule with no time window has its gaps reach back to its oldest open match, and no further. */
@@ -60,6 +62,30 @@ class OpenSinceTest {
 
     assertThat(scene.isUnderGap("prompt", 7, releasedAt)).isTrue();
     assertThat(scene.isUnderGap("prompt", 7, began.plusSeconds(290))).isFalse();
+  }
+
+  @Test
+  void aWholeCheckpointOfManyKeysFindsTheOldestOpenMatchLongBeforeACensusIsDue() {
+    long[] keys =
+        LongStream.iterate(8, key -> key + 1)
+            .filter(key -> Keys.partition("prompt", List.of(key)) == PARTITION)
+            .limit(3_000)
+            .toArray();
+    Sent first = dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    Instant othersBegan = scene.now();
+    for (long key : keys) {
+      dock.wakes().sends(new Release(key));
+      scene.pass(ofMillis(key % 500 == 0 ? 100 : 0));
+    }
+    scene.checkpoint(true);
+    scene.west.start("Truck", 7).receives(first).sends(new Confirm(7));
+    scene.pass(ofSeconds(2));
+    assertThat(openSince(PARTITION)).isBefore(othersBegan);
+
+    scene.checkpoint(true);
+    scene.pass(ofSeconds(1));
+    assertThat(openSince(PARTITION)).isBetween(othersBegan, othersBegan.plusMillis(1));
   }
 
   private Instant openSince(int partition) {

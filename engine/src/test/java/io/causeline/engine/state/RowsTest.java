@@ -97,6 +97,21 @@ class RowsTest {
     assertThat(store(rows, 1, 500, Rows.NEVER)).isTrue();
   }
 
+  @Test
+  void aNearTimerIsKeptOnlyIfThatIsAskedFor() {
+    Rows rows = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
+    rows.moveTo(1);
+    LongStream.of(1, 2, 3).forEach(key -> store(rows, key, 1, Slices.firstMicro(5)));
+    store(rows, 1, 1, Rows.NEVER);
+    store(rows, 2, 1, Rows.AS_BEFORE);
+    store(rows, 3, 1, Slices.firstMicro(9));
+
+    rows.moveTo(5);
+    assertThat((Object) rows.pollDue()).isEqualTo(LongArrayList.of(2));
+    rows.moveTo(9);
+    assertThat((Object) rows.pollDue()).isEqualTo(LongArrayList.of(3));
+  }
+
   @ParameterizedTest(name = "from slice {0}")
   @ValueSource(longs = {1, (1L << 31) - 100, (1L << 34) - 100})
   void noTimerGoesOffLate(long first) {
