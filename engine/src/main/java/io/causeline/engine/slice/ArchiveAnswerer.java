@@ -41,9 +41,8 @@ final class ArchiveAnswerer {
   private RecordTypes types = new RecordTypes();
   private Answerer answerer;
 
-  // These two index single pieces. They would keep the room that a whole slice took.
+  /** It indexes only single pieces, since it would keep the room that a whole slice took. */
   private Linker linker = new Linker(types, 0);
-  private Records onePiece = new Records(types);
 
   private long decodedBytes;
   private long spareRecords;
@@ -131,6 +130,16 @@ final class ArchiveAnswerer {
     }
   }
 
+  /** It leaves the piece's records for the answer, which then need not decode them again. */
+  private RecordIndex indexPiece(KeptSlice slice, int piece) {
+    Records records = new Records(types);
+    RecordIndex index = index(new PieceTable(List.of(slice.table.pieces[piece])), linker, records);
+    records.moveTo(slice.table, piece);
+    slice.decodedPieces.put(piece, records);
+    decodedBytes += records.heapBytes();
+    return index;
+  }
+
   private RecordIndex index(PieceTable table, Linker by, Records into) {
     RecordIndex index = by.keysOf(table, into).toIndex(table.size());
     decodedBytes += index.heapBytes();
@@ -143,7 +152,6 @@ final class ArchiveAnswerer {
       decodedBytes = 0;
       types = new RecordTypes();
       linker = new Linker(types, 0);
-      onePiece = new Records(types);
       answerer = new Answerer(types, bytes -> decodedBytes += bytes);
     } else if (open.size() > SLICES_KEPT_OPEN) {
       open.remove(open.keySet().iterator().next());
@@ -151,8 +159,7 @@ final class ArchiveAnswerer {
     ArchivedSlice slice = open.computeIfAbsent(stored, key -> new ArchivedSlice(archive, key));
     if (slice.index == null && question.kind() != Question.Kind.PAST) {
       if (!stored.head().spare()) {
-        slice.index =
-            slice.finder(piece -> index(new PieceTable(List.of(piece)), linker, onePiece));
+        slice.index = slice.finder(piece -> indexPiece(slice.slice, piece));
       } else if (spareRecords > SPARE_RECORDS_MAX) {
         reply.partial = true;
         return;

@@ -97,18 +97,18 @@ final class ArchivedSlice {
   }
 
   /** For any but a spare copy. {@code indexer} is asked once for each piece that is searched. */
-  RecordFinder finder(Function<Piece, RecordFinder> indexer) {
+  RecordFinder finder(Function<Integer, RecordFinder> indexer) {
     PieceTable table = slice.table;
     PieceDirectory.Source source = (at, length) -> ByteBuffer.wrap(read(indexAt + at, length));
     if (isOld) {
       return new OldIndex(indexBytes / Integer.BYTES, table.size(), source);
     }
     int buckets = PieceDirectory.buckets(source);
-    Map<Piece, RecordFinder> byPiece = new HashMap<>();
+    Map<Integer, RecordFinder> byPiece = new HashMap<>();
     return (key, positions) -> {
       for (int piece : PieceDirectory.find(key, table, buckets, source).stream().toArray()) {
         int before = positions.size();
-        byPiece.computeIfAbsent(table.pieces[piece], indexer).find(key, positions);
+        byPiece.computeIfAbsent(piece, indexer).find(key, positions);
         for (int at = before; at < positions.size(); at++) {
           positions.elements()[at] += table.starts[piece];
         }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads one sealed slice at a time. One thread uses it. */
 final class Linker {
   private final Decoder decoder;
+  private final Plan noRules = new Plan();
   private final long searchMicros;
   private final CellWriter cells = new CellWriter();
   private final Events events = new Events(cells);
@@ -145,8 +146,7 @@ final class Linker {
 
   /** Finds only the keys of pieces that are all at hand. They last until the next call. */
   IndexKeys keysOf(PieceTable table, Records records) {
-    Plan none = new Plan();
-    begin(table, records, none, 0);
+    begin(table, records, noRules, 0);
     for (int piece = 0; piece < table.pieces.length; piece++) {
       int firstActor = records.actorCount();
       if (decoder.decode(records, piece, Objects.requireNonNull(table.pieces[piece].bytes()))

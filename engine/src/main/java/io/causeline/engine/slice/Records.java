@@ -86,6 +86,16 @@ final class Records {
     }
   }
 
+  /** Takes the records of a table of one piece as that piece of a larger table. */
+  void moveTo(PieceTable larger, int piece) {
+    table = larger;
+    firstPiece = piece;
+    first = larger.starts[piece];
+    for (int actor = 0; actor < actorCount; actor++) {
+      actors[2 * actor + 1] |= (long) piece << OFFSET_BITS;
+    }
+  }
+
   long heapBytes() {
     return hops.heapBytes() + pieceBytes + 44L * nexts.length + 8L * actors.length;
   }
