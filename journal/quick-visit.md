@@ -61,7 +61,8 @@ The engine's benchmark has nearly exact clocks. Real agents state errors of mill
 | Homes of entities; grouping cells; packing reports | 22; 15; 22 |
 
 Tidying went by the worst error of the whole run, so the end of a history cost one more visit. It now goes by the error of the last seconds. Finding a node's error took 18 ns, and is now a binary search.
-Neither was measured again in real monitors. Nor was the resting: with 32 nodes or more, a key loop that is well in time takes a turn every 33 ms, and messages do not wake it.
+Streams and tree maps took 115 ns in all, since the optimising compiler is kept from them. The largest uses in searches, of 20 ns, are now loops.
+None of these was measured again in real monitors. Nor was the resting: with 32 nodes or more, a key loop that is well in time takes a turn every 33 ms, and messages do not wake it.
 
 ## What failed
 
@@ -87,4 +88,4 @@ We broke 27 of its conditions, one at a time. Random cases were weak: 493 of the
 | A crowd | A thinned crowd has more than the six events that the path takes, unless a test makes crowds tiny |
 | The key has waited; the budget; `unless`; an event past the frontier; a sequence judged early; an unknown event beside enough sure ones; a `persists` | They keep the cost, the questions or the time of a verdict as on the general path, and not the verdict |
 
-One wrong guess: that two patterns with a common variable must have it compared. It is then part of the key, unless a sequence or a history leaves it out.
+One wrong guess: that two patterns with a common variable must have it compared. It is then part of the key, unless another pattern of a sequence leaves it out.

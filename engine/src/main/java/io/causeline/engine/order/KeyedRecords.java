@@ -7,6 +7,8 @@ import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -50,9 +52,15 @@ final class KeyedRecords {
 
   /** Asks at once about all these keys. Returns whether everything about them is here. */
   boolean want(LongStream keys, long from, long to) {
-    long[] wanted = keys.distinct().toArray();
-    long[] unasked = LongStream.of(wanted).filter(key -> asked(key, from, to) == null).toArray();
-    if (unasked.length > 0) {
+    long[] wanted = keys.toArray();
+    LongSet lacking = new LongLinkedOpenHashSet(0);
+    for (long key : wanted) {
+      if (asked(key, from, to) == null) {
+        lacking.add(key);
+      }
+    }
+    if (!lacking.isEmpty()) {
+      long[] unasked = lacking.toLongArray();
       long slices = Math.max(1, Slices.of(to - from));
       int limit = (int) ((recordsMax + slices - 1) / slices);
       var question =
@@ -63,7 +71,12 @@ final class KeyedRecords {
         byKey.computeIfAbsent(key, unused -> new ArrayList<>()).add(asked);
       }
     }
-    return LongStream.of(wanted).allMatch(key -> isHere(key, from, to));
+    for (long key : wanted) {
+      if (!isHere(key, from, to)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean isHere(long key, long from, long to) {
@@ -85,6 +98,10 @@ final class KeyedRecords {
   }
 
   private Asked ask(long key, long from, long to) {
+    Asked known = asked(key, from, to);
+    if (known != null) {
+      return known;
+    }
     want(LongStream.of(key), from, to);
     return Objects.requireNonNull(asked(key, from, to));
   }

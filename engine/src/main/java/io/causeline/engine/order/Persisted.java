@@ -108,7 +108,9 @@ public record Persisted(
 
   /** The earliest clock of the event and its reads. */
   long earliest(Vertex event) {
-    return reads().mapToLong(read -> read.clock).reduce(event.clock, Math::min);
+    return !mayLeadBack()
+        ? event.clock
+        : reads().mapToLong(read -> read.clock).reduce(event.clock, Math::min);
   }
 
   Stream<Vertex> reads() {

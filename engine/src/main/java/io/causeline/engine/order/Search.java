@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -474,11 +473,11 @@ public final class Search {
 
   /** A path by exits and entrances must leave the forward side before it enters the other. */
   private long earliestExit() {
-    return Math.min(forwardFront(), crossings.clocksUnlinked(true).min().orElse(Long.MAX_VALUE));
+    return Math.min(forwardFront(), crossings.frontUnlinked(true));
   }
 
   private long latestEntrance() {
-    return Math.max(backwardFront(), crossings.clocksUnlinked(false).max().orElse(Long.MIN_VALUE));
+    return Math.max(backwardFront(), crossings.frontUnlinked(false));
   }
 
   /** Such a path would leave by a write, and come back by a recovery that no write explains. */
@@ -508,27 +507,26 @@ public final class Search {
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
   private long backwardFront() {
-    return LongStream.concat(
-            elsewhere.stream().mapToLong(link -> link.from.record.clock), edgeClocks(false))
-        .max()
-        .orElse(Long.MIN_VALUE);
+    long front = crossings.frontAhead(false);
+    for (Link link : elsewhere) {
+      front = Math.max(front, link.from.record.clock);
+    }
+    for (Reached.Visit edge : edges) {
+      front = edge.record.type.handsOver() ? front : Math.max(front, edge.record.clock);
+    }
+    return front;
   }
 
   private long forwardFront() {
     if (!forwardIsSure) {
       return earliest;
     }
-    return Math.min(
-        Math.min(forward.front(), elements.enteredAt),
-        edgeClocks(true).min().orElse(Long.MAX_VALUE));
-  }
-
-  private LongStream edgeClocks(boolean handingOver) {
-    return LongStream.concat(
-        crossings.clocksAhead(handingOver),
-        edges.stream()
-            .filter(edge -> edge.record.type.handsOver() == handingOver)
-            .mapToLong(edge -> edge.record.clock));
+    long front =
+        Math.min(Math.min(forward.front(), elements.enteredAt), crossings.frontAhead(true));
+    for (Reached.Visit edge : edges) {
+      front = edge.record.type.handsOver() ? Math.min(front, edge.record.clock) : front;
+    }
+    return front;
   }
 
   /** Both sides grow at once, unless one is much the smaller and so likelier to end the search. */

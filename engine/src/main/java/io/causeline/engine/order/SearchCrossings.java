@@ -171,14 +171,16 @@ final class SearchCrossings {
         && (lacksWrites || graph.coverage.mayLackWrite(since, latestEntrance + skew));
   }
 
-  /** The clocks of the writes, or the reads, whose sure links have yet to be followed. */
-  LongStream clocksAhead(boolean ofWrites) {
-    return clocks(unasked, ofWrites);
+  /**
+   * The clock of the first write, or of the last read, whose sure links have yet to be followed.
+   */
+  long frontAhead(boolean ofWrites) {
+    return front(unasked, ofWrites);
   }
 
   /** The same for the exits, or the entrances, that {@link #guess} has yet to follow. */
-  LongStream clocksUnlinked(boolean ofExits) {
-    return clocks(unlinked, ofExits);
+  long frontUnlinked(boolean ofExits) {
+    return front(unlinked, ofExits);
   }
 
   /** The clocks of the exits that may soon have a position. */
@@ -188,8 +190,15 @@ final class SearchCrossings {
         .mapToLong(exit -> exit.visit.record.clock);
   }
 
-  private static LongStream clocks(List<End> ends, boolean ofWrites) {
-    return side(ends, ofWrites).mapToLong(end -> end.visit.record.clock);
+  private static long front(List<End> ends, boolean ofWrites) {
+    long front = ofWrites ? Long.MAX_VALUE : Long.MIN_VALUE;
+    for (End end : ends) {
+      long clock = end.visit.record.clock;
+      if (end.isWrite == ofWrites) {
+        front = ofWrites ? Math.min(front, clock) : Math.max(front, clock);
+      }
+    }
+    return front;
   }
 
   private static Stream<End> side(List<End> ends, boolean writes) {
@@ -213,9 +222,7 @@ final class SearchCrossings {
 
   /** Whether a path between two sides could begin and end with what they have met so far. */
   boolean mayJoinSides() {
-    return !unsureLinks.isEmpty()
-        || clocksUnlinked(true).min().orElse(Long.MAX_VALUE) - skew
-            <= clocksUnlinked(false).max().orElse(Long.MIN_VALUE);
+    return !unsureLinks.isEmpty() || frontUnlinked(true) - skew <= frontUnlinked(false);
   }
 
   /**
