@@ -172,7 +172,9 @@ final class Orders {
    * takes the place of the event's first, so the key's other clauses need not ask.
    */
   private boolean effectsReach(int a, int b) {
-    if (!row.is(a, Cell.HAS_FIRST_RECEIVE) || row.clock(a) <= key.moment.horizon()) {
+    if (!row.is(a, Cell.HAS_FIRST_RECEIVE)
+        || row.clock(a) <= key.moment.horizon()
+        || hasFirstEffect(a)) {
       return false;
     }
     LongArrayList path =
@@ -192,6 +194,12 @@ final class Orders {
     row.words[receive + 1] = effect.actor;
     row.set(a, Cell.RECEIVE_IS_INDIRECT, true);
     return true;
+  }
+
+  /** A receive's witness is already the effect that is most likely to lead on. */
+  private boolean hasFirstEffect(int cell) {
+    return key.type(cell).event() == EventKind.RECEIVE
+        && Stamp.isRecord(row.words[cell + Cell.firstReceiveAt(row.words[cell])]);
   }
 
   /** The usual reason for a question is that the later event's causes leave its slice. */

@@ -102,6 +102,13 @@ class RouteTableTest {
     }
   }
 
+  @Test
+  void aQuotientIsNotTruncated() throws RuleException {
+    RouteTable table = table(List.of("(a: a) where a / 2 > 1"));
+
+    assertThat(match(table, new Object[] {"main", 3L, 0L, 0L})).doesNotContain(Answer.NO);
+  }
+
   private static void assertAgrees(Route route, @Nullable Object[] values, Answer answer) {
     @Nullable Object[] bindings = Route.unbound(route.slot.variables);
     if (route.bind(values, bindings) != answer
