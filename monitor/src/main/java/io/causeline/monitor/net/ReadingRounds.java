@@ -18,9 +18,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class ReadingRounds {
   /**
-   * Off by default, since it makes the sockets' threads dearer. It takes a little off a report's
-   * delay, so set it where that matters more than processors. journal/reading-in-rounds.md has both
-   * figures.
+   * It takes 0.1 to 0.2 s off a report's delay, and is off since it makes the sockets' threads a
+   * fifth dearer. Set it where the delay matters more than processors. See
+   * journal/reading-in-rounds.md.
    */
   private static final boolean WAKES_FOR_EACH_FRAME =
       Boolean.getBoolean("causeline.wakeForEachFrame");
