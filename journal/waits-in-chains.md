@@ -45,7 +45,7 @@ At first a thread's records were read for 10 s and no further, so an older wait 
 
 - A chain is incomplete if its thread's strand has waits that are lost or no longer kept, since any of them may carry its values. With no rule that needs the archive, that is after 2 minutes.
 - A strand is followed for 12 stretches, which is 10 minutes of a thread that is busy in every slice. If a wait with the report's value lies further back, the chain is incomplete.
-- Slices that 0.5.0 archived list no waits by value, so a wait from before the upgrade is not found there.
+- Slices that 0.5.0 archived list no waits by value, so an archive that has some of a node's time gives a partial answer, and an old thread's chain is incomplete.
 - A latest wait that has expired still makes the chain incomplete, since nothing tells whose it was.
 - Waits within one step of an actor are all kept.
 - The time that a chain takes was not measured. The waits are still fetched, though their causes mostly are not.

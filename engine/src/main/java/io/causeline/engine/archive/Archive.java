@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -293,11 +294,24 @@ public final class Archive {
         numbers
             .intStream()
             .mapToObj(catalog.slices::get)
-            .filter(stored -> stored.head().slice() >= first && stored.head().slice() <= last)
-            .filter(stored -> stored.volume() >= volumes.firstKey())
+            .filter(stored -> isKeptWithin(stored, first, last))
             .forEach(into::add);
       }
     }
+  }
+
+  /** Of the slices in {@code first..last}, the one that was stored first. */
+  public Optional<Stored> firstStored(long first, long last) {
+    return catalogs.stream()
+        .filter(catalog -> catalog.firstSlice <= last && catalog.lastSlice >= first)
+        .flatMap(catalog -> catalog.slices.stream())
+        .filter(stored -> isKeptWithin(stored, first, last))
+        .findFirst();
+  }
+
+  private boolean isKeptWithin(Stored stored, long first, long last) {
+    long slice = stored.head().slice();
+    return slice >= first && slice <= last && stored.volume() >= volumes.firstKey();
   }
 
   /** Adds at least those of {@code first..last} that are here, as spare copies or as the others. */

@@ -178,7 +178,13 @@ public final class OldWaits {
   private Lookup ask(long[] keys, long from, long to) {
     var question =
         new Question(
-            Question.Kind.INCARNATIONS, Walk.OWN, new long[0], keys, from, to, IN_A_SLICE_MAX);
+            Question.Kind.INCARNATIONS,
+            Walk.BY_THREAD,
+            new long[0],
+            keys,
+            from,
+            to,
+            IN_A_SLICE_MAX);
     return graph.ask(question, graph.firstReaching(from), Slices.of(to), other -> other == node);
   }
 }

@@ -16,7 +16,9 @@ public enum Walk {
   /** From an undecided record to its outcome, which no other walk reaches. */
   OUTCOME,
   /** From a strand's record straight to that strand's first record in the same slice. */
-  TO_FIRST_IN_SLICE;
+  TO_FIRST_IN_SLICE,
+  /** None. The subjects are {@link ThreadKeys}, which release 0.5.0 did not archive. */
+  BY_THREAD;
 
   /** Whether the link from a record's cause is followed. */
   public boolean followsCause(int causeIndex) {

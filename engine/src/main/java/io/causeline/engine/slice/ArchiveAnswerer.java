@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -69,6 +70,11 @@ final class ArchiveAnswerer {
     reply.partial |= concerned.size() > SLICES_MAX;
     spareRecords = 0;
     try {
+      if (question.walk() == Walk.BY_THREAD) {
+        reply.partial |=
+            archive.firstStored(first, last).stream()
+                .anyMatch(it -> new ArchivedSlice(archive, it).isOld);
+      }
       concerned.entrySet().stream()
           .limit(SLICES_MAX)
           .forEach(slice -> answer(question.of(slice.getValue()), slice.getKey(), reply));

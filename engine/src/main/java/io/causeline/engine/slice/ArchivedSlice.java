@@ -34,7 +34,7 @@ final class ArchivedSlice {
 
   private final Archive archive;
   private final Stored stored;
-  private final boolean isOld;
+  final boolean isOld;
   private final long indexAt;
   private final int indexBytes;
 

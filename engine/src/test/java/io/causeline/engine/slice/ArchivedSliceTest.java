@@ -64,6 +64,17 @@ class ArchivedSliceTest {
         assertFollowersAreFound(archive, 3, slice);
       }
     }
+    assertThat(mayLackWaitsFrom(archive, SLICES_OF_OLD_ARCHIVE)).isTrue();
+    assertThat(mayLackWaitsFrom(archive, SLICES_OF_OLD_ARCHIVE + 1)).isFalse();
+  }
+
+  private static boolean mayLackWaitsFrom(Archive archive, long slice) throws IOException {
+    long[] slices = {slice, 70};
+    var question =
+        new Question(Question.Kind.INCARNATIONS, Walk.BY_THREAD, slices, new long[] {7}, 0, 0, 0);
+    Reply reply = new Reply();
+    new ArchiveAnswerer(archive, ROOMY).answer(question, new Holdings(), reply);
+    return reply.partial;
   }
 
   @Test
