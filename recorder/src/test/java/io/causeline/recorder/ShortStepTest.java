@@ -69,7 +69,7 @@ class ShortStepTest {
           new MemoryNode(
               1,
               plan(1),
-              1 << 7,
+              1 << 6,
               () -> micros * 1000,
               b -> output.add(HexFormat.of().formatHex(b)));
       recorder = node.recorder();
