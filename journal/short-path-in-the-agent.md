@@ -29,7 +29,7 @@ The first row has about 400 instructions and 40 lines of ending threads in its t
 | 1. One path, made smaller | 1,730 | 8,130, of which about 2,300 were new | 478; 241 | | |
 | 2. `Lane` | 1,450 | 4,760 | 401; 176 | | |
 | 3. `ShortStep` | 1,080 | 4,290 | 378; 174 | 7,190 | 26,000 |
-| 4. Less for persistence | | | | | ACCOUNTS |
+| 4. Less for persistence | | | | | Not traced |
 
 1. We first tried to keep one path. The ring and fields are reached by address (`Direct`), texts are copied eight bytes at a time, a thread with no past looks at no frame,
    and the framework's `val`s are read with no reflection. **We expected half, and got a tenth.** The listing showed why: no part was large. There were hundreds of spills, null checks and
