@@ -24,4 +24,4 @@ The file for indexes is not grown ahead: it would take disk space, and most moni
 ## What it costs
 
 One monitor with a heap of 5 GB, at 300,000 messages a second, was at 5.0 GB resident within 35 s. The thread took 0.37 of a core over the last 15 s of that.
-This is paid once, but a short run's whole processor time divided by its messages gets worse.
+It waits while checking is late. It is paid once, but a short run's whole processor time divided by its messages gets worse.

@@ -30,22 +30,23 @@ final class BurstReserve {
 
   private final long heapBytesMax;
   private final LongSupplier messages;
-  private final BooleanSupplier machineHasRoom;
+  private final BooleanSupplier canBeSpared;
   private final Memory memory;
   private long countedAt;
   private long counted;
   private long wanted;
   private long taken;
 
+  /** {@code canBeSpared} says whether the machine has both memory and time for it now. */
   BurstReserve(
       long heapBytesMax,
       LongSupplier messages,
-      BooleanSupplier machineHasRoom,
+      BooleanSupplier canBeSpared,
       Memory memory,
       long now) {
     this.heapBytesMax = heapBytesMax;
     this.messages = messages;
-    this.machineHasRoom = machineHasRoom;
+    this.canBeSpared = canBeSpared;
     this.memory = memory;
     countedAt = now;
   }
@@ -59,7 +60,7 @@ final class BurstReserve {
       countedAt = now;
       wanted = rate < RATE_MIN ? 0 : Math.min(heapBytesMax, rate * HEAP_BYTES_PER_RATE);
     }
-    if (taken >= wanted || !machineHasRoom.getAsBoolean()) {
+    if (taken >= wanted || !canBeSpared.getAsBoolean()) {
       return countedAt + RATE_OVER_MICROS - now;
     }
     long from = taken;

@@ -127,7 +127,7 @@ final class RunningStages implements AutoCloseable {
         new BurstReserve(
             memory.reservedHeapBytesMax(),
             running::messages,
-            memory::machineHasRoom,
+            () -> !Surroundings.isLate(running.around.ledger().view()) && memory.machineHasRoom(),
             all,
             machine.monotonic());
     workers.loop("reserve").start(() -> reserve.tick(machine.monotonic()));
