@@ -138,7 +138,7 @@ final class VerifyCommand implements Callable<Integer> {
     awaitLateChecking(client, giveUp);
     Status status = client.status();
     // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
-    List<Gap> gaps = client.gaps().stream().map(compactor::compact).toList();
+    List<Gap> gaps = client.gaps().stream().map(compactor::compactWithSuspects).toList();
     Map<String, Instant> installedAt = new HashMap<>();
     for (Status.Rule rule : status.rules()) {
       installedAt.put(rule.name(), rule.since());

@@ -23,7 +23,17 @@ public final class Compactor {
         report.links().stream().map(this::shared).toList());
   }
 
-  /** The same triggers in less room. Suspects are left out, because nothing is asked of them. */
+  /** For a gap as it stands. A suspect that came without its chain cannot be judged. */
+  public Gap compactWithSuspects(Gap gap) {
+    return compact(gap)
+        .withSuspects(
+            gap.suspects().stream()
+                .filter(it -> !it.events().isEmpty())
+                .map(this::compact)
+                .toList());
+  }
+
+  /** The same triggers in less room, with no suspects. */
   public Gap compact(Gap gap) {
     Gap bare = gap.withSuspects(List.of());
     return gap.keys() == null

@@ -38,6 +38,14 @@ class CompactorTest {
   }
 
   @Test
+  void aStandingGapKeepsTheSuspectsThatHaveChains() {
+    Report bare = report().withChain(false, List.of(), List.of(), List.of());
+
+    assertThat(compactor.compactWithSuspects(gap().withSuspects(List.of(report(), bare))))
+        .isEqualTo(gap());
+  }
+
+  @Test
   void aGapForAllKeysStaysSo() {
     assertThat(compactor.compact(gap().withKeys(null)).keys()).isNull();
   }
