@@ -33,6 +33,8 @@ what it can hide. Nine fields of `KnownLosses` each had their own way to be adde
 The property test draws no peer without an agent, and no `LEAVING` or `RECOVERED`. Only the engine's own tests cover those. `NodeGapsTest` pins
 the ids of four declared losses, which were worked out apart from the code, from the texts of 0.5.0. Speed was not measured.
 
+A [killed container](killed-containers.md) has a cause and a scope of its own, `KILLED` and `OWED`.
+
 ## What remains
 
 - **One function from a loss to its gaps.** `NodeGaps`, `DeclaredLosses`, `UnheardRun`, `LeftPeers`, `Joins` and `GapBook` each make their own ids,

@@ -1,0 +1,53 @@
+# A killed container loses only what it owed
+
+A container's death took the agent's process with the application, so the ring was never read. All of the node's last moment was lost, and its gap
+stayed open until an operator closed it. In a fleet that is the usual death.
+
+## Decision
+
+The shared file outlives the container. The application and its sender each lock a byte of it, and whoever gets both locks knows that they have ended.
+That sender runs the usual `Encoder` over the rest of the ring.
+
+| The finder needs | So the sender keeps, in the same file (`SavedNode`, 3 MB) |
+|---|---|
+| The batches that no monitor has, and the ring's position after the last | `SavedBatches` |
+| The dictionary and the assignment | `SavedNode.Readings` |
+| To know of a loss that was taken and not yet declared | A flag in `Losses` |
+
+A send's record is published before the message leaves, and a receive's before its handler runs. All else may have been owed: unnamed steps, outcomes of
+tentative steps, events that are recorded after the fact, and half-written slots, which are blanked. That is the scope `OWED`, from the last batch until the locks
+were taken. No record names an owed one, so an order can leave it only for the next incarnation of an actor of that node (`KilledHosts`).
+In any doubt the finder declares a plain loss. [The docs](../docs/losses.md#killed-containers) list those cases, and three known limits.
+
+## Measured
+
+Single runs on four cores of a crowded machine, so they are counts and no timings. None had a false report or a silent miss.
+
+| Real Pekko in PID namespaces, 8 kills at random moments | Sends in the application's log | Judged | Violations reported | Unchecked |
+|---|---|---|---|---|
+| `lab/finds/run fleet-successor` | 65,361 | 65,361 | 322 of 322 | 0 |
+| The same, once batches were columns | 62,486 | 62,486 | 309 of 309 | 0 |
+| `fleet-host` | 64,481 | 64,481 | 319 of 319 | 0 |
+
+No message happened to die undelivered in these runs, and they were not made on 0.5.0.
+
+| Simulator, `--deaths container` | Result | Limit |
+|---|---|---|
+| `fleet-dead-node` | 0.1% unchecked; 111 of 114 reported | Kept |
+| `fleet-churn` | 4.7% without `KilledHosts`; 3.7% with it, twice | Kept |
+| `fleet-long-window` | 84 of 92 reported, twice, which is 8.7%; 10.9% and 23.4% when more crowded. A lost machine gives 6 or 7 of 92 | **5%, broken** |
+
+The property test draws such deaths in seeds whose billions digit is 6. It had no failure in 1,500 seeds each from 6000001000, 76000001000 and 136000001000.
+
+## Why `fleet-long-window` still fails
+
+In eight violations the acknowledgement and the release lie on either side of the owed time, and the search cannot rule out a path through an owed step.
+The owed time lasts until the witness, 2 s, though the JVM died at its start. A shorter default for the witness would only hide that.
+
+The likely fix is a tighter end for owed steps: the later of the last record's clock and the latest stamp that arrived, which the agent would keep in the segment.
+That could replace `KilledHosts`. It adds work to every remote receive, and must allow for orders that arrive by crossings, so it was not tried.
+
+## Wrong turns
+
+- Reading headers only from pieces that hold records lost notices and gave silent misses. `RemovedNodeTest` and the property test caught it.
+- Counting the 3 MB in the room that a container needs would have made a gap of each node whose limit followed the docs exactly. They now come out of the margins, which were not measured again.
