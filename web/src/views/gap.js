@@ -79,7 +79,8 @@ function draw({ gap, others }) {
         Keys: gap.keys ? listed(gap.keys) : gap.keyRanges ? "" : "all",
         "Key ranges": gap.keyRanges?.join(", "),
         "Checked late":
-          gap.checkedLate && checkedLate(gap.checkedLate, gap.keyRanges?.length ?? 60),
+          gap.checkedLate &&
+          checkedLate(gap.checkedLate, gap.keys ? 0 : (gap.keyRanges?.length ?? 60)),
         Id: html("code", {}, gap.id),
       }),
     ),
@@ -101,5 +102,8 @@ function draw({ gap, others }) {
 function checkedLate(byRange, ranges) {
   const counts = Object.values(byRange);
   const unchecked = counts.reduce((sum, count) => sum + count, 0);
-  return `In ${counts.length} of ${ranges} key ranges, which left ${plural(unchecked, "trigger")} unchecked`;
+  const done = ranges
+    ? `${counts.length} of ${ranges} key ranges`
+    : plural(counts.length, "key range");
+  return `In ${done}, which left ${plural(unchecked, "trigger")} unchecked`;
 }

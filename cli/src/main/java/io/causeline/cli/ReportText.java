@@ -119,6 +119,11 @@ final class ReportText {
 
   private static @Nullable String checkedLate(Gap gap) {
     long unchecked = gap.checkedLate().values().stream().mapToLong(Long::longValue).sum();
+    if (!gap.checkedLate().isEmpty() && gap.keys() != null) {
+      return "checked late in %s, which left %s unchecked"
+          .formatted(
+              Text.count(gap.checkedLate().size(), "key range"), Text.count(unchecked, "trigger"));
+    }
     return gap.checkedLate().isEmpty()
         ? null
         : "checked late in %d of %d key ranges, which left %s unchecked"

@@ -248,6 +248,11 @@ public final class Engine {
     checkedThrough.set(partition, through);
   }
 
+  /** The earliest {@link KeyOwner#workedThrough} of any monitor. */
+  public long workedThrough() {
+    return monitors.stream().mapToLong(monitor -> monitor.keys.workedThrough()).min().orElse(0);
+  }
+
   /** As {@link KeyOwner#storeHasRoomFor}, on every monitor. */
   public void storeHasRoomFor(int reports) {
     monitors.forEach(monitor -> monitor.keys.storeHasRoomFor(reports));

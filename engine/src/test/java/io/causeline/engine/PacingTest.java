@@ -13,6 +13,7 @@ import io.causeline.engine.Scene.Node;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,42 @@ class PacingTest {
 
     assertThat(scene.reports()).hasSize(1_500);
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void waitingForASlowHandlerIsNoLag() throws RuleException {
+    Scene scene = new Scene(config, "rule r { never Dock receives Load(shipment: s) }");
+    new SlowDock(scene).beginsSlowStep();
+    pass(scene, 55);
+
+    assertThat(scene.checkedThrough()).isBefore(scene.now().minusSeconds(5));
+    assertThat(Times.instant(scene.engine.workedThrough())).isAfter(scene.now().minusSeconds(1));
+  }
+
+  @Test
+  void lateCheckingDoesNotAskAllItsQuestionsAtOnce() throws RuleException {
+    config.slicesAhead = 200;
+    Scene scene = new Scene(config, PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    pass(scene, 10);
+    scene.judgesNothing = true;
+    for (int shipment = 1; shipment <= 6_000; shipment++) {
+      dock.wakes().sends(new Release(shipment));
+      pass(scene, shipment % 60 == 0 ? 1 : 0);
+    }
+    scene.skip(ofMillis(100));
+    scene.judgesNothing = false;
+    pass(scene, 5);
+    scene.delayMessages(ofMillis(200));
+
+    long most = 0;
+    for (int left = 2_000; left > 0 && scene.reports().size() < 6_000; left--) {
+      long before = scene.engine.questions();
+      pass(scene, 1);
+      most = Math.max(most, scene.engine.questions() - before);
+    }
+    assertThat(scene.reports().size()).isEqualTo(6_000);
+    assertThat(most).isLessThan(1_500);
   }
 
   @Test

@@ -57,6 +57,7 @@ final class Pacing {
   private long workedThrough;
   private long steadySince;
   private long gaveWayAt;
+  private long checkedLateAt;
   private int lateSearches = LATE_SEARCHES_MIN;
   private long adjustedAt;
   private boolean hasTimeToSpare = true;
@@ -119,8 +120,13 @@ final class Pacing {
     flood.review(all, now, done, inLedger == 0 ? now : allStored);
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
-    // If it only waits for slices to be linked, a clause that gave way would gain nothing.
-    limits.reviewEfforts(plan.checks(), now, done, judgingIsSlow ? covered : now);
+    checkedLateAt =
+        hasTimeToSpare && all.stream().anyMatch(each -> each.latePass != null)
+            ? now
+            : checkedLateAt;
+    // No clause is to blame for waiting until slices are linked, or for a delay by late checking.
+    boolean blamesClauses = judgingIsSlow && now - checkedLateAt > Timing.AGENT_RESENDS;
+    limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);

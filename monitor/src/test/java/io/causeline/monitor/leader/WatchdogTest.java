@@ -11,6 +11,7 @@ import io.causeline.ledger.SimStore;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.Standing;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
@@ -39,6 +40,26 @@ class WatchdogTest {
   @AfterEach
   void close() {
     store.close();
+  }
+
+  @Test
+  void underOverloadItsGapOpensSoonerIfTheLedgerIsSlow() {
+    store.found(false, BORN);
+    apply(BORN, "kept");
+    store.registerNode("run", "shop", 0, BORN, BORN);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+    rulebook.follow(store.view());
+    store.flag(List.of(), BORN + 100 * SECOND, BORN + 100 * SECOND);
+    var busy =
+        new Standing(true, true, false, true, 100, List.of(), Standing.Judging.NONE, List.of());
+    long now = BORN + 107 * SECOND;
+
+    watchAt(now, now, rulebook.current().rules(), Map.of("a", busy));
+    assertThat(gaps).isEmpty();
+
+    store.flag(List.of(), BORN + 102 * SECOND, now);
+    watchAt(now + 2 * SECOND, now, rulebook.current().rules(), Map.of("a", busy));
+    assertThat(startsOfLateness()).isNotEmpty();
   }
 
   @Test
@@ -117,7 +138,12 @@ class WatchdogTest {
   }
 
   private void watchAt(long now, RuleEdition compiled) {
-    store.assign(List.of("a"), now);
+    watchAt(now, now, compiled, Map.of());
+  }
+
+  private void watchAt(
+      long now, long ledgersTime, RuleEdition compiled, Map<String, Standing> live) {
+    store.assign(List.of("a"), ledgersTime);
     var ledger =
         (Ledger)
             Proxy.newProxyInstance(
@@ -128,7 +154,7 @@ class WatchdogTest {
                   return CompletableFuture.completedFuture(null);
                 });
     View view = SimStore.withHealth(store.view(), new View.Health("a", List.of("a"), null, null));
-    new Watchdog(ledger, stored -> {}).watch(view, compiled, Map.of(), now, now, 0);
+    new Watchdog(ledger, stored -> {}).watch(view, compiled, live, now, now, 0);
   }
 
   private static double second(Instant time) {
