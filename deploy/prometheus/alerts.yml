@@ -97,7 +97,7 @@ groups:
 
       # What is skipped need not show as an open gap, or among the unchecked triggers.
       - alert: CauselineOverloaded
-        expr: max(increase(causeline_monitor_skips_total[5m])) > 0 or max(increase(causeline_monitor_queues_total[5m])) > 0
+        expr: max(increase(causeline_monitor_skips_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The monitors are giving up checking to keep pace. See: causeline gaps"

@@ -158,7 +158,7 @@ public final class Exchange {
     boolean behind = judging.frontier() > 0 && now - judging.frontier() > Timing.RETRY;
     starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
     answerWasSlow = false;
-    machine.giveWay(isStarved() || now - judging.overloadedAt() < Timing.PROMISE);
+    machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
   }
 
   private void tellKeyOwners(List<Gap> leadersGaps) {

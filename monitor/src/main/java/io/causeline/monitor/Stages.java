@@ -282,7 +282,7 @@ public final class Stages {
     boolean own = assignment.ofSlice(header.slice()).equals(around.peers().self());
     long rosterTime = around.ledger().view().rosterTime();
     // An overloaded monitor reads little of what it writes, and needs the processor.
-    boolean likelyRead = own && rosterTime - judging().overloadedAt() > Timing.PROMISE;
+    boolean likelyRead = own && rosterTime - judging().skippedAt() > Timing.PROMISE;
     boolean held = store.add(header, batch, likelyRead);
     if (store.hasBacklog()) {
       storeLoop.wake();

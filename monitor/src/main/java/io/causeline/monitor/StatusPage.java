@@ -199,7 +199,7 @@ final class StatusPage {
     if (!standing.able() && judging.held() == 0) {
       return "starting";
     }
-    if (now - judging.overloadedAt() < OVERLOADED_SHOWN_MICROS) {
+    if (now - judging.skippedAt() < OVERLOADED_SHOWN_MICROS) {
       return "overloaded";
     }
     if (judging.held() == 0 && judging.awaited() == 0) {

@@ -483,6 +483,8 @@ public final class Coverage {
     long skew = errors.skewSince(clock);
     return lacksLinks(clock - skew - LOST_CLOCKS_REACH, Long.MAX_VALUE / 2)
             || mayCross(clock - skew, Long.MAX_VALUE)
+            // A path can still pass a node that is cut off, by way of a journal.
+            || (hasLossOfNode() && mayShareJournalSince(viewer, clock - skew))
         ? skew
         : errors.fallSince(clock);
   }

@@ -96,7 +96,7 @@ public final class KeyOwner {
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
     limits = new Limits(config);
-    pacing = new Pacing(config, plan, limits, questions, toSlices, toKeys, this::skip);
+    pacing = new Pacing(config, plan, limits, questions, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
     lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
     supply = new Supply(Request.Purpose.CHECKING, config, null);
@@ -301,12 +301,7 @@ public final class KeyOwner {
           Delivery delivery = readCells(letter.from, in);
           (delivery.purpose == Request.Purpose.CHECKING ? supply : lateSupply).add(delivery);
         }
-        case EXTENT -> {
-          Extent extent = Extent.read(in);
-          if (!pacing.arrivals.take(extent)) {
-            directory.add(extent, letter.from);
-          }
-        }
+        case EXTENT -> directory.add(Extent.read(in), letter.from);
         case UNSEALED -> noteUnsealed(in.varint(), now);
         case FLAGGED -> LeadersGaps.read(in, partitions.values());
         case REPLY -> questions.answered(in, vertices, now);
@@ -337,7 +332,7 @@ public final class KeyOwner {
     for (Partition partition : all) {
       Delivery next = next(partition.pass, supply, situation);
       if (next != null) {
-        pacing.took(partition, all.size(), next.outline, situation.rosterTime());
+        pacing.skips.took(1.0 / all.size(), situation.rosterTime());
         lateChecking.beforeTaking(partition, next);
         if (!next.noted) {
           next.noted = true;
@@ -453,18 +448,11 @@ public final class KeyOwner {
     return pacing.workedThrough();
   }
 
-  /** Whether it is too late and goes on in order, since it could not keep up with the present. */
-  public boolean queues() {
-    return pacing.queues();
-  }
-
   /** Those that it is checking late, or has yet to. */
   public int partitionsCheckedLate() {
     return (int)
         partitions.values().stream()
-            .filter(
-                each ->
-                    each.owesLateCheck() || each.lateness.queues() || !each.leadersGaps.isEmpty())
+            .filter(each -> each.owesLateCheck() || !each.leadersGaps.isEmpty())
             .count();
   }
 

@@ -4,13 +4,11 @@ import io.causeline.engine.host.Timing;
 import io.causeline.wire.Slices;
 
 /**
- * The rule for a partition that is behind. It may be {@link Timing#OVERLOADED} behind the present.
- * One that has just started or resumed has that long to get there. When it cannot, it puts the time
- * in between aside, but only once it could keep up from there. Until then it goes on in order,
- * since all that it checked between two skips would have to be checked again.
+ * The one rule for a partition that is behind, whatever the cause. It may be {@link
+ * Timing#OVERLOADED} behind the present. One that has just started or resumed has that long to get
+ * there. When it cannot, it puts the time in between aside.
  */
 final class Lateness {
-
   private static final long MEASURED_OVER = 3 * Timing.RETRY / 2;
 
   /** The present moves by more than this between two turns only if checking has stood still. */
@@ -28,33 +26,19 @@ final class Lateness {
   /** A node is waited for until it is declared silent, which takes a moment too. */
   private static final long WAIT_MAX = Timing.NODE_SILENT + 2 * Timing.RETRY;
 
-  /** Under lasting overload it still looks at the present this often. */
-  private static final long QUEUE_MAX = 6 * Timing.PROMISE;
-
-  /** It keeps up if it works this much faster than the present's records come. */
-  private static final double SLACK = 1.05;
-
-  /** Once it could keep up, it has this long to catch up without a skip. */
-  private static final long CATCHING_UP = Timing.AGENT_RESENDS;
-
-  private record Sample(long at, long lag, long work) {}
-
-  private long work;
-  private long queueMax = QUEUE_MAX;
-  private boolean mayQueue;
-  private boolean queues;
-
-  /** The end of the slice for whose nodes it last waited, and until when it did so. */
-  private long waitedFrom;
-
-  private long waitedUntil;
+  private record Sample(long at, long lag) {}
 
   private long resumedAt;
   private long deadline;
   private long lastPresent;
   private long skippedTo;
-  private Sample earlier = new Sample(0, 0, 0);
+  private Sample earlier = new Sample(0, 0);
   private Sample latest = earlier;
+
+  /** The end of the slice for whose nodes it last waited, and until when it did so. */
+  private long waitedFrom;
+
+  private long waitedUntil;
 
   /** Gives it a new deadline. When partitions move, so do slices, and all must wait for those. */
   void startsAfresh(long present) {
@@ -72,42 +56,25 @@ final class Lateness {
     return Math.max(time, Math.min(waitedUntil, time + waitedUntil - waitedFrom));
   }
 
-  /** Notes a slice's {@link Arrivals#workIn}, and how long slices are kept. */
-  void took(long more, long retention) {
-    work += more;
-    queueMax = Math.min(QUEUE_MAX, retention / 3);
-  }
-
-  /** Whether it is too late, and goes on in order all the same. */
-  boolean queues() {
-    return queues;
-  }
-
   /**
    * Returns the slice to go on from, or 0.
    *
    * @param present the time up to which slices could be sealed
    * @param covered the time through which the partition has vouched
    * @param frontier the time that it has reached, which in a replay is earlier
-   * @param arriving as {@link Arrivals#perSlice}
    */
-  long review(long present, long covered, long frontier, long arriving) {
+  long review(long present, long covered, long frontier) {
     long lag = present - frontier;
     if (present - lastPresent > LEAP) {
       resumedAt = present;
       startsAfresh(present);
-      latest = new Sample(present, lag, work);
+      latest = new Sample(present, lag);
     } else if (present - latest.at >= MEASURED_OVER) {
       earlier = latest;
-      latest = new Sample(present, lag, work);
+      latest = new Sample(present, lag);
     }
     lastPresent = present;
     long excess = present - Math.max(covered, frontier) - Timing.OVERLOADED;
-    queues &= excess >= 0;
-    mayQueue = lag < queueMax && wouldFallBehindAgain(present, arriving);
-    if (queues && mayQueue) {
-      deadline = Math.max(deadline, present + CATCHING_UP);
-    }
     long timeLeft = Math.max(0, deadline - present);
     if (excess < GAIN_MIN * timeLeft || present - resumedAt < MEASURED_OVER) {
       return 0;
@@ -116,13 +83,6 @@ final class Lateness {
     if (gain * (double) timeLeft > (double) (lag - Timing.OVERLOADED)) {
       return 0;
     }
-    // The seconds before the present are then still part of the overload.
-    timeLeft = queues ? 0 : timeLeft;
-    queues = mayQueue;
-    if (queues) {
-      return 0;
-    }
-
     // Before its deadline it keeps a few seconds, so that the gap ends before the outage did.
     long time = present - Math.min(timeLeft, Timing.OVERLOADED / 3);
     if (timeLeft > 0 && skippedTo < resumedAt - Timing.OVERLOADED) {
@@ -131,13 +91,6 @@ final class Lateness {
     // Under lasting overload, what it keeps shortens the stretch that it checks in one piece.
     skippedTo = time - time % (timeLeft > 0 ? SKIPS_TO_MULTIPLE_OF : Timing.RETRY);
     return Slices.of(skippedTo);
-  }
-
-  /** One that stands still may be held by its very next slice, so a skip can help it. */
-  private boolean wouldFallBehindAgain(long present, long arriving) {
-
-    double pace = (double) (work - earlier.work) * Slices.MICROS / (double) (present - earlier.at);
-    return pace > 0 && pace < SLACK * (double) arriving;
   }
 
   /** Returns the slice from which another partition has gone on if this one must too, or else 0. */
@@ -158,10 +111,7 @@ final class Lateness {
    */
   long answersOverdueBefore(long covered, long frontier, long margin) {
     long overdue = lastPresent - ANSWERS_OVERDUE;
-    // If it is about to queue, giving up on single keys gains nothing.
-    boolean holdUp =
-        !(mayQueue && lastPresent - sealableAt(frontier) > Timing.NODE_SILENT)
-            && Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
+    boolean holdUp = Math.max(covered, deadline - Timing.OVERLOADED) < overdue;
     return Math.max(
         skippedTo - Timing.RETRY, holdUp ? Math.min(overdue + margin, frontier - Timing.RETRY) : 0);
   }

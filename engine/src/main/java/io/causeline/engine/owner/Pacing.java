@@ -6,7 +6,6 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Limits;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Letters;
-import io.causeline.engine.protocol.Outline;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -28,9 +27,6 @@ final class Pacing {
 
   private static final int FEW_LONG_SEARCHES = 4;
 
-  /** Off until it has been measured against skipping. */
-  private static final boolean QUEUES = false;
-
   private static final int SLOW_ANSWERS_MAX = 100;
   private static final double BUSY_SHARE = 0.5;
 
@@ -40,7 +36,7 @@ final class Pacing {
   private static final int LATE_SEARCHES_MAX = 4_000;
 
   final StoredProgress stored;
-  final Arrivals arrivals;
+
   final Flood flood;
   final Skips skips = new Skips();
 
@@ -61,7 +57,7 @@ final class Pacing {
   private int lateSearches = LATE_SEARCHES_MIN;
   private long adjustedAt;
   private boolean hasTimeToSpare = true;
-  private boolean queues;
+
   private boolean hasBacklog;
   private boolean wasInTime;
 
@@ -71,7 +67,6 @@ final class Pacing {
       Plan plan,
       Limits limits,
       Questions questions,
-      Letters toSlices,
       Letters toKeys,
       ObjLongConsumer<Partition> skip) {
     timeIsReal = config.skipsWhenLate;
@@ -81,7 +76,7 @@ final class Pacing {
     this.limits = limits;
     this.skip = skip;
     stored = new StoredProgress(toKeys);
-    arrivals = new Arrivals(toSlices);
+
     flood = new Flood(limits);
   }
 
@@ -116,7 +111,7 @@ final class Pacing {
     }
     lag = Math.max(0, present - done);
     workedThrough = Math.min(done, allStored);
-    arrivals.review(lag, situation);
+
     flood.review(all, now, done, inLedger == 0 ? now : allStored);
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
@@ -189,15 +184,13 @@ final class Pacing {
   }
 
   private void skipWhereLate(List<Partition> all, long present) {
-    queues = false;
+
     hasBacklog = false;
     for (Partition partition : all) {
       Lateness lateness = partition.lateness;
       long reached = partition.sealableAt(partition.frontier());
-      skip.accept(
-          partition,
-          lateness.review(present, partition.covered, reached, QUEUES ? arrivals.perSlice() : 0));
-      queues |= lateness.queues();
+      skip.accept(partition, lateness.review(present, partition.covered, reached));
+
       hasBacklog |= present - reached > Timing.OVERLOADED / 2;
     }
     skips.follow(skips.ownTarget());
@@ -211,12 +204,6 @@ final class Pacing {
     }
   }
 
-  /** Notes that the first pass of one of so many partitions takes a slice. */
-  void took(Partition partition, int partitions, Outline outline, long present) {
-    skips.took(1.0 / partitions, present);
-    partition.lateness.took(Arrivals.workIn(outline.extent()), outline.retentionMicros());
-  }
-
   long lag() {
     return lag;
   }
@@ -224,11 +211,6 @@ final class Pacing {
   /** How far all monitors have done the work that they could do. */
   long workedThrough() {
     return workedThrough;
-  }
-
-  /** Whether it goes on in order although that is too late, since it could not keep up anyway. */
-  boolean queues() {
-    return queues;
   }
 
   private boolean answersPileUp() {
@@ -254,6 +236,6 @@ final class Pacing {
 
   /** How many slices are worth asking for ahead. */
   int reach(long present, long frontier) {
-    return timeIsReal && !queues ? skips.slicesWithinReach(present, frontier) : Integer.MAX_VALUE;
+    return timeIsReal ? skips.slicesWithinReach(present, frontier) : Integer.MAX_VALUE;
   }
 }

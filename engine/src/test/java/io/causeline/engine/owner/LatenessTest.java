@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LatenessTest {
   private static final long START = 1_000_000_000;
   private static final long TURN = 100_000;
-  private static final long USUAL_SLICE = 1_000;
 
   /** A skip keeps a third of the lag that is allowed, and goes on from a multiple of 2 s. */
   private static final long KEPT_MAX = Timing.OVERLOADED / 3 + 2 * Timing.RETRY;
@@ -22,10 +21,6 @@ class LatenessTest {
   private long present = START;
   private long frontier = START;
   private long wentOnFrom;
-  private long retention = Long.MAX_VALUE;
-
-  /** Unless a test says otherwise, the present's slices are small enough to keep up with. */
-  private long arriving;
 
   /**
    * Checks at some share of the run's pace for a minute. Returns the lag at its first skip, or 0.
@@ -34,8 +29,7 @@ class LatenessTest {
     for (int turn = 0; turn < 600; turn++) {
       present += TURN;
       frontier = Math.min(present, frontier + (long) (pace * TURN));
-      lateness.took((long) (pace * USUAL_SLICE), retention);
-      long slice = lateness.review(present, frontier, frontier, arriving);
+      long slice = lateness.review(present, frontier, frontier);
       if (slice != 0) {
         assertThat(Slices.firstMicro(slice)).isBetween(present - KEPT_MAX, present);
         wentOnFrom = Slices.firstMicro(slice);
@@ -63,32 +57,6 @@ class LatenessTest {
   }
 
   @Test
-  void itGoesOnInOrderWhileItCouldNotKeepUpAndSkipsOnceItCould() {
-    arriving = USUAL_SLICE;
-    assertThat(lagAtSkip(0.3)).isZero();
-    assertThat(lateness.queues()).isTrue();
-
-    arriving = USUAL_SLICE / 10;
-    long end = present;
-    assertThat(lagAtSkip(0.3)).isPositive();
-    assertThat(wentOnFrom).isBetween(end - Timing.RETRY, end + Timing.NODE_SILENT);
-    assertThat(lateness.queues()).isFalse();
-  }
-
-  @Test
-  void aQueueEndsLongBeforeItsSlicesAreDropped() {
-    arriving = USUAL_SLICE;
-    retention = 6 * Timing.PROMISE;
-    assertThat(lagAtSkip(0.3)).isBetween(Timing.PROMISE, retention / 2);
-  }
-
-  @Test
-  void oneThatStandsStillDoesNotQueue() {
-    arriving = USUAL_SLICE;
-    assertThat(lagAtSkip(0)).isBetween(Timing.OVERLOADED, Timing.OVERDUE);
-  }
-
-  @Test
   void oneThatIsSteadilyALittleLateDoesNotSkip() {
     frontier -= Timing.NODE_SILENT;
 
@@ -105,7 +73,7 @@ class LatenessTest {
     while (slice == 0) {
       present += TURN;
       frontier += TURN * 11 / 10;
-      slice = lateness.review(present, frontier, frontier, 0);
+      slice = lateness.review(present, frontier, frontier);
     }
 
     assertThat(slice).isBetween(Slices.of(present - KEPT_MAX), Slices.of(end));

@@ -54,7 +54,7 @@ public final class KeyStage {
   private int failures;
   private long failedAt;
   private long skipsCounted;
-  private long overloadedAt;
+  private long skippedAt;
   private long costsTakenAt;
   private volatile Standing.Judging judging = Standing.Judging.NONE;
   private volatile boolean stuck;
@@ -175,15 +175,9 @@ public final class KeyStage {
       outbox.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
-      overloadedAt = now;
+      skippedAt = now;
       around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
     }
-    if (engine.queues() && now - overloadedAt > Timing.PROMISE) {
-      around
-          .counters()
-          .warn(Counters.Count.QUEUES, "checking cannot keep up, and goes on in order");
-    }
-    overloadedAt = engine.queues() ? now : overloadedAt;
     workedThrough = engine.workedThrough();
     judging =
         new Standing.Judging(
@@ -191,7 +185,7 @@ public final class KeyStage {
             partitions.awaited(),
             engine.frontier(),
             engine.needsFrom(),
-            overloadedAt,
+            skippedAt,
             engine.skippedTo());
     stateBytes = engine.stateBytes();
     checkedLate = engine.partitionsCheckedLate();

@@ -110,7 +110,7 @@ public final class Staffing {
                 .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
-    } else if (wasOverloadedSince(time - Timing.PROMISE, live)) {
+    } else if (hasSkippedSince(time - Timing.PROMISE, live)) {
       // A skip looks like a gain, and for a moment like being up to date.
       return Strain.OVERLOADED;
     } else if (time - view.overallCheckedThrough() < LATE_MICROS) {
@@ -118,11 +118,11 @@ public final class Staffing {
     } else if (gains) {
       return Strain.CATCHING_UP;
     }
-    return wasOverloadedSince(time - 3 * Timing.PROMISE, live) ? Strain.OVERLOADED : Strain.LATE;
+    return hasSkippedSince(time - 3 * Timing.PROMISE, live) ? Strain.OVERLOADED : Strain.LATE;
   }
 
-  private static boolean wasOverloadedSince(long time, Map<String, Standing> live) {
-    return live.values().stream().anyMatch(it -> it.judging().overloadedAt() > time);
+  private static boolean hasSkippedSince(long time, Map<String, Standing> live) {
+    return live.values().stream().anyMatch(it -> it.judging().skippedAt() > time);
   }
 
   List<String> choose(List<String> workers, Map<String, Standing> live, Strain strain, long now) {

@@ -84,8 +84,7 @@ public final class Watchdog {
       long sinceOutage,
       long starvedAt) {
     boolean skipping =
-        live.values().stream()
-            .anyMatch(it -> now - it.judging().overloadedAt() < SKIPS_COUNT_MICROS);
+        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < SKIPS_COUNT_MICROS);
     boolean overloaded = skipping || areSaturated(view.workers(), live);
     ledgerWasSlowAt = overloaded && now - view.rosterTime() > Timing.RETRY ? now : ledgerWasSlowAt;
     boolean takesCare = now - Math.max(starvedAt, ledgerWasSlowAt) < SKIPS_COUNT_MICROS;

@@ -26,7 +26,7 @@ public final class Counters {
     RESENDS("resendsAskedTotal"),
     DISK_ERRORS("diskErrorsTotal"),
     SKIPS("skipsTotal"),
-    QUEUES("queuesTotal"),
+
     ENGINE_RESTARTS("engineRestartsTotal"),
     INTERNAL_ERRORS("internalErrorsTotal");
 

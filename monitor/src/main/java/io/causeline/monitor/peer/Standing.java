@@ -43,11 +43,11 @@ public record Standing(
    * @param awaited those that are its own, and that it has yet to restore
    * @param frontier the earliest time that they have reached; 0 if it has none
    * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
-   * @param overloadedAt when it last put time aside, or was too late and went on in order
-   * @param skippedTo the slice from which it went on after it last put time aside
+   * @param skippedAt when it last put time aside
+   * @param skippedTo the slice from which it then went on
    */
   public record Judging(
-      long held, long awaited, long frontier, long needsFrom, long overloadedAt, long skippedTo) {
+      long held, long awaited, long frontier, long needsFrom, long skippedAt, long skippedTo) {
     public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
 
     public boolean holds(int partition) {
@@ -65,7 +65,7 @@ public record Standing(
     out.int64(judging.held).int64(judging.awaited);
     out.int64(judging.frontier)
         .int64(judging.needsFrom)
-        .int64(judging.overloadedAt)
+        .int64(judging.skippedAt)
         .int64(judging.skippedTo);
     chains.forEach(chain -> chain.write(out));
   }
