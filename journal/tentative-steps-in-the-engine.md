@@ -44,7 +44,7 @@ Now an owner names its partitions that have waited for over 0.3 s to all monitor
 | Excuse all lag since the oldest open record, which every partition knows | One slow handler would hide a ledger that is really late. And a wait for a write's confirmation has no such record |
 | Go by each monitor's furthest partition | It changes the rule under real overload, and fails where a monitor has few partitions |
 
-The monitor's own `Surroundings.isLate`, `Staffing` and the alert on `checked_lag_seconds` still go by the plain figure (slow-lag).
+The monitor's own `Surroundings.isLate`, `Staffing` and the alert on `checked_lag_seconds` still went by the plain figure (slow-lag). The refill and the alert [no longer do](one-controller.md).
 
 ## Wrong guesses
 

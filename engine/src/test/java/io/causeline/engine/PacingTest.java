@@ -148,7 +148,7 @@ class PacingTest {
     // Late checking waits for room in the ledger, and meanwhile the slices' owners drop the cells.
     scene.engine.storeHasRoomFor(0);
     scene.skip(ofSeconds(2));
-    for (int second = 0; second < 20; second++) {
+    for (int second = 0; second < 40; second++) {
       scene.fromOutside(new Ack(second));
       pass(scene, 10);
     }
