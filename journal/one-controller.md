@@ -55,7 +55,7 @@ All reported every violation, with nothing false or late, and nothing never chec
 |---|---|---|---|---|---|---|
 | 800,000 for 20 s | **Skips** | 510,000 | 5 s | 18 s | 64% | 20,600 |
 | | A queue, then one skip | 500,000 | 5 s | 22 s | 63% | 13,900 |
-| | A plain queue | 500,000 | 13 s | 13 s | 51% | 13,700 |
+| | A plain queue | 480,000 | 13 s | 13 s | 51% | 13,700 |
 | 1,600,000 for 15 s | **Skips** | 490,000 | 4 s | 55 s | 23% | 39,200 |
 | | A queue, then one skip | 490,000 | 3 s | 50 s | 21% | 22,500 |
 | | A plain queue | 610,000 | 33 s | 33 s | 25% | 21,600 |
@@ -63,8 +63,8 @@ All reported every violation, with nothing false or late, and nothing never chec
 A plain queue ends soonest, and meanwhile checks no new key in time. I expected the queue with one skip to have the best of both, and before answers held slices back it did win: 57 s against 86 s.
 Afterwards the two were alike. Skipping stays, since it also checks stretches of the present during a lasting overload.
 
-At about three times its capacity, skipping linked 74% of what it did in its best 10 s, which came when no batches arrived. The aim was 80%.
-In one profile of a burst the optimising compiler had 37% of the core. These are single runs, and the second tape shared its cores with a build.
+At about three times its capacity, skipping linked 73% of what it did in its best 10 s, which came when no batches arrived. The aim was 80%.
+In one profile of a burst the optimising compiler had 37% of the core. These are single runs, read every 2 s, and the second tape shared its cores with a build.
 
 ## What failed
 
