@@ -49,10 +49,40 @@ class SimulationTest {
     }
   }
 
+  @Test
+  void successorsJoinAfterADeployAndAfterAKilledContainer() throws Exception {
+    try (IntakeStub monitor =
+        new IntakeStub(RuleCompiler.compile("rules", RuleFile.REFERENCE.text()).capturePlan(1))) {
+      run(
+          monitor,
+          Settings.Fault.kill(4, 0.5),
+          new Deaths(true, 0.2),
+          List.of(new Settings.Deploy(1, 0.3)));
+
+      assertThat(monitor.exited).contains("sim-1", "sim-6", "sim-7");
+    }
+  }
+
   private Figures run(IntakeStub monitor, Settings.Fault fault) throws Exception {
+    return run(monitor, fault, Deaths.UNWITNESSED, List.of());
+  }
+
+  private Figures run(
+      IntakeStub monitor, Settings.Fault fault, Deaths deaths, List<Settings.Deploy> deploys)
+      throws Exception {
     Load load = new Load(10_000, 2, 0.05, List.of(Script.CONFIRM_AT_STEP_6), Load.Burst.NONE);
     Settings settings =
-        new Settings(1, 6, 10_000, load, Loopback.freeAddresses(4), List.of(fault), 0.2);
+        new Settings(
+            1,
+            6,
+            10_000,
+            load,
+            Loopback.freeAddresses(4),
+            List.of(fault),
+            0.2,
+            deaths,
+            deploys,
+            false);
     var other = new FutureTask<>(() -> runProcess(settings, 1, monitor));
     new Thread(other).start();
     Figures figures = runProcess(settings, 0, monitor);
