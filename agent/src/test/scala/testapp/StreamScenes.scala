@@ -21,9 +21,10 @@ final class StreamScenes(shared: Shared) {
     Source.actorRef[Note](PartialFunction.empty, PartialFunction.empty, 100, OverflowStrategy.fail)
 
   def playAll(): Unit = {
-    through("boundedQueue") { out => val queue = Source.queue[Note](100).to(out).run(); queue.offer(_) }
-    through("queue") { out => val queue = Source.queue[Note](100, OverflowStrategy.fail).to(out).run(); queue.offer(_) }
-    through("mergeHub") { out => val hub = MergeHub.source[Note].to(out).run(); Source.single(_).runWith(hub) }
+    // These are offered a note that was sent elsewhere before, and that send causes nothing here.
+    through("boundedQueue", Claims.precedes) { out => val queue = Source.queue[Note](100).to(out).run(); queue.offer(_) }
+    through("queue", Claims.precedes) { out => val queue = Source.queue[Note](100, OverflowStrategy.fail).to(out).run(); queue.offer(_) }
+    through("mergeHub", Claims.precedes) { out => val hub = MergeHub.source[Note].to(out).run(); Source.single(_).runWith(hub) }
     through("asyncBoundary") { out => val in = mailbox.async.to(out).run(); in ! _ }
     through("broadcastHub") { out =>
       val (in, hub) = mailbox.toMat(BroadcastHub.sink[Note](256))(Keep.both).run()
@@ -116,7 +117,7 @@ final class StreamScenes(shared: Shared) {
     for ((reply, sent) <- Await.result(pairs, patience)) Claims.before(reply, sent)
   }
 
-  private def through(name: String)(start: Out => Note => Any): Unit = play(name) {
+  private def through(name: String, claim: (Note, Note) => Unit = Claims.causes)(start: Out => Note => Any): Unit = play(name) {
     val allGiven = new CountDownLatch(1)
     val pairs = new LinkedBlockingQueue[(Note, Note)]
     val out = Flow[Note].map { element => allGiven.await(); Thread.sleep(2); element }
@@ -126,7 +127,7 @@ final class StreamScenes(shared: Shared) {
     allGiven.countDown()
     for (_ <- 1 to Elements) {
       val (element, sent) = take(pairs)
-      Claims.before(element, sent)
+      claim(element, sent)
       Claims.notBefore(racing, sent)
     }
   }
