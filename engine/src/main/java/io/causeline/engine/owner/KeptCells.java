@@ -22,10 +22,10 @@ import java.util.function.BiFunction;
  * since a skip or a silence would be linked a second time. Any may be lost, and is then asked for.
  */
 final class KeptCells {
-  /** As parts and multiples of {@link EngineConfig#sliceBytes}. The rest lies beside the rows. */
+  /** As parts of {@link EngineConfig#sliceBytes}. The rest lies beside the rows. */
   private static final int HEAP_PART = 16;
 
-  private static final int TIMES_IN_ALL = 4;
+  private static final int PART_IN_ALL = 3;
 
   private record Kept(
       Stash message, String from, long partitions, int rulesVersion, IntList lacking) {}
@@ -55,7 +55,7 @@ final class KeptCells {
   void keep(Delivery delivery) {
     IntList lacking = delivery.outline.extent().lacking();
     if (delivery.kept
-        || bytes > TIMES_IN_ALL * config.sliceBytes
+        || bytes > config.sliceBytes / PART_IN_ALL
         || memoryIsScarce()
         || !areStillSilent(lacking, delivery.slice())) {
       return;
