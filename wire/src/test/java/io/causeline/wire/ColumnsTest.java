@@ -1,6 +1,7 @@
 package io.causeline.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,6 +59,15 @@ class ColumnsTest {
       assertThat(Arrays.copyOf(new Column().unpack(in, 200), numbers.length)).isEqualTo(numbers);
       assertThat(in.remaining()).isEqualTo(Column.SLACK);
     }
+  }
+
+  @Test
+  void aWiderNumberBeyondAColumnsEndIsRefused() {
+    // Eight numbers of no bits, of which one is wider: the one at place 9.
+    byte[] packed = new ByteWriter().raw(new byte[] {8, 0, 0, 1, 1, 9, 1}, 0, 7).int64(0).toArray();
+
+    assertThatThrownBy(() -> new Column().unpack(new ByteReader(packed), 8))
+        .hasMessage("a column is malformed");
   }
 
   @Test
