@@ -59,7 +59,9 @@ The writer alone, under the first compiler only, as in the agent's process. The 
 | UUIDs | 27.2 | 1,693, 1,495, 1,127 | 15.9 | 672, 1,042, 806 |
 | 22 letters of Base64 | 24.2 | 843, 1,097, 819 | 20.3 | 560, 783, 996 |
 
-Three further runs of the new writer ranged up to 586, 882, 1,187 and 1,006 ns, so only the bytes are sure. A real application's traffic was not measured again.
+Three further runs of the new writer ranged up to 586, 882, 1,187 and 1,006 ns, so only the bytes are sure.
+
+A real agent, in the local trial of `bench/run agent-traffic`, sent 17.5 bytes a message before and 11.1 after, in one run each. The remote trial needs 6 cores, and on these 4 both builds failed its own check of the count of records.
 
 ## Legends
 
