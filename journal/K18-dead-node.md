@@ -13,6 +13,21 @@ In earlier runs the missing reports after the removal were of rules that look ba
 
 On eight cores of a busy machine, `node-killed` had the same eight after the removal. It also left 8% of the other triggers unchecked and 1 of 4 in flight unreported, for which no cause was sought.
 
+## Two deaths in place of one
+
+`node-killed` asked for reports that no sound monitor can give. It is now two runs with the same load, seed and limits. In `container-killed` the records
+[are shipped](killed-containers.md), and no operator acts. In `node-killed` they are lost, and suspects of three rules count in the third limit.
+These are single runs of `lab/check NAME --rate 20000 --bug-rate 0.01` on four cores, below their own load. Neither had a wrong or late answer.
+
+| Limit | `container-killed` | `node-killed` |
+|---|---|---|
+| Other triggers unchecked, at most 0.1% | 29 of 290,884 | 209 of 275,952 |
+| In flight, 90% reported | 5 of 5 | **2 of 5** |
+| After the removal, all | 167 of 167 | 166 of 166. A run that counted no suspects had 156 |
+| All violations reported | 398 of 399 | 367 of 400, and 31 more are suspects |
+
+An earlier `container-killed`, on cores shared with other runs, was overloaded before the death and broke the first limit with 27%. No cause was sought for the three in flight.
+
 ## `long-pause`: late checking makes a rule give way (audit-1)
 
 **Found by** the tester who ran the audit. For about 20 s after the node's return, `paid-release` has gaps for new keys, as a rule that takes more than its share. Nothing was false, missed or late.
