@@ -84,7 +84,8 @@ final class ShipperCommand {
       return;
     }
     // The saved node's 3 MB come out of the margins, so a limit that served 0.5.0 still does.
-    long needed = PROCESS_BYTES + config.spoolBytes() + SegmentFile.segmentBytes(config.ringRecords());
+    long needed =
+        PROCESS_BYTES + config.spoolBytes() + SegmentFile.segmentBytes(config.ringRecords());
     long spare =
         Math.min(
             limit.free() - Shipper.FREE_BYTES_MIN, limit.bytes() - heapBytes - BESIDE_HEAP_BYTES);
