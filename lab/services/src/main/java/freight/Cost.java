@@ -24,8 +24,8 @@ public final class Cost {
   private static final int ROUNDS = 300;
   private static final int WARM_ROUNDS = 200;
   private static final int RECORDS = 2_000;
-  private static final int WARM_CALLS = 60_000;
-  private static final int CALLS = 20_000;
+  private static final int WARM_CALLS = 15_000;
+  private static final int CALLS = 5_000;
 
   private Cost() {}
 
