@@ -21,6 +21,10 @@ The touch is a compare-and-set of 0 with 0, which changes nothing whatever else 
 About 85 bytes of heap stayed for each message, so a tenfold burst of 30 s needs about 30 kB for each message a second. The log's memory and the state get a sixteenth of that each.
 The file for indexes is not grown ahead: it would take disk space, and most monitors never use it.
 
+## What it gained
+
+With it, `bench/burst 5` passed as the first run on a new virtual machine, with a p99 of 1.9 s. That is one run, and the build also had changes to overload and to the engine.
+
 ## What it costs
 
 One monitor with a heap of 5 GB, at 300,000 messages a second, was at 5.0 GB resident within 35 s. The thread took 0.37 of a core over the last 15 s of that.
