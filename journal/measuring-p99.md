@@ -84,3 +84,46 @@ A fourth core for each node did not bring the burst to half idle. Pekko used it:
 
 In old sharded JVMs p99 rises about as much as p50, which is 5%. So what is left there is probably the work on each message, and no longer compilation.
 The local case hardly compiles at all, yet its p99 rose twice as much as its p50. The cause was the agent's process: see [giving-way.md](giving-way.md).
+
+## The figures before the short path
+
+[The short path](short-path-in-the-agent.md) has the later ones. Here the agent's process ran at idle priority, unless a row says otherwise.
+
+Commit 991a4c1b, Pekko 1.7.0, JDK 17 with G1 and 1 GB heaps, on otherwise idle 32-core AMD EPYC virtual machines whose hosts have other tenants.
+Changes are in percent, with 95% intervals. The promise is kept if the top of the interval is at most +3. No row shows that.
+
+| Case; cores a node | JVMs' age, s | Rounds; copies with the agent | No agent: p99; cores busy | p50 | **p99** | Control: no agent twice | Control: delay recovered; true |
+|---|---|---|---|---|---|---|---|
+| Sharded; 3 | 50 to 80 | 3; 6 | 3.9 ms; 29% | +3.5 (2.3 to 4.7) | **+11.1 (3.7 to 19.0)** | +4.0 (2.4 to 5.6) | +1.4 (-6.3 to 9.7); 5.5 |
+| *Usual priority* | | 2; 2 | | +3.3 (0.8 to 5.8) | **-1.9 (-22 to 23)** | | |
+| Sharded; 3 | 540 to 640 | 1; 2 | 3.1 ms; 28% | +4.2 (0.7 to 7.9) | **+7.3 (-1.4 to 16.7)** | +2.5 | +5.2 (-20 to 39); 5.0 |
+| Sharded, monitors stalled; 3 | 641 to 670 | 1; 2 | 3.1 ms; 28% | +3.9 (1.2 to 6.6) | **+6.3 (-4.5 to 18.2)** | +1.1 | +7.9 (-4.2 to 22); 5.0 |
+| Bookings; 3 | 50 to 80 | 2; 4 | 4.0 ms; 30% | +5.3 (3.7 to 7.0) | **+12.6 (-1.1 to 28)** | +2.3 (-53 to 122) | +1.2 (-13 to 17); 6.6 |
+| *In a tenfold burst* | | | | | | | |
+| Sharded; 7 | 37 to 50 | 5; 3 | 8.2 ms; 48% | +6.3 (-2.6 to 16.0) | **+9.8 (-27 to 66)** | -1.7 | +4.4; 4.6 |
+| Sharded; 3 | 677 to 692 | 1; 2 | 15 ms; 68% | +10.5 (7.5 to 13.7) | **-0.7 (-11.3 to 11.1)** | -1.3 | +6.5 (-8.0 to 23); 6.0 |
+| Bookings; 3 | 81 to 93 | 2; 4 | 42 ms; 76% | +16.8 (7.8 to 26) | **+20 (-14 to 67)** | -27 (-91 to 509) | -2.3 (-50 to 91); 5.2 |
+| Local; 3 | 33 to 63 | 3; 6 | 0.57 ms; 45% | +3.8 (3.3 to 4.3) | **-5.1 (-12.7 to 3.2)** | -3.3 (-62 to 146) | +8.9; 4.4 |
+| *Usual priority* | | 3; 3 | | +3.4 (2.6 to 4.2) | **-1.3 (-13.8 to 13.1)** | | |
+| Local; 2 | 33 to 63 | 3; 6 | 1.0 ms; 61% | +5.4 (4.8 to 5.9) | **+5.0 (-1.5 to 12.0)** | -4.3 (-14.5 to 7.2) | +8.6 (-0.1 to 18.1); 4.7 |
+| *Usual priority* | | 3; 3 | | +6.2 (5.3 to 7.1) | **+14.5 (5.0 to 25)** | | |
+
+- **Few rows resolve 3%.** A row whose interval includes 3 shows neither that the promise is kept nor that it is broken. The injected delay's
+  interval includes zero wherever it has one, and in the first row two copies with no agent differ. So `bench/mirror check` fails on its controls as well as on its limit.
+- The sharded rows on 3 cores from 540 s on are phases of the same JVMs.
+- Single rounds vary widely. One of the first row's gave +20, and one of the sharded burst on 7 cores +33. In a trial just before this commit, the last row was +28.
+- Every copy with the agent shipped 1.42 records a message, or 2.67 for `bookings`, with no loss. Its process took 0.9 to 1.5% of a core at the steady rate, and 5 to 8% in a burst.
+- **Not measured:** `bookings` at ten minutes, and usual priority at ten minutes.
+
+The following rows are of the older commit b0658cb. Its process ran at usual priority, and collected its garbage far more often.
+
+| Case; cores a node | JVMs' age, s | Rounds; copies with the agent | No agent: p99; cores busy | p50 | **p99** | Control: no agent twice | Control: delay recovered; true |
+|---|---|---|---|---|---|---|---|
+| Remote; 3 | 50 to 80 | 1; 2 | 2.8 ms; 22% | +4.4 (-4.1 to 13.6) | **+7.6 (0.4 to 15.3)** | +3.1 | +12.7 (-20 to 58); 5.8 |
+| Remote; 3 | 540 to 640 | 1; 2 | 2.3 ms; 21% | +3.0 (2.7 to 3.2) | **+5.6 (2.5 to 8.8)** | +0.1 | +6.8 (6.1 to 7.6); 5.1 |
+| Remote, monitors stalled; 3 | 641 to 670 | 1; 2 | 2.4 ms; 21% | +3.6 (1.5 to 5.6) | **+7.9 (4.8 to 11.0)** | +1.3 | +6.1 (-7.8 to 22); 4.6 |
+| Local; 4 | 50 to 80 | 1; 3 | 0.47 ms; 5% | +5.4 (3.9 to 6.9) | **+9.2 (4.0 to 14.5)** | +0.9 (-0.5 to 2.3) | +4.3 (1.6 to 7.0); 5.3 |
+| Local; 4 | 540 to 660 | 1; 3 | 0.45 ms; 4% | +4.8 (4.1 to 5.6) | **+6.4 (5.6 to 7.2)** | -0.1 (-4.4 to 4.4) | +3.9 (2.8 to 4.9); 4.9 |
+| Local, monitors stalled; 4 | 661 to 690 | 1; 3 | 0.43 ms; 4% | +5.0 (3.2 to 6.9) | **+5.4 (2.4 to 8.4)** | -0.9 (-18 to 20) | +3.2 (-1.9 to 8.5); 5.1 |
+| Remote, burst; 3 | 677 to 692 | 1; 2 | 6.6 ms; 45% | +12.7 (9.4 to 16.2) | **+12.0 (1.6 to 24)** | -3.2 | +9.0 (-23 to 55); 8.7 |
+| Local, burst; 4 | 697 to 712 | 1; 3 | 1.2 ms; 35% | +3.7 (2.9 to 4.4) | **+4.2 (-5.4 to 14.7)** | -7.8 (-52 to 76) | +3.1 (-22 to 36); 2.5 |

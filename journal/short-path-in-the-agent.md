@@ -29,7 +29,7 @@ The first row has about 400 instructions and 40 lines of ending threads in its t
 | 1. One path, made smaller | 1,730 | 8,130, of which about 2,300 were new | 478; 241 | | |
 | 2. `Lane` | 1,450 | 4,760 | 401; 176 | | |
 | 3. `ShortStep` | 1,080 | 4,290 | 378; 174 | 7,190 | 26,000 |
-| 4. Less for persistence | | | | | Not traced |
+| 4. Less for persistence | | | | | 26,100 |
 
 1. We first tried to keep one path. The ring and fields are reached by address (`Direct`), texts are copied eight bytes at a time, a thread with no past looks at no frame,
    and the framework's `val`s are read with no reflection. **We expected half, and got a tenth.** The listing showed why: no part was large. There were hundreds of spills, null checks and
@@ -37,7 +37,7 @@ The first row has about 400 instructions and 40 lines of ending threads in its t
 2. `Lane` stands for a step or a relay, and one transport, by a few fields. Any other hook first has the real frames built, on the same thread, so there is no new race.
 3. `ShortStep` records a step and its sends with no `Activity` or `Hold`. It shares the plan's readings, the packing of fields and the slot's layout with the general path, so it takes any id and any field.
    Only a rule's method keeps a message out, since a full ring would make it run twice. The prototype's 534 instructions had a table by class word and a writer of its own.
-4. A writer's id is hashed only if a query reads the event, and a few look-ups are gone.
+4. A writer's id is hashed only if a query reads the event, and a few look-ups are gone. We expected 3,000 fewer, and the one trace shows no gain.
 
 Stashes, timers, asks and persistent actors begin their steps on the short path, and leave it at their first other hook.
 
@@ -55,6 +55,9 @@ Little that can be shown. These are three rounds by turns at dd429f1c, which has
 
 `accounts` is far worse than the others. One command makes 10 messages, 5 callbacks and 3.5 records. Most of those are the journal's and its circuit breaker's, on the general path, and no hook has over a third of the cost.
 The journal's one thread has no field for its frames, so it looks them up about 30 times a command. The next step is a lane for callbacks that have no past.
+
+In the hot loop of `bench/run agent-cost`, on a crowded machine with three runs each, a classic message took 239 ns more (OpenTelemetry's agent 256), and a persistent actor's 562 (562).
+So the aim of half is still missed. One of the three classic runs did not ship every record.
 
 ## Stacks
 
@@ -81,6 +84,9 @@ Before 40 s the agent still causes a fifth more compilation, and 19 traps, most 
 
 At first only a class's second message took the short path. All scenes passed, and **so did five faults that we put into `Lane` on purpose,** each against the suite that should have shown it.
 Now the first message is admitted too, and `LaneTest` catches those five and three more. `ShortStepTest` catches nine, two of them only once it had a ring that fills and a node that registers anew.
+
+The ring's races under jcstress now use the writer that goes by address. That doubled each state's memory, and two of the first 50 of 90 runs ran out of it. The other 48 passed.
+The limit is now four times as high, and no run has been made with it.
 
 ## Not done
 
