@@ -34,7 +34,8 @@ No message happened to die undelivered in these runs, and they were not made on 
 | Simulator, `--deaths container` | Result | Limit |
 |---|---|---|
 | `fleet-dead-node` | 0.1% unchecked; 111 of 114 reported | Kept |
-| `fleet-churn` | 4.7% without `KilledHosts`; 3.7% with it, twice | Kept |
+| The same, later, at a load average of 78 | 3.4% unchecked and 23% under gaps, probably from overload; 101 of 118 reported | **3%, broken** |
+| `fleet-churn` | 4.7% without `KilledHosts`; 3.7% with it, three times | Kept |
 | `fleet-long-window` | 84 of 92 reported, twice, which is 8.7%; 10.9% and 23.4% when more crowded. A lost machine gives 6 or 7 of 92 | **5%, broken** |
 
 The property test draws such deaths in seeds whose billions digit is 6. It had no failure in 1,500 seeds each from 6000001000, 76000001000 and 136000001000.
