@@ -89,7 +89,7 @@ final class Lateness {
       startsAfresh(present);
     }
     // Under lasting overload, what it keeps shortens the stretch that it checks in one piece.
-    skippedTo = time - time % (timeLeft > 0 ? SKIPS_TO_MULTIPLE_OF : Timing.RETRY);
+    skippedTo = time - time % (timeLeft > 0 ? SKIPS_TO_MULTIPLE_OF : Timing.RETRY / 2);
     return Slices.of(skippedTo);
   }
 
