@@ -59,6 +59,16 @@ OpenTelemetry 2.34.0 exported nothing.
 | This agent | 2,161, 1,981, 2,681 | 1,073, 1,029, 1,292 |
 | OpenTelemetry | 5,453, 5,787, 5,047 | 2,782, 3,146, 2,815 |
 
+A later run also timed an HTTP call that one JVM makes and serves, in µs. Other work crowded the cores, and OpenTelemetry's third run was cut off.
+The spread of a call's time is larger than anything that either agent adds, so that comparison is still open.
+
+| | Publish, ns | Read, ns | Call, µs |
+|---|---|---|---|
+| No agent | 1,629, 2,186, 1,987 | 941, 1,268, 1,112 | 557, 597, 582 |
+| This agent | 2,631, 3,172, 2,648 | 1,450, 1,670, 1,437 | 580, 457, 440 |
+| With `link-hosts` | 2,644, 1,947, 2,706 | 1,294, 985, 1,430 | 578, 387, 643 |
+| OpenTelemetry | 6,413, 3,783 | 3,782, 2,328 | 598, 513 |
+
 ## Under load
 
 `lab/services/awkward`, at about 100 shipments a second, with one monitor, the servers and the services all on four cores. One of its three rules reports every shipment.
@@ -71,5 +81,5 @@ Each row is one run. None had a false report, a false link or a silent miss.
 | `load kafka` | 3,223 | 977 | 557 |
 | `faults kafka-plain`: a rebalance, and two services killed | 6,830 | 1,409 | 150 |
 
-In `load kafka` no `through` held, because a stream does not keep each element's causes. That is the largest gap left.
+In `load kafka` no `through` held, because a stream did not yet [keep each element's causes](elements-in-streams.md).
 After the kills, races stayed suspects, since the lost nodes lay within the rules' windows.
