@@ -80,12 +80,26 @@ The next gain is probably in the step windows' searches. One fall of a clock any
 
 `lab/conformance/run compare` demands equal reports, gaps, counts and cleared suspects with and without the short path. None of 893 cases differed.
 
-We broke 27 of its conditions, one at a time. Random cases were weak: 493 of them caught only 9. `QuickJudgeTest` catches 7 more, and `SuspectsAtTakeoverTest` one. Those 17 are in `mutants/`. Ten survive:
+We broke 27 of its conditions, one at a time. Random cases were weak: 493 of them caught only 9. `QuickJudgeTest` catches 7 more, and `SuspectsAtTakeoverTest` one. `QuickJudgeGuardsTest` has a scene for each of 9 more.
+Those 26 are in `mutants/`. We first thought that the last ten kept no verdict. That was wrong: two of them each prevent a false "held".
 
-| Guards | Why, as far as we can see |
+| Guard | Without it |
 |---|---|
-| No notes; no verdict yet | Nearly every trigger that one of them stops is also stopped by the other, or by its suspect |
-| A crowd | A thinned crowd has more than the six events that the path takes, unless a test makes crowds tiny |
-| The key has waited; the budget; `unless`; an event past the frontier; a sequence judged early; an unknown event beside enough sure ones; a `persists` | They keep the cost, the questions or the time of a verdict as on the general path, and not the verdict |
+| No event past the frontier | **A silent miss.** An end of history that is past the frontier closes no window yet, so an event after that end holds the trigger |
+| No crowd | **A silent miss.** A thinned crowd shrinks to one event if the rest are stashed, and `must not be preceded by 3 of` then holds. The scene needs 399 undecided receives, and the default crowd would need 25,599 |
+| No `unless` | An exception. The short path never resets `RelationCounter.lastInterruption`, so it reads use 0, which may have been dropped |
+| No verdict yet | A trigger under a gap, with no suspect and no note, is counted as held too |
+| No notes | A trigger keeps its note of waiting after the outcome has come, and goes on holding `checkedThrough` back |
+| The budget is not spent | A usual trigger is rightly held, where the general path leaves it unchecked. So the guard only keeps the two paths equal, and costs verdicts |
+| No `persists` in a closed window | The same search is made, but its question is not charged to the rule |
+| No unknown event beside enough sure ones | The trigger is rightly held, with fewer questions. If the unknown event counts, the verdict is counted under a later time |
+| A sequence waits for the clocks' error | The same verdict comes earlier. The trigger binds every variable, so a beginning that comes later adds no values |
+
+One mutant survives: that the key has not waited. By our reading it affects only cost. A resumed visit has the same moment, and both paths take the clocks' error from the same graph.
+A trigger that asked either has a note of the answer, or meets the same unknown order again. Any other is judged from cells and witnesses, as in a first visit.
+What is left is `Effort`: a new trigger could earn its allowance twice, and the time of a resumed visit would not be charged.
+
+We also played 1,519 random scenes both ways, with a script that was not kept. They had poor clocks, losses, slow answers, histories, and values such as 1, "1", 1.0, null and an unreadable one.
+The short path ran in 427, and none differed in counts, gaps, or the ids of reports and suspects. Nor did 482 more under the surviving mutant.
 
 One wrong guess: that two patterns with a common variable must have it compared. It is then part of the key, unless another pattern of a sequence leaves it out.
