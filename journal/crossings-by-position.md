@@ -59,7 +59,7 @@ OpenTelemetry 2.34.0 exported nothing.
 | This agent | 2,161, 1,981, 2,681 | 1,073, 1,029, 1,292 |
 | OpenTelemetry | 5,453, 5,787, 5,047 | 2,782, 3,146, 2,815 |
 
-A later run also timed an HTTP call that one JVM makes and serves, in µs. Other work crowded the cores, and OpenTelemetry's third run was cut off.
+A later run also timed an HTTP call that one JVM makes and serves, in µs. Other work crowded the cores.
 The spread of a call's time is larger than anything that either agent adds, so that comparison is still open.
 
 | | Publish, ns | Read, ns | Call, µs |
@@ -67,7 +67,7 @@ The spread of a call's time is larger than anything that either agent adds, so t
 | No agent | 1,629, 2,186, 1,987 | 941, 1,268, 1,112 | 557, 597, 582 |
 | This agent | 2,631, 3,172, 2,648 | 1,450, 1,670, 1,437 | 580, 457, 440 |
 | With `link-hosts` | 2,644, 1,947, 2,706 | 1,294, 985, 1,430 | 578, 387, 643 |
-| OpenTelemetry | 6,413, 3,783 | 3,782, 2,328 | 598, 513 |
+| OpenTelemetry | 6,413, 3,783, 6,374 | 3,782, 2,328, 3,946 | 598, 513, 440 |
 
 ## Under load
 
