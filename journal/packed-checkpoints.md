@@ -34,3 +34,8 @@ The oldest open match of each rule was found by reading every row, for 60,000 ro
 ## A real takeover
 
 Five monitors took 100,000 messages a second from 40 nodes, on 4 cores. Two were killed and started again, and then a third was killed. All 299 violations were reported in time, with no gap. The longest delay was 4.6 s.
+
+## Groups of one size
+
+A group takes in partitions that are nearly due. With 12 partitions and 8 threads, the second group so took four of the first again: 32 checkpoints in 6 s, where 24 are needed.
+Groups are now of one size, which gives 24. The gain in whole monitors was not measured.

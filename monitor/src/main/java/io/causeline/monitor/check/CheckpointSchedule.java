@@ -64,10 +64,13 @@ final class CheckpointSchedule {
     }
     // There may be too few turns for all large ones, so the one that has waited longest goes first.
     large.sort(Comparator.comparingLong(number -> dueAt[number]));
+    // Groups are of one size, since a smaller one would fill up with partitions that are not due.
+    int groups = Math.max(1, (large.size() + together - 1) / together);
+    int groupSize = (large.size() + groups - 1) / groups;
     int taken = 0;
     for (int partition : large) {
       long wait = taken == 0 ? pace.putOff : pace.putOff - largePeriod * 3 / 4;
-      if (taken < together && now >= dueAt[partition] + wait && admit.test(partition)) {
+      if (taken < groupSize && now >= dueAt[partition] + wait && admit.test(partition)) {
         due.add(partition);
         dueAt[partition] = now + largePeriod;
         taken++;

@@ -34,7 +34,7 @@ class CheckpointScheduleTest {
         sizes.add(due.size());
       }
     }
-    assertThat(sizes).containsExactly(8, 4, 8, 4);
+    assertThat(sizes).containsExactly(6, 6, 6, 6);
   }
 
   @Test
