@@ -63,7 +63,7 @@ The rows on whole monitors are single runs of the command above, with no gap but
 | Hand the engine's messages to it from the network thread, which spares two of a question's eight wakings | `exchange` 11% less in one pair, in which untouched threads took up to 5% less too. Nothing in a pair on saturated cores | No: under 1% of the whole |
 
 With all else that changed in the engine meanwhile, its benchmark on the reference load stayed within 1% of 9f079570.
-[Three runs each](../docs/performance.md#on-one-machine) of whole monitors then differed by up to 17% for one commit, so of the single runs above only the threads' shares say much.
+[Three runs each](#whole-monitors-before-the-data-path-was-rebuilt) of whole monitors then differed by up to 17% for one commit, so of the single runs above only the threads' shares say much.
 
 Two guesses were wrong. We took the parallel collector's gain for G1's fences, and removing those gave nothing. And we expected a few large methods behind the compiler's cost. In a cold cluster's first 85 s, the
 two compilers took 38% of all time, and the code that runs only once a turn was about a seventh of the optimiser's share.
@@ -83,3 +83,74 @@ Tuning of this kind can find perhaps a fifth. A million messages a core-second w
 - **Judging compiled for each rule.** A visit now parses a row, interprets each trigger and packs the row again. Even alone, a monitor spends about 590 ns there.
 - **A path between monitors with one thread and no framework.** A question wakes eight threads, and a piece four.
 - **Fewer, larger exchanges with agents.** Each batch costs a ping, a pong and itself, about 170 µs in all, however few messages it holds.
+
+## Whole monitors, before the data path was rebuilt
+
+The monitors probably spent more on a message than at 0727cba5. Of [two comparisons with 0.2.0](cost-of-the-fixes.md#speed), the later had 28% fewer messages a core-second
+and the earlier as many. The runs' ranges overlap in both.
+
+```
+bench/monitors 1500000 400 54
+./causeline bench --reference --tls --nodes 140 --rate 520000 --seconds 60 --memory 8g
+```
+
+The first runs the reference load on five monitors, and takes their CPU time over the last 18 of its 74 s. The second takes all of it, from a cold start.
+Two commits took turns on an otherwise idle AMD EPYC virtual machine of 32 cores, which also ran the simulator. In every run `verify` found each violation reported in time, and no gap.
+
+| Messages a monitor core-second | Round 1 | Round 2 | Round 3 | Median | Delay, p99 |
+|---|---|---|---|---|---|
+| Warm, 4baaee8b | 359,663 | 331,589 | 307,731 | **331,589** | 0.86 to 0.87 s |
+| Warm, 9f079570 | 237,763 | 319,938 | 312,339 | 312,339 | 0.88 to 1.67 s |
+| Cold, 4baaee8b | 147,466 | 147,752 | 148,057 | 147,752 | 1.37 to 1.48 s |
+| Cold, 9f079570 | 123,140 | 145,073 | 151,148 | 145,073 | 1.14 to 1.87 s |
+
+The two commits' ranges overlap, so these runs show no gain. Round 1 of 9f079570 was each machine's first run, which is slow, and in the cold one the simulator fell 1.3 s behind.
+Release 0.6.0 checks [about a tenth fewer messages a core-second than 0.5.0](cost-of-crossings-and-tentative-steps.md), in runs whose simulated nodes also deflate their batches.
+
+## After the data path was rebuilt
+
+All runs are `bench/monitors 1500000 400 75` on quiet machines of 32 cores, with new seeds, and with no gap or wrong answer. The machines differ by about a tenth,
+so only a row's own runs compare. Each change's entry has what it gained by itself, where that was measured.
+
+| Commit, and what it adds | Thousands of messages a core-second | Taking turns with |
+|---|---|---|
+| a94f4eac: [totals](totals-less-often.md), [the quick visit](quick-visit.md), [packed checkpoints](packed-checkpoints.md), [columns](batches-as-columns.md) that are still deflated | 342, 372, 342 | abc8346f: 232, 262, 244 |
+| 4593ae9c: no deflating, [rounds](reading-in-rounds.md), [a leaner linker](leaner-linker.md), [a smaller archive](a-smaller-archive.md) | 469 | |
+| 7ecbc587: fewer visits and turns | 522, 511 | Itself with huge pages for `malloc`: 476, 510. Not kept |
+| daf4be19 | 526, 455, 514 | 00d70a08: 269, 303, 305 |
+
+These are the last row's third pair, in ns a message. The limits are those above, so they still assume the larger batches.
+
+| Stage | Limit | 00d70a08 | daf4be19 | Distance |
+|---|---|---|---|---|
+| Judging, and making checkpoints | 65 | 867 | 538 | 470 |
+| Decoding, linking, indexing and answers | 90 | 582 | 450 | 360 |
+| The ledger, the API and the collector | 0 | 367 | 200 | 200 |
+| The compilers, in the second minute | 0 | 141 | 159 | 160 |
+| Between monitors | 95 | 579 | 246 | 150 |
+| Agents, and holding pieces | 45 | 450 | 189 | 145 |
+| The archive | 20 | 133 | 98 | 80 |
+| Storing checkpoints, and the log | 55 | 144 | 57 | 0 |
+| **All** | **370** | **3,280** | **1,940** | |
+
+So the monitors are five times from the limit. The profile is still flat. One of 1c6dfadc at the full rate, on crowded cores, had 2,990 ns in all, and these parts:
+
+| Part | ns |
+|---|---|
+| Visits with news; by timers | 330; 105 |
+| Visits after answers, of which step windows' searches take 41 and reports 37 | 129 |
+| Matching and scanning; decoding; witnesses' walks | 183; 143; 121 |
+| Writing to other monitors; pongs | 179; 54 |
+| Applying the ledger's entries | 113 |
+| The archive's merging; its appending | 70; 67 |
+
+| `bench/burst`, one run each | Factor | Under a gap | Late answers | Delay, p99 |
+|---|---|---|---|---|
+| abc8346f | 3 | 50% | 0 | 7.2 s |
+| abc8346f | 5 | 39% | 174 | 12.0 s |
+| 4593ae9c, the machine's first run | 5 | 77% | 36 | 9.6 s |
+| 4593ae9c, its third run | 10 | 0 | 0 | 6.9 s |
+| 7ecbc587, the machine's first run | 5 | 0 | 0 | 1.9 s |
+
+The same code failed the fivefold burst and then passed the tenfold. In the failed run the kernel had 22% of all cores, which we take for the first use of that machine's memory.
+Monitors now [take their memory ahead](memory-ahead-of-a-burst.md). Why 36 of that run's answers came after 10 s was not found.
