@@ -67,6 +67,24 @@ Seed 973116958 still fails: a gap comes after 12.4 s. By its gaps, a pass put ti
 That slice waited 8 s for a lost batch of a node which then fell silent. A cluster's leader flags whatever is unchecked after 8.5 s, but the test
 has a stand-in for that only on a slow or lossy network. A sweep at the skip itself would mend it, and has not been tried.
 
+## A slow search that reads as a miss (archive-rounds, open)
+
+Seed 130030039670 fails with "missed" and "checkedThrough stalled". It has a hot key, a slow network and slices that expire at once.
+The first guesses were the quick visit, the new witnesses and `through` along threads, but abc8346f has none of them and fails at this seed too.
+
+The trigger, at 1.976 s, has not been judged when the test stops: `checkedThrough` is at 1.700 s. It stands there for 14.0 s of simulated time,
+and the test waits for 13 s. In a copy of the test that waits longer, checking ends at 43 s and the case passes.
+
+Single visits of the key take over 250 rounds of questions. Most are of the archives, and of every fiftieth round most had one `INCARNATIONS` question.
+So `Graph.ARCHIVE_ROUNDS_MAX`, which is 80, does not bound these. A real monitor's `Pacing` puts an overdue key under a gap,
+but it is off in simulated time. The case has not been run on real monitors.
+
+| Option | Why it was not taken |
+|---|---|
+| Let the test wait longer | It loosens the test, and hides the rounds |
+| Apply the limit of 80 to these questions | Not tried. Verdicts that are decided now could become gaps |
+| Ask for many incarnations in one round | Not tried. It would lose no verdict, so it is the one to try first |
+
 ## A clause with no key
 
 The verifier tried each candidate in the window in turn. With no key and 30,000 triggers a second, one rule took 90 s for 1.4 million triggers,
