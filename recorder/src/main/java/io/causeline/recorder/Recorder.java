@@ -114,6 +114,11 @@ public final class Recorder implements AutoCloseable {
     return scribe.watchesBeginning(actor, message);
   }
 
+  /** Whether a rule names the send of this message, if the framework has made it. */
+  public boolean watchesFrameworksSend(Object message) {
+    return scribe.watchesSend(framework, message);
+  }
+
   /** Whether a rule names the actor's writing of this event. */
   public boolean watchesWrite(ActorState actor, Object event) {
     return scribe.watches(actor, EventKind.PERSIST, event);

@@ -202,6 +202,11 @@ final class Scribe {
     return current != null && current.catalog().readerOf(actor).note(event, message).watched();
   }
 
+  boolean watchesSend(ActorState sender, Object message) {
+    Recording current = recording;
+    return current != null && current.catalog().readerOf(sender).send(message).watched();
+  }
+
   /** Whether a rule may need the time of the actor's step, or with no message, of its start. */
   boolean watchesBeginning(ActorState actor, @Nullable Object message) {
     Recording current = recording;

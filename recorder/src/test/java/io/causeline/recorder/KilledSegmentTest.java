@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class KilledSegmentTest {
   private static final int RECORDS = 1 << 10;
@@ -77,6 +78,39 @@ class KilledSegmentTest {
     context.current().actor = new ActorState("Dock", "1", null, () -> "");
     scribe.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new Hold());
     assertThat(shipped(0).entries()).map(it -> it.kind()).containsExactly(RecordKind.TENTATIVE);
+  }
+
+  @Test
+  void aContinuationThatWasShippedInTimeHasNoNumberOfATentativeStep() {
+    continueDuringSlowStep();
+    pass(200);
+    assertContinuationNamesTheTentativeStep();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aContinuationLeftInTheRingHasNoNumberOfATentativeStep() {
+    continueDuringSlowStep();
+    assertContinuationNamesTheTentativeStep();
+  }
+
+  private void continueDuringSlowStep() {
+    pass(100);
+    ActorState dock = new ActorState("Dock", "1", null, () -> "");
+    context.current().actor = dock;
+    scribe.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new Hold());
+    dock.step++;
+    pass(200);
+    pass(200);
+    Context other = new Context();
+    scribe.record(other, Recorder.enterStrand(other, dock), RecordKind.STRAND, BuiltIn.TIMER, 0, 0);
+  }
+
+  /** A negative step is the distance back to the tentative record. */
+  private void assertContinuationNamesTheTentativeStep() {
+    assertThat(shipped(0).entries())
+        .map(entry -> entry.kind() + " " + entry.step())
+        .containsExactly("TENTATIVE 1", "STRAND -1");
   }
 
   @Test

@@ -74,6 +74,11 @@ final class Opening {
       prepareStep(frame.context);
       Node.recorder().holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold);
     } else if (cell.mayStash) {
+      // A killed container's ring must have every send that a rule names.
+      if (Stamps.hasNoPast(frame.record, frame.tick)
+          && Node.recorder().watchesFrameworksSend(payload())) {
+        writeFrameworksSend(frame.context);
+      }
       asReceived = Node.recorder().snapshot(frame.context, cell, payload());
       debt.incur();
     }
@@ -131,10 +136,14 @@ final class Opening {
   private void prepareStep(Context context) {
     cell().endSetUp();
     if (Stamps.hasNoPast(frame.record, frame.tick)) {
-      Object payload = payload();
-      Node.recorder().root(context, Activation.FRAMEWORK_THREAD, payload);
-      frame.causelineCarry(context.stampId(), context.stampBits(), payload);
+      writeFrameworksSend(context);
     }
+  }
+
+  private void writeFrameworksSend(Context context) {
+    Object payload = payload();
+    Node.recorder().root(context, Activation.FRAMEWORK_THREAD, payload);
+    frame.causelineCarry(context.stampId(), context.stampBits(), payload);
   }
 
   private void writeStep(Context context) {
