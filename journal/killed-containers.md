@@ -17,7 +17,7 @@ That sender runs the usual `Encoder` over the rest of the ring.
 A send's record is published before the message leaves, and a receive's before its handler runs. All else may have been owed: unnamed steps, outcomes of
 tentative steps, events that are recorded after the fact, and half-written slots, which are blanked. That is the scope `OWED`, from the last batch until the locks
 were taken. No record names an owed one, so an order can leave it only for the next incarnation of an actor of that node (`KilledHosts`).
-In any doubt the finder declares a plain loss. [The docs](../docs/losses.md#killed-containers) list those cases, and three known limits.
+In any doubt the finder declares a plain loss. [The docs](../docs/losses.md#killed-containers) list those cases, and two wrong answers.
 
 ## Measured
 
@@ -47,6 +47,21 @@ The owed time lasts until the witness, 2 s, though the JVM died at its start. A 
 
 The likely fix is a tighter end for owed steps: the later of the last record's clock and the latest stamp that arrived, which the agent would keep in the segment.
 That could replace `KilledHosts`. It adds work to every remote receive, and must allow for orders that arrive by crossings, so it was not tried.
+
+## Three things that the ring did not have
+
+Each has a test of the records, and none has one of a verdict.
+
+| Find | Cause | State |
+|---|---|---|
+| `killed-send` | A message with no past got its send together with its step, which may be owed | Fixed. If a rule names the send, it is written before the handler runs, as it is for a tentative step |
+| `killed-reply` | A framework's function may only pass a reply on, so its receive waits until the callback sends, waits or ends | Open |
+| `killed-number` | The finder lacks the dead sender's tables of tentative and withdrawn steps | Open. They would have to be kept in `SavedNode` |
+
+The engine could instead let `OWED` hide each pattern that such an event can match. But a pattern does not show it: an entity's factory sends the application's own
+classes as the framework, and any class can be a reply. Every `any sends` and every `receives` would be undecided after each kill.
+Writing the reply's receive early would invent one wherever the reply is passed on. The likely fix is a count of such running callbacks in the segment,
+with a plain loss if the finder sees any. It was not tried.
 
 ## Wrong turns
 
