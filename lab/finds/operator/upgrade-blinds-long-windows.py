@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """
 A cluster of release 0.2.0 with an archive is upgraded. A new JVM then breaks rules that look far back, with new keys.
-OLD_020 may name a built checkout of f7636bf9. CONTROL=1 runs the present release from the start.
+RELEASE names another release, and OLD_020 and so on a built checkout of it. CONTROL=1 runs the present release from the start.
 An argument is a time in seconds for which the cluster runs on before the upgrade.
 """
 
 import sys
 
 sys.dont_write_bytecode = True
+import os
 import subprocess
 import time
 
@@ -46,7 +47,7 @@ with Rig() as rig:
     rig.compile("Steps.java")
     present = rig.program, rig.home
     if not CONTROL:
-        rig.use_release("0.2.0")
+        rig.use_release(os.environ.get("RELEASE", "0.2.0"))
     rig.start()
     rig.require_ready()
     rig.apply("".join(RULE % each for each in WINDOWS.items()))
