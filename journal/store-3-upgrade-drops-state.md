@@ -15,3 +15,8 @@ a reader of it would have to guess. We did not try one. The changelog's upgrade 
 
 **Test.** `PieceStoreTest.aSegmentThatAnEarlierReleaseBeganIsKept`, and `lab/finds/run store-3`. That has under a minute of history, which the log now replays.
 `lab/finds/run store-3b` runs for a minute more before the upgrade, and is expected to fail.
+
+**Again from 0.5.0.** Its checkpoints have format 6, and 0.6.0 reads only 10. Five monitors were upgraded beside a JVM that ran on under the old agent, with acks 135 s old.
+`preceded by`, with `within 1h` and with no window, reported 0 of 25 violations each, new keys included. `must not be preceded by` reported 0 of the 15 with an old ack.
+All lay under gaps. With a restart of 0.6.0 in place of the upgrade, all 65 were reports. So a whole archive does not make up for a lost checkpoint.
+A reader of format 6 would be the fix, and has not been tried. `lab/finds/run store-3c` is expected to fail.
