@@ -144,3 +144,12 @@ The doubt about crossings was raised only when a window closed, and this one nev
 
 The false link was the verifier's mistake (seed 130020077412). The record that pairs a write with its `persists` was lost, so the chain showed both, and linked them in their true order.
 The log has one event for the two. The verifier now accepts that pair, in that order only.
+
+## Two more short chains
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 130030091930 | The engine's. A window closed by time while the only path to its first step crossed by a Kafka record that was read, but had no position yet. The report was stored at once, marked incomplete, with the step and no path | `Ways` lets the report wait for that position, as the read of a cause does, for 6.7 s at most |
+| 130030035526 | The verifier's. One step joined a response twice, and its node's clock was 30 ms ahead. The first read was placed on the second join, which was nearer in time, and that left the second read only a later wait | Before it places any event, `Placement` drops a read's waits if a join of the same lane fits and is a cause. Every link and duty is checked as before |
+
+`RareCrossingsTest` has both seeds.

@@ -1,8 +1,10 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.chain.Chain;
+import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.order.Steps;
 import io.causeline.engine.plan.Answer;
@@ -98,10 +100,13 @@ final class Ways {
     for (Vertex step :
         Steps.earliest(
             key.graph(), trial.address(), from, Math.min(until, key.moment.frontier()))) {
-      Answer after =
-          sure > 0
-              ? Answer.YES
-              : Search.before(key.graph(), key.vertex(trial.cell), step.id, null).answer();
+      Order order =
+          sure > 0 ? Order.YES : Search.before(key.graph(), key.vertex(trial.cell), step.id, null);
+      if (order.doubt() == Doubt.UNDECIDED) {
+        // The path may cross by a record that was read before its writer learnt its position.
+        key.graph().noteUndecidedInChain(step.clock);
+      }
+      Answer after = order.answer();
       sure += after == Answer.YES ? 1 : 0;
       if (after != Answer.NO) {
         possible.add(step);

@@ -20,7 +20,7 @@ class RareCrossingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {130020054889L, 130020072791L, 130020076147L})
+  @ValueSource(longs = {130020054889L, 130020072791L, 130020076147L, 130030035526L, 130030091930L})
   void aChainLacksNothing(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }

@@ -163,6 +163,17 @@ final class Placement {
     }
   }
 
+  /** Otherwise an earlier read may take this one's join, and leave it only a later wait. */
+  private void preferJoinsToWaits(Slot slot) {
+    if (descriptions.inActorsOrder(slot.described)
+        && slot.options.intStream().anyMatch(event -> run.kind(event) == EventKind.WAIT)
+        && slot.options.intStream().map(run::lane).distinct().count() == 1) {
+      prefer(
+          slot.described.id(),
+          event -> run.kind(event) == EventKind.JOIN && causes.contains(event));
+    }
+  }
+
   private boolean leadsOn(Slot slot) {
     return slot.options.intStream().anyMatch(event -> neighboursInLane(slot, run.lane(event)) > 0);
   }
@@ -196,6 +207,7 @@ final class Placement {
     List<Slot> open = slots.values().stream().filter(slot -> slot.options.size() > 1).toList();
     if (!open.isEmpty()) {
       findCauses();
+      open.forEach(this::preferJoinsToWaits);
     }
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
