@@ -88,3 +88,8 @@ A skip now goes on from a multiple of half a second, and no longer of a whole on
 - A flood that begins and gives way within one slice has no copy. Its hot keys' triggers then stay unchecked.
 - A fivefold burst on a machine whose memory was untouched had 36 answers up to 10.2 s late. Its logs were not kept. The leader's gap now opens sooner if the ledger is slow, on a guess.
 - shed-1 and slack-1 were seen on real Pekko, and were not run there again. `PacingTest` has a hot key that gives way. `SlackTest` has the takeovers, and was never seen to fail.
+
+## On cores of their own
+
+At 1a6d2b49, with eight cores to themselves, five monitors passed `paused-nodes.sh` at its full rate in the one run made. All 2,532 violations were reported, no answer took over 7.1 s,
+and 0.01% of the triggers were not shown to be checked. `dead-node.sh` passed there too, with 0.1% unchecked after a container's death.

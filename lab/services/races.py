@@ -55,7 +55,10 @@ def main(folder: Path) -> int:
     reports = map(json.loads, (folder / "race-reports-json.txt").read_text().splitlines())
     made = {(report["rule"], str(report["bindings"]["s"])) for report in reports}
     print(f"{len(owed)} owed, missed {sorted(owed - made)}, false {sorted(made - allowed)}")
-    return 0 if owed and owed <= made <= allowed else 1
+    print(f"{len(made)} reported of {len(allowed)} allowed")
+    # Reading ahead may excuse only a few, since the logs do not show when it happened.
+    enough = 4 * len(made) >= 3 * len(allowed)
+    return 0 if owed and enough and owed <= made <= allowed else 1
 
 
 if __name__ == "__main__":
