@@ -152,6 +152,7 @@ So the monitors are five times from the limit. The profile is still flat. One of
 | 4593ae9c, its third run | 10 | 0 | 0 | 6.9 s |
 | 7ecbc587, the machine's first run | 5 | 0 | 0 | 1.9 s |
 | 229b9b4f, the machine's first run | 10 | 78% | 984 | 12.1 s |
+| 7412437f, the machine's first run | 5 | 0 | 0 | 1.7 s |
 
 4593ae9c failed the fivefold burst and then passed the tenfold. In the failed run the kernel had 22% of all cores, which we take for the first use of that machine's memory.
 Monitors now [take their memory ahead](memory-ahead-of-a-burst.md). Why 36 of that run's answers came after 10 s was not found.
