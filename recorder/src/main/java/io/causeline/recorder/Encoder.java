@@ -115,6 +115,7 @@ final class Encoder {
       Segment segment,
       BatchHeader latest,
       SavedNode.Readings readings,
+      byte[] tables,
       KeyedHash hash,
       ClusterClock clock,
       Consumer<byte[]> sink) {
@@ -129,13 +130,13 @@ final class Encoder {
     ties = new Ties(segment.memory);
     writer = new BatchWriter(latest);
     copier = new RecordCopier(latest.node(), segment, ring, writer, losses, clock);
-    copier.resume(latest.firstSeq() + latest.records(), readings, hash);
+    copier.resume(latest.firstSeq() + latest.records(), readings, tables, hash);
     watermark = latest.watermark();
     declaredThrough = watermark;
     completeThrough = watermark;
     node = readings.assignment().node();
     begun = true;
-    planVersion = latest.planVersion();
+    planVersion = Math.min(latest.planVersion(), readings.assignment().plan().version());
     oldestPlanInBatch = planVersion;
   }
 
@@ -325,7 +326,7 @@ final class Encoder {
       oldestPlanInBatch = planVersion;
     }
     if (segment.saved != null) {
-      segment.saved.batches.add(batch, ring.position());
+      segment.saved.add(batch, ring.position(), copier.tables());
     }
     losses.noteDeclared();
     sink.accept(batch);

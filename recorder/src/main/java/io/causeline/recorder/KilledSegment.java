@@ -45,7 +45,12 @@ final class KilledSegment {
 
     SavedNode.Readings readings = saved.readings();
     KeyedHash hash = readings == null ? null : hashFor(readings.assignment());
-    if (readings == null || hash == null || readings.assignment().off() || header.last()) {
+    byte[] tables = saved.tablesAfter(header.number());
+    if (readings == null
+        || hash == null
+        || tables == null
+        || readings.assignment().off()
+        || header.last()) {
       return;
     }
     segment.memory.setVolatile(Ring.HEAD, latest.ringPosition());
@@ -55,7 +60,7 @@ final class KilledSegment {
     }
     ClusterClock stopped = new ClusterClock(() -> 0, 0);
     stopped.sample(0, 0, stoppedBy, error);
-    new Encoder(segment, header, readings, hash, stopped, spool::add)
+    new Encoder(segment, header, readings, tables, hash, stopped, spool::add)
         .finishKilled(stoppedBy, new Courtesy());
   }
 

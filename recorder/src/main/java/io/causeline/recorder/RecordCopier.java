@@ -2,6 +2,8 @@ package io.causeline.recorder;
 
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -85,7 +87,7 @@ final class RecordCopier {
   private final @Nullable Readings[] readings = new Readings[ASSIGNMENTS_KEPT];
   private final @Nullable KnownActor[] actors;
 
-  /** By first seq, the withdrawn steps of actors that have lost their place in the cache. */
+  /** By first seq, the number of each actor's latest step, if that was withdrawn. */
   private final Map<Long, Long> withdrawnSteps = new LinkedHashMap<>();
 
   private long seq;
@@ -116,11 +118,26 @@ final class RecordCopier {
   }
 
   /** Goes on from this seq, with what a killed sender has saved. */
-  void resume(long nextSeq, SavedNode.Readings left, KeyedHash hash) {
+  void resume(long nextSeq, SavedNode.Readings left, byte[] tables, KeyedHash hash) {
     seq = nextSeq;
     Readings known = new Readings(left.assignment(), hash);
     left.definitions().forEach(known::define);
     readings[known.number % ASSIGNMENTS_KEPT] = known;
+    ByteReader in = new ByteReader(tables);
+    writer.restoreOpenSteps(in);
+    undecided.restore(in);
+    while (in.remaining() > 0) {
+      withdrawnSteps.put(in.varint(), in.varint());
+    }
+  }
+
+  /** All that the records so far mean for later ones, as {@link #resume} takes it. */
+  byte[] tables() {
+    ByteWriter out = new ByteWriter();
+    writer.saveOpenSteps(out);
+    undecided.save(out);
+    withdrawnSteps.forEach((first, step) -> out.varint(first).varint(step));
+    return out.toArray();
   }
 
   /** Brings the loaded records' actors into the cache together, instead of one miss at a time. */
@@ -208,11 +225,16 @@ final class RecordCopier {
   private void awaitOutcome(KnownActor actor, Role presumed) {
     Object id =
         actor.idForm == IdForm.CLEAR ? Objects.requireNonNull(ring.payload.take()) : id(actor);
+    long time = Stamp.clock(ring.tick());
     var entry =
         new Undecided.Entry(
-            Stamp.record(node, seq), Stamp.clock(ring.tick()), presumed, id, ring.holdFlags());
-    entry.actor.reset(actor.first);
-    entry.actor.identity = actor.identity;
+            Stamp.record(node, seq),
+            time,
+            actor.first,
+            actor.identity,
+            presumed,
+            id,
+            ring.holdFlags());
     undecided.add(ring.taken() - 1, entry);
   }
 
@@ -227,10 +249,21 @@ final class RecordCopier {
 
   /** A continuation may have counted a step that its actor has since withdrawn. */
   private long step(KnownActor actor, boolean withdrawn) {
-    if (ring.kind() == RecordKind.STEP) {
-      actor.withdrawnStep = withdrawn ? ring.step() : -1;
+    if (ring.kind() == RecordKind.STEP && (withdrawn || actor.withdrawnStep >= 0)) {
+      noteWithdrawn(actor, withdrawn ? ring.step() : -1);
     }
     return ring.step() == actor.withdrawnStep ? ring.step() - 1 : ring.step();
+  }
+
+  private void noteWithdrawn(KnownActor actor, long step) {
+    actor.withdrawnStep = step;
+    withdrawnSteps.remove(actor.first);
+    if (step >= 0) {
+      if (withdrawnSteps.size() == ACTORS_MAX) {
+        withdrawnSteps.remove(withdrawnSteps.keySet().iterator().next());
+      }
+      withdrawnSteps.put(actor.first, step);
+    }
   }
 
   private Definition definition(Readings known) {
@@ -257,7 +290,7 @@ final class RecordCopier {
         || actor.role != reading.roleNumber
         || actor.idForm != reading.idForm
         || actor.assignment != known.number) {
-      swapWithdrawnStep(actor, first);
+      actor.withdrawnStep = withdrawnSteps.isEmpty() ? -1 : withdrawnSteps.getOrDefault(first, -1L);
       actor.first = first;
       actor.role = reading.roleNumber;
       actor.idForm = reading.idForm;
@@ -271,18 +304,6 @@ final class RecordCopier {
       actor.identity = secret ? known.hash.code(identity, Stamp.record(node, first)) : identity;
     }
     return actor;
-  }
-
-  /** Call it before the place of one actor goes to the one with this first seq. */
-  private void swapWithdrawnStep(KnownActor place, long first) {
-    if (place.withdrawnStep >= 0) {
-      if (withdrawnSteps.size() == ACTORS_MAX) {
-        withdrawnSteps.remove(withdrawnSteps.keySet().iterator().next());
-      }
-      withdrawnSteps.put(place.first, place.withdrawnStep);
-    }
-    Long step = withdrawnSteps.isEmpty() ? null : withdrawnSteps.remove(first);
-    place.withdrawnStep = step == null ? -1 : step;
   }
 
   private Object id(KnownActor actor) {

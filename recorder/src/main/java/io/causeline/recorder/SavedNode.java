@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  * with its application. See journal/killed-containers.md.
  *
  * <pre>
- * | heading | the latest assignment and its definitions | batches |
+ * | heading | the latest assignment and its definitions | tables | tables | batches |
  * </pre>
  */
 final class SavedNode {
   static final int HEADING_BYTES = 1 << 10;
 
+  private static final int LAYOUT = 1;
+
   /** Only the same release can read a ring. It is 0 while the heading is being written. */
   private static final long FORMAT =
-      (long) Release.NAME.hashCode() << 32 | Segment.RING << 8 | BatchHeader.FORMAT_VERSION;
+      (long) Release.NAME.hashCode() << 32
+          | LAYOUT << 26
+          | Segment.RING << 8
+          | BatchHeader.FORMAT_VERSION;
 
   private static final int FORMAT_AT = 0;
   private static final int READINGS_LENGTH_AT = Long.BYTES;
@@ -34,8 +39,11 @@ final class SavedNode {
 
   private static final int READINGS_BYTES_PER_RECORD = 8;
 
+  /** There are two copies, so that one is whole while the other is being written. */
+  private static final int TABLES_BYTES_PER_RECORD = 1;
+
   /** Batches are smaller than slots, so this holds about as many records as the ring. */
-  private static final int BATCH_BYTES_PER_RECORD = 16;
+  private static final int BATCH_BYTES_PER_RECORD = 14;
 
   private static final int RECORDS_MIN = 1 << 13;
 
@@ -50,20 +58,23 @@ final class SavedNode {
   private final ByteBuffer bytes;
   private final int ringRecords;
   private final int readingsCapacity;
+  private final int tablesCapacity;
   private int assignment;
 
   SavedNode(ByteBuffer bytes, int ringRecords) {
     this.bytes = bytes;
     this.ringRecords = ringRecords;
-    int batchesAt = Math.max(RECORDS_MIN, ringRecords) * READINGS_BYTES_PER_RECORD;
-    readingsCapacity = batchesAt - HEADING_BYTES;
+    int records = Math.max(RECORDS_MIN, ringRecords);
+    readingsCapacity = records * READINGS_BYTES_PER_RECORD - HEADING_BYTES;
+    tablesCapacity = records * TABLES_BYTES_PER_RECORD;
+    int batchesAt = HEADING_BYTES + readingsCapacity + 2 * tablesCapacity;
     batches = new SavedBatches(bytes.slice(batchesAt, bytes(ringRecords) - batchesAt));
   }
 
   /** It is a whole number of pages. */
   static int bytes(int ringRecords) {
     return Math.max(RECORDS_MIN, ringRecords)
-        * (READINGS_BYTES_PER_RECORD + BATCH_BYTES_PER_RECORD);
+        * (READINGS_BYTES_PER_RECORD + 2 * TABLES_BYTES_PER_RECORD + BATCH_BYTES_PER_RECORD);
   }
 
   /** Forgets any earlier node. */
@@ -98,6 +109,34 @@ final class SavedNode {
       bytes.put(HEADING_BYTES + length, more.toArray());
     }
     SavedBatches.publish(bytes, READINGS_LENGTH_AT, fits ? length + more.size() : 0);
+  }
+
+  /** Saves a batch, with the {@link RecordCopier#tables} as they stand after it. */
+  void add(byte[] batch, long ringPosition, byte[] tables) {
+    ByteBuffer copy = copyOfTables(BatchHeader.read(batch).number());
+    if (Integer.BYTES + tables.length <= tablesCapacity) {
+      copy.putInt(tables.length).put(tables);
+    } else {
+      copy.putInt(-1);
+    }
+    batches.add(batch, ringPosition);
+  }
+
+  /** Only for the latest of the {@link #batches}. Null if its tables were too large. */
+  byte @Nullable [] tablesAfter(long batchNumber) {
+    ByteBuffer copy = copyOfTables(batchNumber);
+    int length = copy.getInt();
+    if (length < 0) {
+      return null;
+    }
+    byte[] tables = new byte[length];
+    copy.get(tables);
+    return tables;
+  }
+
+  private ByteBuffer copyOfTables(long batchNumber) {
+    int at = HEADING_BYTES + readingsCapacity + (int) (batchNumber % 2) * tablesCapacity;
+    return bytes.slice(at, tablesCapacity);
   }
 
   /** Reads the first bytes. Null if no node has begun there, or one of another release. */

@@ -2,12 +2,16 @@ package io.causeline.recorder;
 
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -23,14 +27,18 @@ final class Undecided {
   static final class Entry {
     final long record;
     final long clock;
+    final long firstSeq;
     final Actor actor = new Actor();
     final Object id;
     Role role;
     int flags;
 
-    Entry(long record, long clock, Role role, Object id, int flags) {
+    Entry(long record, long clock, long firstSeq, long identity, Role role, Object id, int flags) {
       this.record = record;
       this.clock = clock;
+      this.firstSeq = firstSeq;
+      actor.reset(firstSeq);
+      actor.identity = identity;
       this.role = role;
       this.id = id;
       this.flags = flags;
@@ -81,6 +89,36 @@ final class Undecided {
   void concludeFrom(long slot, long clock) {
     bySlot.tailMap(slot).values().forEach(entry -> conclude(entry, clock));
     bySlot.clear();
+  }
+
+  void save(ByteWriter out) {
+    List<Role> distinct = bySlot.values().stream().map(entry -> entry.role).distinct().toList();
+    out.varint(distinct.size());
+    distinct.forEach(role -> role.write(out));
+    out.varint(bySlot.size());
+    bySlot.forEach(
+        (slot, entry) -> {
+          out.varint(slot).int64(entry.record).varint(entry.clock).varint(entry.firstSeq);
+          out.int64(entry.actor.identity).varint(distinct.indexOf(entry.role));
+          Values.write(out, entry.id);
+          out.signed(entry.flags);
+        });
+  }
+
+  void restore(ByteReader in) {
+    roles.addAll(in.list(Role::read));
+    for (int left = in.count(); left > 0; left--) {
+      bySlot.put(
+          in.varint(),
+          new Entry(
+              in.int64(),
+              in.varint(),
+              in.varint(),
+              in.int64(),
+              roles.get(in.count()),
+              Objects.requireNonNull(Values.read(in)),
+              (int) in.signed()));
+    }
   }
 
   private boolean conclude(Entry entry, long clock) {

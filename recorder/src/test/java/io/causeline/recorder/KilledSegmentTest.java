@@ -10,10 +10,12 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class KilledSegmentTest {
   private static final int RECORDS = 1 << 10;
@@ -88,7 +90,6 @@ class KilledSegmentTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aContinuationLeftInTheRingHasNoNumberOfATentativeStep() {
     continueDuringSlowStep();
     assertContinuationNamesTheTentativeStep();
@@ -97,9 +98,7 @@ class KilledSegmentTest {
   private void continueDuringSlowStep() {
     pass(100);
     ActorState dock = new ActorState("Dock", "1", null, () -> "");
-    context.current().actor = dock;
-    scribe.record(context, context.current(), RecordKind.STEP, "tick", 0, 0, new Hold());
-    dock.step++;
+    beginHeldStep(context, dock);
     pass(200);
     pass(200);
     Context other = new Context();
@@ -111,6 +110,67 @@ class KilledSegmentTest {
     assertThat(shipped(0).entries())
         .map(entry -> entry.kind() + " " + entry.step())
         .containsExactly("TENTATIVE 1", "STRAND -1");
+  }
+
+  @Test
+  void shipsTheRecordsThatTheKilledSenderWouldHave() {
+    for (int seed = 0; seed < 200; seed++) {
+      KilledSegmentTest killed = new KilledSegmentTest();
+      killed.holdAndSettleAtRandom(new Random(seed));
+      KilledSegmentTest spared = new KilledSegmentTest();
+      spared.holdAndSettleAtRandom(new Random(seed));
+      spared.encoder.stopWaitingForHolds();
+      spared.pass(200);
+      assertThat(killed.shipped(0).entries())
+          .as("seed " + seed)
+          .isEqualTo(spared.shipped(0).entries());
+    }
+  }
+
+  /** Three actors begin steps, handle or stash their messages, and run continuations. */
+  private void holdAndSettleAtRandom(Random random) {
+    pass(100);
+    Context[] threads = {new Context(), new Context(), new Context()};
+    List<ActorState> docks =
+        Stream.of("1", "a", "b").map(id -> new ActorState("Dock", id, null, () -> "")).toList();
+    Map<Integer, Hold> held = new HashMap<>();
+    for (int round = random.nextInt(60); round > 0; round--) {
+      int which = random.nextInt(threads.length);
+      Context thread = threads[which];
+      ActorState dock = docks.get(which);
+      int choice = random.nextInt(8);
+      if (choice == 0) {
+        pass(110);
+      } else if (choice < 4) {
+        Context other = new Context();
+        Activity strand = Recorder.enterStrand(other, dock);
+        scribe.record(other, strand, RecordKind.STRAND, BuiltIn.TIMER, 0, 0);
+      } else if (held.containsKey(which)) {
+        boolean handled = random.nextBoolean();
+        dock.step -= handled ? 0 : 1;
+        held.remove(which).settle(thread.current(), dock, handled);
+      } else {
+        held.put(which, beginHeldStep(thread, dock));
+      }
+    }
+  }
+
+  private Hold beginHeldStep(Context thread, ActorState actor) {
+    Hold hold = new Hold();
+    thread.current().actor = actor;
+    scribe.record(thread, thread.current(), RecordKind.STEP, "tick", 0, 0, hold);
+    actor.step++;
+    return hold;
+  }
+
+  @Test
+  void vouchesForNothingIfTheSendersTablesWereTooLargeToSave() {
+    for (int actor = 0; actor < 4000; actor++) {
+      ActorState dock = new ActorState("Dock", "1", null, () -> "");
+      beginHeldStep(context, dock).settle(context.current(), dock, false);
+      pass(1);
+    }
+    assertLeavesTheRestOut();
   }
 
   @Test

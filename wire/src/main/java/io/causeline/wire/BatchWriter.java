@@ -28,10 +28,19 @@ public final class BatchWriter {
     this.node = node;
   }
 
-  /** Goes on after another writer's batch. */
+  /** Goes on after another writer's batch. See also {@link #restoreOpenSteps}. */
   public BatchWriter(BatchHeader previous) {
     node = previous.node();
     goOnAfter(previous);
+  }
+
+  /** Writes what another writer needs, beside the latest batch's header, to go on from here. */
+  public void saveOpenSteps(ByteWriter out) {
+    tentative.save(out);
+  }
+
+  public void restoreOpenSteps(ByteReader in) {
+    tentative.restore(in);
   }
 
   /** About how many bytes the records take. It is 0 only if there are none. */

@@ -38,4 +38,15 @@ final class TentativeSteps {
     byFirstSeq.remove(actor.firstSeq);
     return outcome == RecordKind.CONFIRMED ? open.number : open.number - 1;
   }
+
+  void save(ByteWriter out) {
+    out.varint(byFirstSeq.size());
+    byFirstSeq.forEach((first, step) -> out.varint(first).varint(step.seq).varint(step.number));
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      byFirstSeq.put(in.varint(), new Step(in.varint(), in.varint()));
+    }
+  }
 }
