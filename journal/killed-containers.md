@@ -12,6 +12,7 @@ That sender runs the usual `Encoder` over the rest of the ring.
 |---|---|
 | The batches that no monitor has, and the ring's position after the last | `SavedBatches` |
 | The dictionary and the assignment | `SavedNode.Readings` |
+| The tentative, withdrawn and undecided steps after that batch | `RecordCopier.tables`, in two copies that batches use in turn. Beside each batch, a full table would have pushed the batches out |
 | To know of a loss that was taken and not yet declared | A flag in `Losses` |
 
 A send's record is published before the message leaves, and a receive's before its handler runs. All else may have been owed: unnamed steps, outcomes of
@@ -56,7 +57,7 @@ Each has a test of the records, and none has one of a verdict.
 |---|---|---|
 | `killed-send` | A message with no past got its send together with its step, which may be owed | Fixed. If a rule names the send, it is written before the handler runs, as it is for a tentative step |
 | `killed-reply` | A framework's function may only pass a reply on, so its receive waits until the callback sends, waits or ends | Open |
-| `killed-number` | The finder lacks the dead sender's tables of tentative and withdrawn steps | Open. They would have to be kept in `SavedNode` |
+| `killed-number` | The finder lacks the dead sender's tables of tentative and withdrawn steps | Fixed. They are saved with each batch, as are the records that await an outcome. A test runs one random script twice, kills one of the two senders, and demands equal records |
 
 The engine could instead let `OWED` hide each pattern that such an event can match. But a pattern does not show it: an entity's factory sends the application's own
 classes as the framework, and any class can be a reply. Every `any sends` and every `receives` would be undecided after each kill.
