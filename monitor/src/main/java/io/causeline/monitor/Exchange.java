@@ -103,6 +103,10 @@ public final class Exchange {
     figures.put("stateBytes", stages.keys.stateBytes());
     figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
     figures.put("workLagMs", stages.keys.workLagMicros() / 1_000);
+    long ledgerTime = around.ledger().view().rosterTime();
+    if (clock.known() && ledgerTime != 0) {
+      figures.put("ledgerLagMs", Math.max(0, clock.now() - ledgerTime) / 1_000);
+    }
     figures.put("clockErrorMicros", clock.error());
     return new Heartbeat.Details(agents, figures, stages.keys.costs());
   }
