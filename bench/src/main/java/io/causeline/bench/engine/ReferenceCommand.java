@@ -6,6 +6,8 @@ import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
+import io.causeline.report.RuleCost;
+import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--rules", split = ",", description = "Files in place of the reference rules.")
   List<Path> ruleFiles = new ArrayList<>();
 
+  @Option(names = "--by-rule", description = "Also print each rule's counts and questions.")
+  boolean byRule;
+
   @Option(names = "--tapes", description = "Where recorded runs are kept for the next time.")
   Path tapes = Path.of(System.getProperty("causeline.root", "."), "bench", "target");
 
@@ -120,6 +126,9 @@ public final class ReferenceCommand implements Callable<Integer> {
     try (Tape tape = new Tape(file)) {
       play(tape, engine);
     }
+    if (byRule) {
+      new TreeMap<>(engine.takeCosts()).forEach(this::printRule);
+    }
     System.out.printf(
         "triggers=%d held=%d reports=%d (digest %08x) unplanted=%d incomplete_chains=%d gaps=%d"
             + " archive_mb=%d questions=%d%n",
@@ -134,6 +143,18 @@ public final class ReferenceCommand implements Callable<Integer> {
         engine.questions());
     boolean foundPlanted = unplanted == 0 && !reportIds.isEmpty();
     return gaps == 0 && (foundPlanted || !ruleFiles.isEmpty()) ? 0 : 1;
+  }
+
+  private void printRule(String name, RuleCost cost) {
+    RuleCounts own = counts.of(name);
+    System.out.printf(
+        "%s: triggers=%d violated=%d unchecked=%d state_kb=%d questions=%d%n",
+        name,
+        own.triggers(),
+        own.violated(),
+        own.unchecked(),
+        cost.stateBytes() >> 10,
+        cost.questions());
   }
 
   private String ruleText() throws IOException {
