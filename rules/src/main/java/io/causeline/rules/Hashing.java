@@ -1,7 +1,10 @@
 package io.causeline.rules;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,19 @@ public record Hashing(List<String> fields, List<String> actorKinds, List<String>
     fields = List.copyOf(fields);
     actorKinds = List.copyOf(actorKinds);
     declaredKinds = List.copyOf(declaredKinds);
+  }
+
+  /** With the declarations of other sets. Their order reaches fingerprints, so it is fixed. */
+  Hashing with(Collection<Hashing> others) {
+    return new Hashing(
+        union(Hashing::fields, others),
+        union(Hashing::actorKinds, others),
+        union(Hashing::declaredKinds, others));
+  }
+
+  private List<String> union(Function<Hashing, List<String>> part, Collection<Hashing> others) {
+    Stream<String> theirs = others.stream().map(part).flatMap(List::stream).sorted();
+    return Stream.concat(part.apply(this).stream(), theirs).distinct().toList();
   }
 
   /** Whether a declaration covers this path. */

@@ -5,6 +5,9 @@ public final class Limits {
   public static final int FILE_BYTES = 256 * 1024;
   public static final int STEPS = 4_000;
   static final int RULES = 200;
+  static final int SETS = 50;
+  static final int SHOWN_IN_ALL_SETS = 64;
+  static final int LABELS = 8;
   static final int CLAUSES = 32;
   static final int SEQUENCE = 8;
   static final int ALTERNATIVES = 16;

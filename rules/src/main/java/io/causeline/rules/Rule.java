@@ -2,6 +2,7 @@ package io.causeline.rules;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param clauseFingerprints in the clauses' order. Each changes only with its clause, the {@code
  *     when}, the history, or a declaration that one of those uses
  * @param text the rule as its author laid it out, with the comments inside it
+ * @param labels its own and its file's, by name. Like {@code shadow}, they are in no fingerprint
+ * @param shadow whether its reports alert nobody
  */
 public record Rule(
     String name,
@@ -26,7 +29,9 @@ public record Rule(
     List<Clause> clauses,
     String fingerprint,
     List<String> clauseFingerprints,
-    String text) {
+    String text,
+    Map<String, String> labels,
+    boolean shadow) {
   public Rule {
     variables = List.copyOf(variables);
     when = List.copyOf(when);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -35,7 +36,7 @@ final class RuleBlockCompiler {
     this.hashing = hashing;
   }
 
-  Rule compile(RuleBlockContext syntax) {
+  Rule compile(RuleBlockContext syntax, Map<String, String> filesLabels) {
     String name = source.text(syntax.ruleName());
     if (name.length() > Limits.TOKEN_CHARACTERS || !name.matches("\\p{L}[^-. ]*(-[^-. ]+)*")) {
       source.problem(
@@ -76,9 +77,11 @@ final class RuleBlockCompiler {
             clauses,
             "",
             List.of(),
-            "");
+            "",
+            Map.of(),
+            false);
     List<ActorPattern> through = clauses.stream().flatMap(c -> c.through().stream()).toList();
-    String fingerprint = digest(source.tokens(syntax) + declarations(rule.patterns(), through));
+    String fingerprint = digest(meaningfulTokens(syntax) + declarations(rule.patterns(), through));
     String shared =
         rule.whenTokens() + (history == null ? "" : "\n" + source.tokens(syntax.history()));
     List<Selector> sharedSelectors = new ArrayList<>(when);
@@ -93,7 +96,17 @@ final class RuleBlockCompiler {
         clauses,
         fingerprint,
         clauses.stream().map(clause -> fingerprint(shared, sharedSelectors, clause)).toList(),
-        source.verbatim(syntax));
+        source.verbatim(syntax),
+        Labels.compile(source, syntax.labels(), filesLabels),
+        syntax.shadow != null);
+  }
+
+  /** Leaves out what only says whom to alert, so that a change of it keeps the open matches. */
+  private String meaningfulTokens(RuleBlockContext syntax) {
+    List<Token> tokens = new ArrayList<>(source.tokensOf(syntax));
+    tokens.remove(syntax.shadow);
+    syntax.labels().forEach(labels -> tokens.removeAll(Set.copyOf(source.tokensOf(labels))));
+    return tokens.stream().map(Token::getText).collect(Collectors.joining(" "));
   }
 
   /** The part that holds the trigger's events. */

@@ -12,17 +12,29 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** Turns a rule file into a {@link RuleSet}. Declarations hold for the whole file. */
 public final class RuleCompiler {
-  private final Source source;
-  private final FileContext file;
+  final Source source;
+  final FileContext file;
+  private final List<CapturePlan.Kind> kinds;
+  private final List<FieldPathContext> hashedFields = new ArrayList<>();
+  private final List<KindContext> hashedKinds = new ArrayList<>();
 
-  private RuleCompiler(Source source) throws RuleException {
+  RuleCompiler(Source source) throws RuleException {
     this.source = source;
     this.file = source.parse();
+    kinds =
+        source.atMost(Limits.RULES, "actor kinds", file.kindDeclaration()).stream()
+            .map(RuleCompiler::kind)
+            .toList();
+    for (HashingContext declaration : file.hashing()) {
+      hashedFields.addAll(declaration.fieldPath());
+      hashedKinds.addAll(declaration.kind());
+    }
   }
 
   public static RuleSet compile(Path file) throws RuleException {
@@ -31,35 +43,29 @@ public final class RuleCompiler {
 
   /** Compiles {@code text}; {@code fileName} is only for messages. */
   public static RuleSet compile(String fileName, String text) throws RuleException {
-    return new RuleCompiler(new Source(fileName, text)).compileFile();
+    RuleCompiler compiler = new RuleCompiler(new Source(fileName, text));
+    return compiler.compileUnder(compiler.ownHashing());
   }
 
-  private RuleSet compileFile() throws RuleException {
+  Hashing ownHashing() {
+    return new Hashing(
+        paths("hashed fields", hashedFields),
+        source.atMost(Limits.RULES, "hashed kinds", hashedKinds).stream()
+            .map(kind -> Literals.text(kind.getText()))
+            .distinct()
+            .toList(),
+        kinds.stream().map(CapturePlan.Kind::name).toList());
+  }
+
+  /** {@code hashing} has at least the file's own declarations. */
+  RuleSet compileUnder(Hashing hashing) throws RuleException {
     List<String> shown =
         paths(
             "shown fields",
             file.show().stream().flatMap(show -> show.fieldPath().stream()).toList());
-    List<CapturePlan.Kind> kinds =
-        source.atMost(Limits.RULES, "actor kinds", file.kindDeclaration()).stream()
-            .map(RuleCompiler::kind)
-            .toList();
-    List<FieldPathContext> hashedFields = new ArrayList<>();
-    List<KindContext> hashedKinds = new ArrayList<>();
-    for (HashingContext declaration : file.hashing()) {
-      hashedFields.addAll(declaration.fieldPath());
-      hashedKinds.addAll(declaration.kind());
-    }
-    Hashing hashing =
-        new Hashing(
-            paths("hashed fields", hashedFields),
-            source.atMost(Limits.RULES, "hashed kinds", hashedKinds).stream()
-                .map(kind -> Literals.text(kind.getText()))
-                .distinct()
-                .toList(),
-            kinds.stream().map(CapturePlan.Kind::name).toList());
-    RuleSet rules = new RuleSet(shown, kinds, hashing, rules(kinds, hashing));
+    RuleSet rules = new RuleSet(shown, kinds, hashing, rules(hashing));
     source.failOnProblems();
-    refuseMisspeltHashing(rules, hashedFields, hashedKinds);
+    refuseMisspeltHashing(rules);
     source.failOnProblems();
     return rules;
   }
@@ -80,11 +86,12 @@ public final class RuleCompiler {
         by == CapturePlan.By.CLASS ? PatternCompiler.typeName(pattern) : pattern);
   }
 
-  private List<Rule> rules(List<CapturePlan.Kind> kinds, Hashing hashing) {
+  private List<Rule> rules(Hashing hashing) {
+    Map<String, String> labels = Labels.compile(source, file.labels(), Map.of());
     List<Rule> rules = new ArrayList<>();
     Set<String> names = new HashSet<>();
     for (RuleBlockContext block : source.atMost(Limits.RULES, "rules", file.ruleBlock())) {
-      Rule rule = new RuleBlockCompiler(source, kinds, hashing).compile(block);
+      Rule rule = new RuleBlockCompiler(source, kinds, hashing).compile(block, labels);
       if (!names.add(rule.name())) {
         source.problem(block.ruleName(), "there is already a rule named '" + rule.name() + "'");
       }
@@ -94,8 +101,7 @@ public final class RuleCompiler {
   }
 
   /** A misspelt declaration would let the real value leave the application in the clear. */
-  private void refuseMisspeltHashing(
-      RuleSet rules, List<FieldPathContext> fields, List<KindContext> kinds) {
+  private void refuseMisspeltHashing(RuleSet rules) {
     Set<String> captured = rules.fieldPaths();
     Set<String> knownKinds = new TreeSet<>();
     rules.kinds().forEach(kind -> knownKinds.add(kind.name()));
@@ -104,7 +110,7 @@ public final class RuleCompiler {
         knownKinds.add(pattern.actor().kind());
       }
     }
-    for (FieldPathContext field : fields) {
+    for (FieldPathContext field : hashedFields) {
       String name = field.getText();
       if (captured.stream().noneMatch(path -> Hashing.covers(name, path))) {
         source.problem(
@@ -113,7 +119,7 @@ public final class RuleCompiler {
       }
     }
     // A kind that no rule names still appears in chains, so only a near miss is refused.
-    for (KindContext kind : kinds) {
+    for (KindContext kind : hashedKinds) {
       String name = kind.getText();
       String hint = Spelling.hint(name, knownKinds);
       if (kind.STRING() == null && !knownKinds.contains(name) && !hint.isEmpty()) {

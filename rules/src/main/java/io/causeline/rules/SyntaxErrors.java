@@ -61,6 +61,9 @@ public final class SyntaxErrors extends BaseErrorListener {
     if (token.getType() == parser.getTokenType("STRAY")) {
       return strayCause(text);
     }
+    if (parser.getRuleNames()[parser.getContext().getRuleIndex()].equals("label")) {
+      return "a label is a name and quoted text, as in: label team \"docks\"";
+    }
     if (text.equals("=")) {
       return "unexpected '='; compare with '==', and give a field its value with ':'";
     }

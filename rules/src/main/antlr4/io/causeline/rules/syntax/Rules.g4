@@ -2,12 +2,15 @@
 // Only parentheses recurse, so bounding their depth before parsing bounds the stack.
 grammar Rules;
 
-file        : (show | kindDeclaration | hashing | ruleBlock)* EOF ;
+file        : (show | kindDeclaration | hashing | labels | ruleBlock)* EOF ;
 show        : 'show' fieldPath (',' fieldPath)* ;
 kindDeclaration : 'actor' kind '=' by=('name' | 'path' | 'class') (STRING | type) ;
 hashing     : 'hash' ('field' fieldPath (',' fieldPath)* | 'actor' kind (',' kind)*) ;
+labels      : 'label' label (',' label)* ;
+label       : word STRING ;
 
-ruleBlock   : 'rule' ruleName '{' history? (when clause+ | never) '}' ;
+ruleBlock   : shadow='shadow'? 'rule' ruleName
+              '{' labels* history? (when clause+ | never) labels* '}' ;
 ruleName    : (word | NUMBER | '-')+ ;
 history     : 'history' 'from' from=selector ('until' until=selector)? ;
 when        : 'when' selector ('then' selector)* ;
@@ -49,7 +52,8 @@ signed      : minus='-'? (name | literal | '(' condition ')') ;
 // A field may have any name. A variable or kind may be any word that starts no construct.
 word        : name | keyword ;
 name        : IDENTIFIER | 'name' | 'path' | 'class' | 'field' | 'hash' | 'show' | 'actor' | 'from'
-            | 'by' | 'with' | 'cause' | 'letter' | 'never' | 'persists' | 'leaves' | 'unhandled' ;
+            | 'by' | 'with' | 'cause' | 'letter' | 'never' | 'persists' | 'leaves' | 'unhandled'
+            | 'label' | 'shadow' ;
 keyword     : 'rule' | 'history' | 'until' | 'when' | 'then' | 'must' | 'not' | 'be' | 'preceded'
             | 'caused' | 'followed' | 'concurrent' | 'distinct' | 'of' | 'within' | 'unless'
             | 'between' | 'through' | 'sends' | 'receives' | 'starts' | 'stops' | 'fails' | 'dead'
