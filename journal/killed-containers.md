@@ -18,7 +18,7 @@ That sender runs the usual `Encoder` over the rest of the ring.
 A send's record is published before the message leaves, and a receive's before its handler runs. All else may have been owed: unnamed steps, outcomes of
 tentative steps, events that are recorded after the fact, and half-written slots, which are blanked. That is the scope `OWED`, from the last batch until the locks
 were taken. No record names an owed one, so an order can leave it only for the next incarnation of an actor of that node (`KilledHosts`).
-In any doubt the finder declares a plain loss. [The docs](../docs/losses.md#killed-containers) list those cases, and two wrong answers.
+In any doubt the finder declares a plain loss. [The docs](../docs/losses.md#killed-containers) list those cases.
 
 ## Measured
 
@@ -56,13 +56,18 @@ Each has a test of the records, and none has one of a verdict.
 | Find | Cause | State |
 |---|---|---|
 | `killed-send` | A message with no past got its send together with its step, which may be owed | Fixed. If a rule names the send, it is written before the handler runs, as it is for a tentative step |
-| `killed-reply` | A framework's function may only pass a reply on, so its receive waits until the callback sends, waits or ends | Open |
+| `killed-reply` | A framework's function may only pass a reply on, so its receive waits until the callback sends, waits or ends | Fixed. The segment counts such running callbacks |
 | `killed-number` | The finder lacks the dead sender's tables of tentative and withdrawn steps | Fixed. They are saved with each batch, as are the records that await an outcome. A test runs one random script twice, kills one of the two senders, and demands equal records |
 
 The engine could instead let `OWED` hide each pattern that such an event can match. But a pattern does not show it: an entity's factory sends the application's own
 classes as the framework, and any class can be a reply. Every `any sends` and every `receives` would be undecided after each kill.
-Writing the reply's receive early would invent one wherever the reply is passed on. The likely fix is a count of such running callbacks in the segment,
-with a plain loss if the finder sees any. It was not tried.
+Writing the reply's receive early would invent one wherever the reply is passed on. So the segment has a count of such running callbacks,
+and the finder declares a plain loss if it sees any.
+
+- Only a reply whose receive a rule names is counted, so other applications pay one look-up for a callback and no shared write.
+- `zipWith` had the same fault, and so had `System.exit` during such a callback, which now waits 50 ms for it and then declares a loss.
+- The first version counted a callback until its end. A breaker's test runs inside the callback that has just passed the reply on, so that gave a loss
+  though the receive was written. The count now falls when the reply is passed on.
 
 ## Wrong turns
 

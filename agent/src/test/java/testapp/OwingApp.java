@@ -1,9 +1,6 @@
 package testapp;
 
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import org.apache.pekko.actor.AbstractActor;
 import org.apache.pekko.actor.AbstractActorWithStash;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
@@ -15,10 +12,8 @@ import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
 import org.apache.pekko.cluster.sharding.typed.javadsl.ClusterSharding;
 import org.apache.pekko.cluster.sharding.typed.javadsl.Entity;
 import org.apache.pekko.cluster.sharding.typed.javadsl.EntityTypeKey;
-import org.apache.pekko.pattern.CircuitBreaker;
-import org.apache.pekko.pattern.Patterns;
 
-/** Blocks for good in a handler and in a callback, and then makes a dead letter. */
+/** Blocks for good in a handler, and then makes a dead letter. */
 public final class OwingApp {
   private static final String CLUSTER =
       """
@@ -28,11 +23,8 @@ public final class OwingApp {
       """;
 
   private static final Semaphore BLOCKED = new Semaphore(0);
-  private static final CountDownLatch CALLBACK_SET = new CountDownLatch(1);
 
   record Hello() {}
-
-  record Reply() {}
 
   record AllBlocked() {}
 
@@ -41,14 +33,7 @@ public final class OwingApp {
   public static void main(String[] arguments) throws Exception {
     ActorSystem system = ActorSystem.create("owing", Scene.config(CLUSTER));
     sendFromFactory(system, system.actorOf(Props.create(Listener.class), "listener"));
-    ActorRef replier = system.actorOf(Props.create(Replier.class), "replier");
-    Duration patience = Duration.ofMinutes(2);
-    CircuitBreaker.create(system.scheduler(), 1, patience, patience)
-        .callWithCircuitBreaker(
-            () -> Patterns.ask(replier, "request", patience.toMillis()),
-            (reply, failure) -> block());
-    CALLBACK_SET.countDown();
-    BLOCKED.acquire(2);
+    BLOCKED.acquire();
     system.deadLetters().tell(new AllBlocked(), ActorRef.noSender());
   }
 
@@ -67,29 +52,15 @@ public final class OwingApp {
         .tell(new ShardingEnvelope<>("1", "wake"));
   }
 
-  private static boolean block() {
+  private static void block() {
     BLOCKED.release();
     new Semaphore(0).acquireUninterruptibly();
-    return false;
   }
 
   static final class Listener extends AbstractActorWithStash {
     @Override
     public Receive createReceive() {
       return receiveBuilder().match(Hello.class, any -> block()).build();
-    }
-  }
-
-  static final class Replier extends AbstractActor {
-    @Override
-    public Receive createReceive() {
-      return receiveBuilder()
-          .matchAny(
-              any -> {
-                CALLBACK_SET.await();
-                getSender().tell(new Reply(), getSelf());
-              })
-          .build();
     }
   }
 }

@@ -2,15 +2,16 @@ package io.causeline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The monitors trust that a killed container's ring has each send and receive that a rule names. So
@@ -25,12 +26,14 @@ class OwedIT {
           new Capture(EventKind.RECEIVE, null, "Reply", List.of()),
           new Capture(EventKind.DEAD_LETTER, null, "AllBlocked", List.of()));
 
+  private static final CapturePlan PLAN =
+      new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), NAMED);
+
   private static Records whileBlocked;
 
   @BeforeAll
   static void play() throws Exception {
-    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), NAMED);
-    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+    try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {
       App app = new App(List.of(App.agent(monitor, "owing")), App.classPath(), "OwingApp");
       try (app) {
         whileBlocked = monitor.recordsSoFar();
@@ -52,10 +55,33 @@ class OwedIT {
         .containsExactly("ROOT (framework)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"breaker, ALL", "zip, ALL", "unnamed, OWED", "sent, OWED", "passed, OWED"})
+  void aKillLosesReceivesOnlyWithANamedReplyInHand(String scene, Notice.Scope lost)
+      throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {
+      try (App app = replyInHand(monitor, scene)) {
+        assertThat(app.ask("")).isEqualTo("reached");
+      }
+      monitor.records();
+      assertThat(monitor.transcript(scene).notices())
+          .filteredOn(Notice.Loss.class::isInstance)
+          .map(notice -> ((Notice.Loss) notice).scope())
+          .containsOnly(lost);
+    }
+  }
+
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
-  void aReplyIsWrittenBeforeACallbackThatTheFrameworkWraps() {
-    assertThat(whileBlocked.of(RecordKind.JOIN)).map(Entry::message).contains("Reply");
+  void anExitWithANamedReplyInHandIsALoss() throws Exception {
+    try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS);
+        App app = replyInHand(monitor, "breaker")) {
+      app.finish();
+      assertThat(monitor.records().losses()).singleElement().asString().contains("reply in hand");
+    }
+  }
+
+  private static App replyInHand(FakeMonitor monitor, String scene) throws Exception {
+    return new App(List.of(App.agent(monitor, scene)), App.classPath(), "ReplyInHandApp", scene);
   }
 
   private static boolean allAreBlocked() {

@@ -43,6 +43,9 @@ final class Losses {
   /** The sender has lowered a flag, and has not yet saved the batch that says so. */
   private static final int LOWERED = Segment.LOSSES + 11;
 
+  /** A count of the running callbacks that hold a reply which a rule names and no record has. */
+  private static final int REPLIES_OWED = Segment.LOSSES + 12;
+
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
   private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
@@ -129,11 +132,11 @@ final class Losses {
   void unmonitoredPeer(String address, boolean present) {
     if (present && unmonitored.add(address)) {
       nameOnePeer(address);
-      countPeer(1);
+      add(PEERS, 1);
     } else if (!present && unmonitored.remove(address)) {
       nameOnePeer(address);
       raise(PEER_DEPARTED);
-      countPeer(-1);
+      add(PEERS, -1);
     }
   }
 
@@ -141,7 +144,7 @@ final class Losses {
   void lostSightOfPeer(String address) {
     if (unmonitored.remove(address)) {
       raise(LOST_SIGHT);
-      countPeer(-1);
+      add(PEERS, -1);
     }
   }
 
@@ -150,11 +153,19 @@ final class Losses {
     write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
   }
 
-  private void countPeer(int change) {
+  void countOwedReplies(int change) {
+    add(REPLIES_OWED, change);
+  }
+
+  boolean owesReplies() {
+    return isRaised(REPLIES_OWED);
+  }
+
+  private void add(int word, int change) {
     long count;
     do {
-      count = memory.getVolatile(PEERS);
-    } while (!memory.compareAndSet(PEERS, count, count + change));
+      count = memory.getVolatile(word);
+    } while (!memory.compareAndSet(word, count, count + change));
   }
 
   /** With no room the word is dropped, which only leaves that node's gap open for longer. */
@@ -249,7 +260,8 @@ final class Losses {
     }
     long killedBy = memory.getVolatile(KILLED);
     if (killedBy != 0 && killedBy >= from) {
-      notices.add(new Notice.Loss(from, killedBy, Scope.OWED, LossCause.KILLED));
+      Scope scope = owesReplies() ? Scope.ALL : Scope.OWED;
+      notices.add(new Notice.Loss(from, killedBy, scope, LossCause.KILLED));
     }
     if (present || departed || lostSight) {
       notices.add(

@@ -119,6 +119,25 @@ public final class Recorder implements AutoCloseable {
     return scribe.watchesSend(framework, message);
   }
 
+  /** Whether a rule would name this receive, on a {@link #strand} with this owner. */
+  public boolean watchesReply(@Nullable ActorState owner, Object reply) {
+    Recording current = scribe.recording();
+    return current != null
+        && current.catalog().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
+  }
+
+  /**
+   * Counts the callbacks that run with such a reply before its receive is recorded. If the JVM is
+   * killed while there is one, its last moment is lost.
+   */
+  public void countOwedReplies(int change) {
+    scribe.losses.countOwedReplies(change);
+  }
+
+  public boolean owesReplies() {
+    return scribe.losses.owesReplies();
+  }
+
   /** Whether a rule names the actor's writing of this event. */
   public boolean watchesWrite(ActorState actor, Object event) {
     return scribe.watches(actor, EventKind.PERSIST, event);
@@ -261,11 +280,14 @@ public final class Recorder implements AutoCloseable {
    */
   public void strand(
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
-    boolean owned = giverOf(owner) != null;
-    Activity activity =
-        enterStrand(
-            context, owned ? requireNonNull(owner) : thread(Thread.currentThread().getName()));
+    Activity activity = enterStrand(context, actorOfStrand(owner));
     scribe.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
+  }
+
+  private ActorState actorOfStrand(@Nullable ActorState owner) {
+    return giverOf(owner) != null
+        ? requireNonNull(owner)
+        : thread(Thread.currentThread().getName());
   }
 
   /** Enters a new strand of a thread's own. Its sends are roots, in order with its waits. */

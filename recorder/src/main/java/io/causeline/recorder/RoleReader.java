@@ -35,6 +35,7 @@ final class RoleReader {
   private final ClassTable<Reading> persisted = new ClassTable<>();
   private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
+  private final ClassTable<Boolean> namedReceives = new ClassTable<>();
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
   private final @Nullable Reading[] marked = new Reading[2 * Mark.values().length];
   private final Reading spawned;
@@ -63,7 +64,8 @@ final class RoleReader {
   }
 
   void forgetMessages() {
-    List.of(sends, receives, deadLetters, persisted, unhandled).forEach(ClassTable::clear);
+    List.of(sends, receives, deadLetters, persisted, unhandled, namedReceives)
+        .forEach(ClassTable::clear);
   }
 
   @ForceInline
@@ -85,6 +87,13 @@ final class RoleReader {
   @ForceInline
   @Nullable Reading knownReceive(Object message) {
     return receives.get(message.getClass());
+  }
+
+  /** Whether a rule names this receive. Unlike {@link #receive}, it does not count as seen. */
+  boolean wouldWatchReceive(Object message) {
+    Class<?> type = message.getClass();
+    Boolean known = namedReceives.get(type);
+    return known != null ? known : namedReceives.put(type, watches(EventKind.RECEIVE, type));
   }
 
   Reading deadLetter(Object message) {

@@ -38,6 +38,9 @@ public final class Continuation {
   /** Whether the frame's payload is an ask's reply that is among the inputs. */
   private boolean holdsReply;
 
+  /** See {@link Debt#incurReply}. */
+  private boolean owesReply;
+
   /**
    * Whether the set-up is all the past that this run has so far. What it sets up or completes then
    * has the same past, and can take the same stamp in place of a record.
@@ -116,7 +119,43 @@ public final class Continuation {
     if (function != null && !Framework.owns(function.getClass())) {
       takeReplies();
     }
+    // Any other may only pass it on, which is no receive, or may call the application with it.
+    if (!open && mode == Mode.STRAND && function != NOT_APPLIED && mayReceiveNamedReply()) {
+      Debt.incurReply();
+      owesReply = true;
+    }
     return frame;
+  }
+
+  private boolean mayReceiveNamedReply() {
+    for (int i = 0; zipped != null && i < zipped.length; i++) {
+      // The other future may be complete by the time that this callback looks at it.
+      if (Promises.isPending(zipped[i]) || hasNamedReply(Promises.completionOf(zipped[i]))) {
+        return true;
+      }
+    }
+    return hasNamedReply(inputs);
+  }
+
+  private boolean hasNamedReply(@Nullable Completion completions) {
+    Recorder recorder = Node.recorder();
+    for (Completion input = completions; input != null; input = input.also) {
+      Object reply = input.reply == null ? null : input.reply.message();
+      // A reply with no past gets its send together with its receive.
+      if (reply != null
+          && (recorder.watchesReply(setUp().owner, reply)
+              || (!input.hasPast() && recorder.watchesFrameworksSend(reply)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void oweNoReply() {
+    if (owesReply) {
+      owesReply = false;
+      Debt.cancelReply();
+    }
   }
 
   /** Leaves the run that {@code frame} stands for. */
@@ -142,7 +181,7 @@ public final class Continuation {
 
   /** Notes that it passes the payload on, and says whether that has all of this run's inputs. */
   boolean passOnPayload() {
-    passedOn = true;
+    notePassedOn();
     return !holdsReply || (!open && Objects.requireNonNull(inputs).also == null);
   }
 
@@ -155,7 +194,9 @@ public final class Continuation {
             && !frame.isOnOwnStrand()
             && function != null
             && (Framework.owns(function.getClass()) || isScalas());
-    passedOn |= same;
+    if (same) {
+      notePassedOn();
+    }
     return same;
   }
 
@@ -237,6 +278,7 @@ public final class Continuation {
         join(Promises.completionOf(future));
       }
     }
+    oweNoReply();
   }
 
   /** The completion to hand on, if this run only moves a result from one future to the next. */
@@ -250,7 +292,7 @@ public final class Continuation {
     } else if (!frame.hasPast() && input.reply == null && input.also == null) {
       return input;
     } else if (!isApplications() && Messages.valueOf(argument) == Messages.valueOf(result)) {
-      passedOn = true;
+      notePassedOn();
       SetUp from = setUp();
       // Others may wait for a promise, who do not come after whoever handed it a future.
       return from.extras != null && from.extras.completes() && from.hasPast()
@@ -258,8 +300,18 @@ public final class Continuation {
           : input;
     }
     // Scala's own callback has thrown the value away, as that of `failed` does.
-    passedOn = result != null && Messages.isFailure(result) && isScalas();
+    if (result != null && Messages.isFailure(result) && isScalas()) {
+      notePassedOn();
+    }
     return null;
+  }
+
+  /** It will not receive the future's value now, but may still receive what that waited for. */
+  private void notePassedOn() {
+    passedOn = true;
+    if (holdsReply && zipped == null && Objects.requireNonNull(inputs).also == null) {
+      oweNoReply();
+    }
   }
 
   void clear() {
@@ -272,6 +324,7 @@ public final class Continuation {
       open = false;
       holdsReply = false;
       bare = false;
+      oweNoReply();
     }
     passedOn = false;
     gaveTask = false;

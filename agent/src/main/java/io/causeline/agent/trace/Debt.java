@@ -62,14 +62,32 @@ public final class Debt {
     }
   }
 
+  /** Call it before a callback runs with a reply that a rule names and no record has. */
+  static void incurReply() {
+    Node.recorder().countOwedReplies(1);
+    if (EXIT.hasBegun()) {
+      cancelReply();
+      EXIT.hold();
+      Node.recorder().countOwedReplies(1);
+    }
+  }
+
+  static void cancelReply() {
+    Node.recorder().countOwedReplies(-1);
+  }
+
   /** Records all that is still owed, or declares it lost. For the thread that ends the JVM. */
   public static void settleAll() {
     EXIT.begin();
     List<Debt> all = List.copyOf(ALL);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (all.stream().anyMatch(debt -> debt.state.get() != NONE)
+    while ((Node.recorder().owesReplies()
+            || all.stream().anyMatch(debt -> debt.state.get() != NONE))
         && deadline - System.nanoTime() > 0) {
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
+    }
+    if (Node.recorder().owesReplies()) {
+      Node.recorder().loss("it exited while a callback had a reply in hand");
     }
     for (Debt debt : all) {
       int found = debt.state.compareAndExchange(OPEN, TAKEN_OVER);

@@ -36,6 +36,10 @@ public final class Promises {
     return future instanceof Noted promise && isComplete(promise) ? completionOf(promise) : null;
   }
 
+  static boolean isPending(Object future) {
+    return future instanceof Noted && !isComplete(future);
+  }
+
   /** Notes that the running code is about to complete a promise. */
   public static void complete(Noted promise, Object result) {
     if ((promise.causelineOutcome() instanceof Merge merge && merge.waits())
