@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     {@link #SINGLE_INCARNATION}
  * @param neverMatched true if no event has matched {@code missing} since the rule was installed
  * @param ruleText the rule as it was written then; null in a report of release 0.1.0
+ * @param hangsOn only in a suspect, and null in one that a release before 0.6.0 stored
  */
 public record Report(
     String id,
@@ -50,7 +51,8 @@ public record Report(
     List<Link> links,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
-    @Nullable String ruleText) {
+    @Nullable String ruleText,
+    @Nullable HangsOn hangsOn) {
 
   /** The rule's history statement is true. */
   public static final String HISTORY = "history";
@@ -112,8 +114,54 @@ public record Report(
         null);
   }
 
+  /** A report, or a suspect that is not yet under its gap. */
+  public Report(
+      String id,
+      String rule,
+      int clause,
+      String clauseText,
+      String summary,
+      Map<String, Object> bindings,
+      String trigger,
+      List<String> matches,
+      @Nullable String missing,
+      boolean complete,
+      @Nullable String assumes,
+      Instant settledAt,
+      @Nullable Instant acknowledgedAt,
+      List<Event> events,
+      List<Link> links,
+      List<String> assumptions,
+      boolean neverMatched,
+      @Nullable String ruleText) {
+    this(
+        id,
+        rule,
+        clause,
+        clauseText,
+        summary,
+        bindings,
+        trigger,
+        matches,
+        missing,
+        complete,
+        assumes,
+        settledAt,
+        acknowledgedAt,
+        events,
+        links,
+        assumptions,
+        neverMatched,
+        ruleText,
+        null);
+  }
+
+  public Report hangingOn(HangsOn doubt) {
+    return with(acknowledgedAt, complete, matches, events, links, doubt);
+  }
+
   public Report acknowledged(@Nullable Instant at) {
-    return with(at, complete, matches, events, links);
+    return with(at, complete, matches, events, links, hangsOn);
   }
 
   /** Adds the events, links and matches that a later copy knows. Nothing else changes. */
@@ -187,7 +235,7 @@ public record Report(
 
   public Report withChain(
       boolean whole, List<String> newMatches, List<Event> newEvents, List<Link> newLinks) {
-    return with(acknowledgedAt, whole, newMatches, newEvents, newLinks);
+    return with(acknowledgedAt, whole, newMatches, newEvents, newLinks, hangsOn);
   }
 
   static <T> List<T> union(List<T> first, List<T> second) {
@@ -201,7 +249,8 @@ public record Report(
       boolean whole,
       List<String> newMatches,
       List<Event> newEvents,
-      List<Link> newLinks) {
+      List<Link> newLinks,
+      @Nullable HangsOn doubt) {
     return new Report(
         id,
         rule,
@@ -220,6 +269,7 @@ public record Report(
         newLinks,
         assumptions,
         neverMatched,
-        ruleText);
+        ruleText,
+        doubt);
   }
 }

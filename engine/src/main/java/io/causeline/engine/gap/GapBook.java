@@ -185,7 +185,9 @@ public final class GapBook {
                 ? roster.nameOf(trigger.node())
                 : null,
             flagged.lateCheck);
-    triggers.computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps)).add(trigger);
+    triggers
+        .computeIfAbsent(subject, it -> new TriggerGaps(it, progress, gaps, roster))
+        .add(trigger);
   }
 
   /**

@@ -1,7 +1,11 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.engine.loss.Loss;
+import io.causeline.engine.order.Roster;
+import io.causeline.report.HangsOn;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -56,6 +60,7 @@ final class TriggerGaps {
   private final @Nullable String incident;
   private final Progress progress;
   private final Gaps gaps;
+  private final Roster roster;
   private final List<Unchecked> round = new ArrayList<>();
   private final List<Unchecked> furtherSuspects = new ArrayList<>();
   private final Map<Long, Tally> keysBySecond = new LinkedHashMap<>();
@@ -93,11 +98,19 @@ final class TriggerGaps {
         keys.add(trigger.key());
       }
       if (trigger.suspect() != null && suspectCount++ < SUSPECTS_MAX) {
-        suspects.add(trigger.suspect());
+        suspects.add(trigger.suspect().hangingOn(hangsOn(trigger.culprit())));
       } else if (trigger.suspect() != null) {
         furtherSuspects.add(trigger);
       }
       changed.add(this);
+    }
+
+    private HangsOn hangsOn(@Nullable Loss loss) {
+      return new HangsOn(
+          incident == null ? id : incident,
+          subject.reason(),
+          loss == null || !loss.isOfKnownNode() ? null : roster.nameOf(loss.node()),
+          loss == null ? null : Times.instant(loss.from()));
     }
 
     boolean isWithin(long distance, long clock) {
@@ -127,7 +140,8 @@ final class TriggerGaps {
     }
   }
 
-  TriggerGaps(Subject subject, Progress progress, Gaps gaps) {
+  TriggerGaps(Subject subject, Progress progress, Gaps gaps, Roster roster) {
+    this.roster = roster;
     this.subject = subject;
     incident = subject.incident == null ? null : subject.incident.id();
     this.progress = progress;

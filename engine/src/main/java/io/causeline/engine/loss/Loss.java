@@ -22,6 +22,10 @@ public record Loss(Hidden hides, int node, String subject, long from, long to) {
     return new Loss(hides, NodeLosses.ANY, subject, from, to);
   }
 
+  public boolean isOfKnownNode() {
+    return node != PEER && node != NodeLosses.ANY;
+  }
+
   Loss widenedBy(long skew) {
     long end = Math.min(to, Long.MAX_VALUE - skew) + skew;
     return new Loss(hides, node, subject, Math.max(0, from - skew), end);

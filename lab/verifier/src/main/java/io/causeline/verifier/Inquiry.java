@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class Inquiry {
 
   /** One event for each unit that certainly counted, once {@link #breaches} has run. */
   private final Map<Object, Integer> certain = new HashMap<>();
+
+  /** The events of the {@code unless} that were found to cancel a match. */
+  private final IntArrayList excusing = new IntArrayList(0);
 
   /**
    * A way in which the clause is, or may be, broken.
@@ -98,6 +102,21 @@ final class Inquiry {
       }
     }
     return broken == Answer.NO ? List.of() : List.of(breach(broken, settledAt, Run.NONE));
+  }
+
+  /** As {@link Verdict.Violated#ownEvents}, for one of the {@link #breaches}. */
+  List<Verdict.OwnEvent> ownEvents(Breach breach) {
+    Set<Integer> events = new TreeSet<>(trigger.earlier());
+    events.add(trigger.event());
+    if (breach.partner() != Run.NONE) {
+      events.add(breach.partner());
+    } else if (clause.negated()) {
+      events.addAll(counted());
+    } else {
+      events.addAll(excusing);
+      events.addAll(window.closingEvents());
+    }
+    return events.stream().map(it -> new Verdict.OwnEvent(run.nodeName(it), run.time(it))).toList();
   }
 
   /** The events that certainly counted, one for each unit, after a call of {@link #breaches}. */
@@ -244,6 +263,7 @@ final class Inquiry {
           && desk.order().before(first, between)
           && desk.order().before(between, second)) {
         excused = excused.or(matches);
+        excusing.add(between);
       }
     }
     return excused;

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -51,9 +50,10 @@ final class RuleAudit {
   private @Nullable HistoryEvents beginnings;
 
   /** The violations of the clause at hand that have a suspect. */
-  private Set<Violation> suspected = Set.of();
+  private Map<Violation, Report> suspected = Map.of();
 
-  private record Found(Trigger trigger, Breach breach) {
+  /** {@code ownEvents} is empty unless there is a listener for verdicts. */
+  private record Found(Trigger trigger, Breach breach, List<Verdict.OwnEvent> ownEvents) {
     Violation violation() {
       return Violation.of(trigger, breach);
     }
@@ -117,7 +117,7 @@ final class RuleAudit {
     Map<Violation, List<Found>> pairs = new LinkedHashMap<>();
     var reported = new IntOpenHashSet();
     reports.keySet().forEach(violation -> reported.add(violation.event()));
-    suspected.forEach(violation -> reported.add(violation.event()));
+    suspected.keySet().forEach(violation -> reported.add(violation.event()));
     for (Sweep sweep :
         spread(
             "triggers",
@@ -163,7 +163,8 @@ final class RuleAudit {
         }
         settled.violated += breaches.stream().anyMatch(Breach::certain) ? 1 : 0;
         for (Breach breach : breaches) {
-          var found = new Found(trigger, breach);
+          var found =
+              new Found(trigger, breach, verdicts == null ? List.of() : inquiry.ownEvents(breach));
           if (breach.certain() && reachesCutLog(inquiry, breach.settledAt())) {
             settled.nearCutLogs++;
           } else if (breach.certain() && breach.partner() != Run.NONE) {
@@ -270,12 +271,12 @@ final class RuleAudit {
   }
 
   /** A suspect may be of a correct flow, which is no fault. */
-  private Set<Violation> findSuspected(ClausePlan plan) {
+  private Map<Violation, Report> findSuspected(ClausePlan plan) {
     Map<String, Report> byId = new LinkedHashMap<>();
     timeline.gaps.forEach(span -> span.gap().suspects().forEach(it -> byId.put(it.id(), it)));
     Map<Violation, Report> claimed = new HashMap<>();
     audit("suspects", plan, byId.values().stream()).forEach(it -> it.claim(claimed, new Tally()));
-    return claimed.keySet();
+    return claimed;
   }
 
   private Map<Violation, Report> checkReports(ClausePlan plan) {
@@ -329,7 +330,7 @@ final class RuleAudit {
     long settledAt = first.breach.settledAt();
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
-    boolean hasSuspect = report == null && suspected.contains(first.violation());
+    Report suspect = report == null ? suspected.get(first.violation()) : null;
     boolean inTime = report != null && timeline.seenAt(report) - settledAt <= PROMISED_MICROS;
     if (verdicts != null) {
       verdicts.accept(
@@ -341,7 +342,9 @@ final class RuleAudit {
               desk.run().time(first.trigger.event()),
               report != null,
               inTime,
-              hasSuspect));
+              suspect != null,
+              suspect == null ? null : suspect.hangsOn(),
+              first.ownEvents));
     }
     if (report != null) {
       into.reported++;
@@ -350,7 +353,7 @@ final class RuleAudit {
       into.delays.add(Math.max(0, toldAt - settledAt));
     } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
       into.underGap++;
-      into.suspected += hasSuspect ? 1 : 0;
+      into.suspected += suspect != null ? 1 : 0;
       into.underGapByStreams +=
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {

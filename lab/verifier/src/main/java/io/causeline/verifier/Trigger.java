@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * An event that ends a rule's {@code when}, with one set of values for its variables.
  *
  * @param real MAYBE if a condition could not be evaluated
+ * @param earlier the other events of one sequence that makes it a trigger
  */
-record Trigger(int event, @Nullable Object[] bindings, Answer real) {
+record Trigger(int event, @Nullable Object[] bindings, Answer real, List<Integer> earlier) {
+  Trigger(int event, @Nullable Object[] bindings, Answer real) {
+    this(event, bindings, real, List.of());
+  }
+
   List<@Nullable Object> values() {
     return Arrays.asList(bindings);
   }

@@ -48,6 +48,7 @@ final class Triggers {
   private final class Search {
     final Map<List<@Nullable Object>, Trigger> found = new LinkedHashMap<>();
     private final List<Match> path = new ArrayList<>();
+    private final List<Integer> earlierEvents = new ArrayList<>();
     private final int trigger;
     private final Desk desk;
 
@@ -67,7 +68,9 @@ final class Triggers {
           int candidate = next.event(i);
           for (Match longer : next.matcher.matches(candidate, match.bindings())) {
             if (!isFound(longer) && desk.order().before(candidate, event)) {
+              earlierEvents.add(candidate);
               extend(candidate, longer);
+              earlierEvents.remove(earlierEvents.size() - 1);
             }
           }
         }
@@ -91,7 +94,7 @@ final class Triggers {
         real = real.and(match.condition(bindings));
       }
       if (real != Answer.NO) {
-        var made = new Trigger(trigger, bindings, real);
+        var made = new Trigger(trigger, bindings, real, List.copyOf(earlierEvents));
         found.merge(made.values(), made, (old, now) -> old.real() == Answer.YES ? old : now);
       }
     }

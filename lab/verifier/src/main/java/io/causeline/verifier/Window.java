@@ -2,6 +2,7 @@ package io.causeline.verifier;
 
 import io.causeline.rules.Clause;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,18 @@ final class Window {
     int step = steps == null ? Run.NONE : steps.closingStep();
     closed = step == Run.NONE ? closed : Math.min(closed, run.time(step));
     return certainEnd == Run.NONE ? closed : Math.min(closed, run.time(certainEnd));
+  }
+
+  /** The end of history or the steps that closed it. None if time did. */
+  List<Integer> closingEvents() {
+    long closed = closedAt();
+    int step = steps == null ? Run.NONE : steps.closingStep();
+    if (steps != null && step != Run.NONE && run.time(step) == closed) {
+      return steps.steps();
+    }
+    return certainEnd != Run.NONE && run.time(certainEnd) == closed
+        ? List.of(certainEnd)
+        : List.of();
   }
 
   /** Whether it may have closed, if only after the log's end. */
