@@ -1,6 +1,7 @@
 package io.causeline.report;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,9 +16,17 @@ import java.util.Set;
  *
  * @param through microseconds of cluster time
  * @param shares an owner leaves out the rules whose share it has stated already
+ * @param lostMatches whether the matches that were open before these shares began have been lost
  */
-public record Totals(long through, List<Share> shares) {
+public record Totals(
+    long through,
+    List<Share> shares,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lostMatches) {
   public static final Totals NONE = new Totals(0, List.of());
+
+  public Totals(long through, List<Share> shares) {
+    this(through, shares, false);
+  }
 
   /**
    * One rule's numbers, as in {@link RuleCounts}.
@@ -40,6 +49,13 @@ public record Totals(long through, List<Share> shares) {
       return installedAt == later.installedAt && since < later.since;
     }
 
+    private Share withOpenUnchecked() {
+      long all = unchecked + counts().open();
+      return all == unchecked
+          ? this
+          : new Share(rule, installedAt, since, triggers, held, violated, all, assumed, suspected);
+    }
+
     private RuleCounts counts() {
       return new RuleCounts(
           triggers, held, violated, unchecked, List.of(), List.of(), assumed, suspected);
@@ -55,6 +71,9 @@ public record Totals(long through, List<Share> shares) {
     stated.shares.forEach(share -> first.putIfAbsent(share.rule, share));
     List<Share> all = new ArrayList<>(shares);
     all.removeIf(old -> first.containsKey(old.rule) && !old.outlasts(first.get(old.rule)));
+    if (stated.lostMatches) {
+      all.replaceAll(old -> first.containsKey(old.rule) ? old.withOpenUnchecked() : old);
+    }
     all.addAll(stated.shares);
     return new Totals(stated.through, all);
   }

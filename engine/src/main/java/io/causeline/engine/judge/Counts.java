@@ -47,6 +47,7 @@ public final class Counts {
   private long[] current = new long[0];
   private long currentEnd;
   private long since;
+  private boolean lostMatches;
 
   private static final class Total {
     final long installedAt;
@@ -61,6 +62,15 @@ public final class Counts {
   /** For a pass that begins with no state: the ledger has the counts up to this time. */
   public void beginAfter(long time) {
     since = time;
+  }
+
+  /** Says that the matches which were open at that time will not be made again by a replay. */
+  public void loseEarlierMatches() {
+    lostMatches = true;
+  }
+
+  public boolean hasLostEarlierMatches() {
+    return lostMatches;
   }
 
   void add(long time, Check check, Kind kind, long amount) {
@@ -177,7 +187,7 @@ public final class Counts {
   }
 
   public void write(ByteWriter out, Plan plan) {
-    out.varint(since).varint(byRule.size());
+    out.varint(since).int8(lostMatches ? 1 : 0).varint(byRule.size());
     byRule.forEach(
         (rule, total) -> {
           out.text(rule).varint(total.installedAt);
@@ -211,6 +221,7 @@ public final class Counts {
     byRule.clear();
     currentEnd = 0;
     since = in.varint();
+    lostMatches = in.int8() != 0;
     for (int left = in.count(); left > 0; left--) {
       Arrays.setAll(total(in.text(), in.varint()).byKind, kind -> in.signed());
     }

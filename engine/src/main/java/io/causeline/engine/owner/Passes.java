@@ -48,7 +48,7 @@ final class Passes {
         make(partition, new ShownSuspects(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
     pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
-
+      pass.scope.output.counts.loseEarlierMatches();
       pass.forget(
           0, Slices.firstMicro(slice) - 1, "no monitor had kept these keys' earlier events");
       pass.restorePosition(true);

@@ -48,7 +48,7 @@ final class Statements {
     allStatedAt = changed ? allStatedAt : situation.now();
     List<Totals.Share> news = counts.takeShares(/* onlyPressing= */ changed);
     news.removeIf(share -> share.equals(stated.put(share.rule(), share)));
-    return news.isEmpty() ? null : new Totals(through, news);
+    return news.isEmpty() ? null : new Totals(through, news, counts.hasLostEarlierMatches());
   }
 
   private boolean routineMayWait(Counts counts, Situation situation) {
