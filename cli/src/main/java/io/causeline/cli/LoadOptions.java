@@ -72,6 +72,12 @@ final class LoadOptions {
       description = "A third of the releases come at least this long after their ack.")
   double oldAckSeconds;
 
+  @Option(names = "--text-ids", description = "Ids are text of about a UUID's length.")
+  boolean textIds;
+
+  @Option(names = "--slow-hops", description = "One hop in n takes n ms or more, up to 400 ms.")
+  boolean slowHops;
+
   @Option(names = "--burst", paramLabel = "X", description = "Multiply the rate for a while.")
   double burst = 1;
 
@@ -113,7 +119,7 @@ final class LoadOptions {
           bugs == null ? List.of() : bugs,
           surge,
           rampSeconds,
-          new Hardships(awkward, oldAckSeconds));
+          new Hardships(awkward, oldAckSeconds, textIds, slowHops));
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput(String.valueOf(e.getMessage()));
     }

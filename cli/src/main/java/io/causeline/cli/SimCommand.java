@@ -8,6 +8,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.simulator.Deaths;
 import io.causeline.simulator.Figures;
 import io.causeline.simulator.Fleet;
+import io.causeline.simulator.FleetDay;
 import io.causeline.simulator.FleetMember;
 import io.causeline.simulator.Settings;
 import io.causeline.simulator.Simulation;
@@ -94,6 +95,19 @@ final class SimCommand implements Callable<Integer> {
   double pauseSeconds = 8;
 
   @Option(
+      names = "--fleet-day",
+      description =
+          "In every ten minutes, replace each node, kill 30 containers, freeze 10 nodes and lose some machines."
+              + " One node is 400 ms from the monitors.")
+  boolean fleetDay;
+
+  @Option(
+      names = "--lost-machines",
+      paramLabel = "N",
+      description = "How many machines --fleet-day loses. A witness tells of each after 30 s.")
+  int lostMachines = FleetDay.LOST_MACHINES;
+
+  @Option(
       names = "--removal-seconds",
       paramLabel = "N",
       description = "How long a dead node stays in its cluster.")
@@ -170,7 +184,8 @@ final class SimCommand implements Callable<Integer> {
       throw Refusal.badInput(
           "--process must be from 0 to " + (processes - 1) + ", and --threads at least 1");
     }
-    Settings settings = settings(workers);
+    FleetDay day = fleetDay ? day() : null;
+    Settings settings = settings(workers, day);
     List<String> monitors = cluster.agentAddresses();
     Path credentials = cluster.agentCredentials();
     var host =
@@ -180,6 +195,7 @@ final class SimCommand implements Callable<Integer> {
             truth,
             name ->
                 sized(RecorderConfig.of(name, monitors).withCredentials(credentials), processes),
+            day == null ? Map.of() : day.slowLinks(),
             clock,
             fleet);
 
@@ -243,7 +259,15 @@ final class SimCommand implements Callable<Integer> {
     }
   }
 
-  private Settings settings(int workers) throws IOException {
+  private FleetDay day() {
+    try {
+      return new FleetDay(workload.seed, workload.nodes, workload.seconds, lostMachines);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Settings settings(int workers, @Nullable FleetDay day) throws IOException {
     List<Settings.Fault> faults = new ArrayList<>();
     if (kills != null) {
       kills.forEach((node, at) -> faults.add(Settings.Fault.kill(node, at)));
@@ -254,6 +278,10 @@ final class SimCommand implements Callable<Integer> {
     List<Settings.Deploy> replacements = new ArrayList<>();
     if (deploys != null) {
       deploys.forEach((node, at) -> replacements.add(new Settings.Deploy(node, at)));
+    }
+    if (day != null) {
+      faults.addAll(day.faults());
+      replacements.addAll(day.deploys());
     }
     boolean container = death == Death.CONTAINER;
     double usualWitness = container ? Deaths.RESTART_SECONDS : Double.POSITIVE_INFINITY;

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ record Dialer(
     Selector selector,
     Executor lookUps,
     @Nullable CredentialsFolder credentials,
-    Courtesy courtesy) {
+    Courtesy courtesy,
+    UnaryOperator<InetSocketAddress> route) {
 
   /** What a look-up finds. */
   record Target(InetSocketAddress address, @Nullable Credentials credentials) {}
@@ -31,7 +33,7 @@ record Dialer(
         new FutureTask<>(
             () ->
                 new Target(
-                    new InetSocketAddress(named.getHostString(), named.getPort()),
+                    route.apply(new InetSocketAddress(named.getHostString(), named.getPort())),
                     credentials == null ? null : credentials.current()));
     lookUps.execute(
         () -> {

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ public final class Sender implements AutoCloseable {
   private static final int LOOK_UP_THREADS = 3;
   private static final int LOOK_UPS_MAX = 4096;
 
+  private final UnaryOperator<InetSocketAddress> route;
   private final Selector selector;
   private final ThreadPoolExecutor lookUps;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
@@ -75,7 +78,8 @@ public final class Sender implements AutoCloseable {
     }
   }
 
-  private Sender() throws IOException {
+  private Sender(UnaryOperator<InetSocketAddress> route) throws IOException {
+    this.route = route;
     selector = Selector.open();
     lookUps =
         new ThreadPoolExecutor(
@@ -90,7 +94,12 @@ public final class Sender implements AutoCloseable {
   }
 
   public static Sender start() throws IOException {
-    Sender sender = new Sender();
+    return start(UnaryOperator.identity());
+  }
+
+  /** For simulations: {@code route} says where to connect in order to reach a monitor. */
+  public static Sender start(UnaryOperator<InetSocketAddress> route) throws IOException {
+    Sender sender = new Sender(route);
     daemon(sender::run, THREAD_NAME).start();
     return sender;
   }
@@ -139,7 +148,7 @@ public final class Sender implements AutoCloseable {
   }
 
   Dialer dialer(RecorderConfig config) {
-    return new Dialer(selector, lookUps, credentials(config.credentials()), courtesy);
+    return new Dialer(selector, lookUps, credentials(config.credentials()), courtesy, route);
   }
 
   void serve(Node node) {

@@ -114,7 +114,7 @@ class KilledSegmentTest {
 
   @Test
   void shipsTheRecordsThatTheKilledSenderWouldHave() {
-    for (int seed = 0; seed < 200; seed++) {
+    for (int seed = 0; seed < 400; seed++) {
       KilledSegmentTest killed = new KilledSegmentTest();
       killed.holdAndSettleAtRandom(new Random(seed));
       KilledSegmentTest spared = new KilledSegmentTest();
@@ -139,9 +139,9 @@ class KilledSegmentTest {
       Context thread = threads[which];
       ActorState dock = docks.get(which);
       int choice = random.nextInt(8);
-      if (choice == 0) {
-        pass(110);
-      } else if (choice < 4) {
+      if (choice < 2) {
+        pass(30 + random.nextInt(90));
+      } else if (choice < 5) {
         Context other = new Context();
         Activity strand = Recorder.enterStrand(other, dock);
         scribe.record(other, strand, RecordKind.STRAND, BuiltIn.TIMER, 0, 0);

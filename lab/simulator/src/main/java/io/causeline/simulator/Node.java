@@ -122,7 +122,11 @@ final class Node {
     } else if (envelope.kind() == Kind.PRINTER) {
       truth.deadLetter(envelope.truthId());
       recorder.deadLetter(
-          thread, envelope.message(), envelope.stampId(), envelope.stampBits(), () -> {});
+          thread,
+          world.shown(envelope.message()),
+          envelope.stampId(),
+          envelope.stampBits(),
+          () -> {});
     } else {
       handle(cellFor(envelope.kind(), envelope.id()), envelope);
     }
@@ -191,7 +195,7 @@ final class Node {
   private Cell cellFor(Kind kind, long id) {
     Cell cell = cells.get(Placement.key(kind, id));
     if (cell == null) {
-      String name = Long.toString(id);
+      String name = world.shown(id);
       ActorState state =
           kind.isNodeLocal()
               ? new ActorState(null, name, Gateway.class, () -> "/user/" + name)
@@ -224,7 +228,7 @@ final class Node {
 
   private void send(int lane, Kind kind, long id, Message message, int hops, long visited) {
     long truthId = FreightTruth.send(truth, lane, message);
-    recorder.send(thread, message);
+    recorder.send(thread, world.shown(message));
     int to = kind.isNodeLocal() ? number : network.locate(kind, id);
     long withThis = visited | 1L << (number % Long.SIZE);
     figures.sent(message, to != number, hops + 1, withThis);
@@ -262,7 +266,7 @@ final class Node {
       Message message = cause.message();
       truth.receive(cell.lane, cause.truthId());
       thread.push();
-      recorder.step(thread, cell.state, message, cause.stampId(), cause.stampBits());
+      recorder.step(thread, cell.state, world.shown(message), cause.stampId(), cause.stampBits());
       figures.received(message, number);
       if (message instanceof Message.CaptureAck || message instanceof Message.Nudge) {
         cell.ackedAtNanos = System.nanoTime();

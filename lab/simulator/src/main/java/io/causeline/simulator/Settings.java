@@ -4,6 +4,7 @@ import io.causeline.workload.Load;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What every process of one simulation must agree on.
@@ -29,8 +30,16 @@ public record Settings(
   /** A new node joins and takes over all actors of an old one, which then exits. */
   public record Deploy(int node, double atSeconds) {}
 
-  /** One node stands still, its recorder too, for so long. For ever is a kill. */
-  public record Fault(int node, double atSeconds, double forSeconds) {
+  /**
+   * One node stands still, its recorder too, for so long. For ever is a kill.
+   *
+   * @param death null for a kill like all the run's {@link Settings#deaths}
+   */
+  public record Fault(int node, double atSeconds, double forSeconds, @Nullable Deaths death) {
+    public Fault(int node, double atSeconds, double forSeconds) {
+      this(node, atSeconds, forSeconds, null);
+    }
+
     public static Fault kill(int node, double atSeconds) {
       return new Fault(node, atSeconds, Double.POSITIVE_INFINITY);
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -25,14 +26,26 @@ public final class Simulation {
    * @param firstWorker the first of the {@code workers} that it runs, counted in {@link Settings}
    * @param truth the folder for the ground-truth logs
    * @param recorder the recorder's settings for a node of the given name
+   * @param slowLinks by node, the milliseconds that a round trip to the monitors takes more
    */
   public record Host(
       int firstWorker,
       int workers,
       Path truth,
       Function<String, RecorderConfig> recorder,
+      Map<Integer, Integer> slowLinks,
       TruthClock clock,
-      Fleet fleet) {}
+      Fleet fleet) {
+    public Host(
+        int firstWorker,
+        int workers,
+        Path truth,
+        Function<String, RecorderConfig> recorder,
+        TruthClock clock,
+        Fleet fleet) {
+      this(firstWorker, workers, truth, recorder, Map.of(), clock, fleet);
+    }
+  }
 
   /** How long a process waits for the others to start. */
   public static final Duration START_LIMIT = Duration.ofMinutes(5);

@@ -1,11 +1,11 @@
 package io.causeline.simulator;
 
+import io.causeline.truth.Schema;
 import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Notice;
-import io.causeline.workload.FreightTruth;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -101,9 +101,9 @@ public final class TapeRecorder implements VirtualRun.Output, AutoCloseable {
   }
 
   @Override
-  public TruthLog truth(int node, TruthClock clock) {
+  public TruthLog truth(int node, Schema schema, TruthClock clock) {
     try {
-      return TruthLog.create(folder, node, Node.name(node), FreightTruth.SCHEMA, clock);
+      return TruthLog.create(folder, node, Node.name(node), schema, clock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,9 +1,9 @@
 package io.causeline.simulator;
 
+import io.causeline.truth.Schema;
 import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.wire.CapturePlan;
-import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Load;
 import io.causeline.workload.World;
 import java.util.ArrayList;
@@ -24,8 +24,8 @@ public final class VirtualRun {
   interface Output {
     Consumer<byte[]> batches(int node);
 
-    default TruthLog truth(int node, TruthClock clock) {
-      return TruthLog.inMemory(node, Node.name(node), FreightTruth.SCHEMA, clock);
+    default TruthLog truth(int node, Schema schema, TruthClock clock) {
+      return TruthLog.inMemory(node, Node.name(node), schema, clock);
     }
   }
 

@@ -3,6 +3,7 @@ package io.causeline.simulator;
 import io.causeline.recorder.MemoryNode;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Slices;
+import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Generator;
 import io.causeline.workload.Kind;
 import io.causeline.workload.World;
@@ -58,7 +59,7 @@ final class VirtualWorker implements Node.Network {
     for (int number = self; number < settings.nodes(); number += workers) {
       var recorder =
           new MemoryNode(number + 1, plan, RING_RECORDS, () -> now * 1_000, output.batches(number));
-      var truth = output.truth(number, () -> now);
+      var truth = output.truth(number, FreightTruth.schema(settings.load()), () -> now);
       recorders.add(recorder);
       nodes.add(new Node(number, world, recorder.recorder(), truth, this, figures));
     }

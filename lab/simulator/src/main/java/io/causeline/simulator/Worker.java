@@ -3,8 +3,8 @@ package io.causeline.simulator;
 import io.causeline.recorder.KillableNode;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.Sender;
 import io.causeline.truth.TruthLog;
+import io.causeline.truth.WitnessedLoss;
 import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Generator;
 import io.causeline.workload.Kind;
@@ -77,7 +77,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
 
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::turn));
-  private final Sender sender = Sender.start();
+  private final Senders senders;
   private final Mesh mesh;
   private long turns;
   private int processesLost;
@@ -94,6 +94,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     this.host = host;
     this.settings = settings;
     this.self = self;
+    senders = new Senders(host.slowLinks());
     figures = new Figures(settings.load());
     int workers = settings.workers().size();
     seats = new Seat[settings.nodes()];
@@ -124,12 +125,15 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   private Node open(int number, int place) throws IOException {
     String name = Node.name(number);
     // The log comes first, so that a used folder leaves no silent node in the cluster.
-    TruthLog truth = TruthLog.create(host.truth(), number, name, FreightTruth.SCHEMA, host.clock());
+    TruthLog truth =
+        TruthLog.create(
+            host.truth(), number, name, FreightTruth.schema(settings.load()), host.clock());
     host.fleet().ship(number, truth);
     long skewMicros = World.mix(settings.seed() + number) % SKEW_MICROS_MAX;
     RecorderConfig config = host.recorder().apply(name).withClockSkew(skewMicros);
-    KillableNode doomed = settings.kills(place) ? new KillableNode(sender, config) : null;
-    Recorder recorder = doomed == null ? sender.open(config) : doomed.recorder();
+    KillableNode doomed =
+        settings.kills(place) ? new KillableNode(senders.of(place), config) : null;
+    Recorder recorder = doomed == null ? senders.of(place).open(config) : doomed.recorder();
     Node node = new Node(place, world, recorder, truth, this, figures);
     if (doomed != null) {
       killable.put(node, doomed);
@@ -142,7 +146,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     long deadline = System.nanoTime() + PLAN_LIMIT.toNanos();
     while (!nodes.stream().allMatch(node -> node.recorder().awaitPlan(Duration.ZERO))) {
       if (System.nanoTime() - deadline > 0) {
-        sender.close();
+        senders.close();
         throw new IOException("no monitor took the simulated nodes in");
       }
       Thread.sleep(10);
@@ -152,7 +156,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
   /** Runs to the end, and returns its figures with those of its linked workers. */
   @Override
   public Figures call() throws IOException, InterruptedException {
-    try (sender;
+    try (senders;
         mesh) {
       connect();
       after(millis(settings.load().rampSeconds()), this::planRun);
@@ -160,7 +164,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       for (Node node : nodes) {
         node.closeTruth();
       }
-      sender.close(GOODBYE_LIMIT);
+      senders.close(GOODBYE_LIMIT);
     }
     figures.add(mesh.peerFigures());
     return figures;
@@ -311,12 +315,16 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
     int id = node.recorder().nodeId();
     KillableNode dead = Objects.requireNonNull(killable.remove(node));
     node.kill();
-    Deaths deaths = settings.deaths();
+    Deaths deaths = Objects.requireNonNullElse(fault.death(), settings.deaths());
     if (deaths.container()) {
       after(millis(deaths.witnessSeconds()), dead::shipRemains);
       after(millis(deaths.witnessSeconds()), () -> join(settings.successor(fault), fault.node()));
     } else if (Double.isFinite(deaths.witnessSeconds())) {
+      long lostAt = host.clock().micros();
       after(millis(deaths.witnessSeconds()), dead::witnessEnd);
+      after(
+          millis(deaths.witnessSeconds()),
+          () -> new WitnessedLoss(lostAt, host.clock().micros()).addTo(host.truth()));
     }
     return new int[] {id};
   }
@@ -366,7 +374,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       throw new UncheckedIOException(e);
     }
     int id = node.recorder().nodeId();
-    sender.beginClosing(id, GOODBYE_LIMIT);
+    senders.beginClosing(id, GOODBYE_LIMIT);
     removeLater(new int[0], new int[] {id});
   }
 

@@ -12,17 +12,22 @@ import java.util.List;
 public final class FreightTruth {
   public static final Schema SCHEMA = new Schema();
 
-  private static final List<MessageType> TYPES =
-      Layout.all().stream()
-          .map(
-              layout ->
-                  SCHEMA.message(
-                      layout.type().getName(), List.of(Message.class.getName()), layout.fields()))
-          .toList();
-  private static final List<ActorKind> KINDS =
-      Arrays.stream(Kind.values()).map(FreightTruth::declare).toList();
+  // A log stores only their places, which are the same with text ids.
+  private static final List<MessageType> TYPES = declareMessages(SCHEMA, false);
+  private static final List<ActorKind> KINDS = declareKinds(SCHEMA, Field.number("id"));
 
   private FreightTruth() {}
+
+  /** The schema of a run under this load. */
+  public static Schema schema(Load load) {
+    if (!load.hardships().textIds()) {
+      return SCHEMA;
+    }
+    Schema schema = new Schema();
+    declareMessages(schema, true);
+    declareKinds(schema, TextIds.field("id"));
+    return schema;
+  }
 
   /** Logs an actor's start and returns its lane. */
   public static int start(TruthLog log, Kind kind, long id) {
@@ -37,8 +42,20 @@ public final class FreightTruth {
     return lane == TruthLog.NO_LANE ? log.rootSend(type, row) : log.send(lane, type, row);
   }
 
-  private static ActorKind declare(Kind kind) {
-    Field id = Field.number("id");
-    return kind.isNodeLocal() ? SCHEMA.actor(kind.title(), id) : SCHEMA.entity(kind.title(), id);
+  private static List<MessageType> declareMessages(Schema schema, boolean textIds) {
+    return Layout.all().stream()
+        .map(
+            layout ->
+                schema.message(
+                    (textIds ? TextIds.type(layout) : layout.type()).getName(),
+                    List.of((textIds ? TextMessage.class : Message.class).getName()),
+                    textIds ? TextIds.fields(layout) : layout.fields()))
+        .toList();
+  }
+
+  private static List<ActorKind> declareKinds(Schema schema, Field id) {
+    return Arrays.stream(Kind.values())
+        .map(it -> it.isNodeLocal() ? schema.actor(it.title(), id) : schema.entity(it.title(), id))
+        .toList();
   }
 }

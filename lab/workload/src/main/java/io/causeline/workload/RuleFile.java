@@ -11,7 +11,9 @@ public enum RuleFile {
   /** A release needs the payment's ack before it, and the truck's confirmation after it. */
   PAID_RELEASE("paid-release.rules"),
   /** Twenty rules that together use every kind of clause, modifier and event. */
-  REFERENCE("reference.rules");
+  REFERENCE("reference.rules"),
+  /** A hundred distinct rules of five teams. */
+  TEAMS("teams.rules");
 
   private final String fileName;
 

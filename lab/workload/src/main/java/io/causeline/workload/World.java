@@ -19,6 +19,7 @@ public final class World {
   private static final int TRUCKS_PER_DOCK = 100;
   private static final double ZIPF_EXPONENT = 0.9;
 
+  private static final int HOP_MS_MAX = 400;
   private static final int DETOUR_HOPS_MIN = 200;
   private static final double STANDARD_SHARE = 0.75;
   private static final double EXPRESS_SHARE = 0.05;
@@ -174,9 +175,24 @@ public final class World {
    * overtakes.
    */
   public long hopMs(int fromNode, Kind kind, long id) {
-    return hardships.awkward()
-        ? 10 + Math.floorMod(mix(mix(id * 16 + kind.ordinal()) + fromNode), 41)
-        : 0;
+    if (!hardships.awkward() && !hardships.slowHops()) {
+      return 0;
+    }
+    long route = mix(mix(id * 16 + kind.ordinal()) + fromNode);
+    // One route in n takes n ms or more.
+    long tail = Math.min(HOP_MS_MAX, (1 << 20) / ((route >>> 44) + 1));
+    return (hardships.awkward() ? 10 + Math.floorMod(route, 41) : 0)
+        + (hardships.slowHops() && !kind.isNodeLocal() ? tail : 0);
+  }
+
+  /** An actor's id, as its agent sees it. */
+  public String shown(long id) {
+    return hardships.textIds() ? TextIds.of(id) : Long.toString(id);
+  }
+
+  /** A message, as an agent sees it. */
+  public Object shown(Message message) {
+    return hardships.textIds() ? TextIds.of(message) : message;
   }
 
   /** How many busy actors a shipment's clearance passes through first. */
