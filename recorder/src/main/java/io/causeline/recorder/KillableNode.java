@@ -25,6 +25,10 @@ public final class KillableNode {
     recorder = sender.open(config, segment);
   }
 
+  public String name() {
+    return config.name();
+  }
+
   public Recorder recorder() {
     return recorder;
   }

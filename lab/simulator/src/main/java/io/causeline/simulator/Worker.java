@@ -324,7 +324,7 @@ final class Worker implements Callable<Figures>, Node.Network, Mesh.Listener {
       after(millis(deaths.witnessSeconds()), dead::witnessEnd);
       after(
           millis(deaths.witnessSeconds()),
-          () -> new WitnessedLoss(lostAt, host.clock().micros()).addTo(host.truth()));
+          () -> new WitnessedLoss(dead.name(), lostAt, host.clock().micros()).addTo(host.truth()));
     }
     return new int[] {id};
   }

@@ -10,12 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** When a machine was lost and when its witness said so, in microseconds on the log's clock. */
-public record WitnessedLoss(long lostAt, long witnessedAt) {
+public record WitnessedLoss(String node, long lostAt, long witnessedAt) {
   private static final String FILE = "lost-machines.tsv";
 
   public void addTo(Path folder) {
     try {
-      Files.writeString(folder.resolve(FILE), lostAt + "\t" + witnessedAt + "\n", CREATE, APPEND);
+      Files.writeString(
+          folder.resolve(FILE), node + "\t" + lostAt + "\t" + witnessedAt + "\n", CREATE, APPEND);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -26,8 +27,8 @@ public record WitnessedLoss(long lostAt, long witnessedAt) {
       return List.of();
     }
     return Files.readAllLines(folder.resolve(FILE)).stream()
-        .map(line -> line.split("\t", 2))
-        .map(times -> new WitnessedLoss(Long.parseLong(times[0]), Long.parseLong(times[1])))
+        .map(line -> line.split("\t", 3))
+        .map(it -> new WitnessedLoss(it[0], Long.parseLong(it[1]), Long.parseLong(it[2])))
         .toList();
   }
 }
