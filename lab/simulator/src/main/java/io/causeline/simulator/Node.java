@@ -3,6 +3,7 @@ package io.causeline.simulator;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Recorder;
+import io.causeline.truth.EventIds;
 import io.causeline.truth.Schema;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.Actor;
@@ -160,6 +161,7 @@ final class Node {
   void handOver(Node successor) {
     for (Cell cell : cells.values()) {
       thread.push();
+      truth.aside(cell.lane, EventIds.NONE);
       truth.stop(cell.lane);
       recorder.stop(thread, cell.state);
       thread.pop();

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The logs of all the nodes of one run, in order of node number. */
-public record Truth(List<NodeLog> nodes) {
+public record Truth(List<NodeLog> nodes, List<WitnessedLoss> lostMachines) {
 
   public static Truth open(Path folder) throws IOException {
     List<NodeLog> nodes = new ArrayList<>();
@@ -21,7 +21,7 @@ public record Truth(List<NodeLog> nodes) {
     if (nodes.isEmpty()) {
       throw new IOException(folder + " holds no ground-truth log");
     }
-    return checked(nodes);
+    return checked(nodes, WitnessedLoss.readAll(folder));
   }
 
   /** Reads back logs made by {@link TruthLog#inMemory}. */
@@ -31,7 +31,7 @@ public record Truth(List<NodeLog> nodes) {
       ByteBuffer bytes = log.bytesInMemory();
       nodes.add(new NodeLog("The log in memory", bytes.capacity(), false, bytes));
     }
-    return checked(nodes);
+    return checked(nodes, List.of());
   }
 
   public static Path file(Path folder, int node) {
@@ -62,7 +62,8 @@ public record Truth(List<NodeLog> nodes) {
     new CausalMerge(nodes).run(consumer);
   }
 
-  private static Truth checked(List<NodeLog> nodes) throws IOException {
+  private static Truth checked(List<NodeLog> nodes, List<WitnessedLoss> lostMachines)
+      throws IOException {
     nodes.sort(Comparator.comparingInt(NodeLog::number));
     for (int i = 1; i < nodes.size(); i++) {
       NodeLog one = nodes.get(i - 1);
@@ -74,6 +75,6 @@ public record Truth(List<NodeLog> nodes) {
             "The logs of " + one.name() + " and " + other.name() + " are not from one run");
       }
     }
-    return new Truth(List.copyOf(nodes));
+    return new Truth(List.copyOf(nodes), lostMachines);
   }
 }

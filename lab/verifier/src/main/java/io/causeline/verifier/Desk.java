@@ -16,6 +16,7 @@ record Desk(
     Strands strands,
     Hashes hashes,
     List<String> shown,
+    LostMachines lostMachines,
     long tolerance,
     Order order) {
   Desk(Run run, Fields fields, Lives lives, Horizons horizons, long tolerance) {
@@ -27,15 +28,20 @@ record Desk(
         new Strands(run),
         Hashes.NONE,
         List.of(),
+        new LostMachines(run, fields, List.of()),
         tolerance,
         new Order(run, horizons));
   }
 
   Desk forAnotherThread() {
-    return with(hashes, shown);
+    return with(hashes, shown, lostMachines);
   }
 
   Desk with(Hashes others, List<String> otherShown) {
+    return with(others, otherShown, new LostMachines(run, fields, otherShown));
+  }
+
+  private Desk with(Hashes others, List<String> otherShown, LostMachines lost) {
     return new Desk(
         run,
         fields,
@@ -44,6 +50,7 @@ record Desk(
         strands,
         others,
         otherShown,
+        lost,
         tolerance,
         new Order(run, horizons));
   }

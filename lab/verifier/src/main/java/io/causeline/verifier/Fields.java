@@ -46,6 +46,11 @@ final class Fields {
     return normal(typeOf(send).fields().get(field).value(payloads.value(send, field)));
   }
 
+  /** The number that the log has for a send's field. */
+  long stored(int send, int field) {
+    return payloads.value(send, field);
+  }
+
   MessageType typeOf(int send) {
     return run.schema.messages().get(run.type(send));
   }

@@ -23,6 +23,11 @@ import java.util.List;
  *     whose causes reach a stream
  * @param uncheckedShare of all triggers
  * @param neverCheckedShare the same, without those that all their gaps show to be checked late
+ * @param arrivedToldShare of the violations whose own events no lost machine took with it, those
+ *     that have a report, or a suspect with a true and whole chain
+ * @param laterTriggers those of flows that began after the witness of a lost machine spoke, and met
+ *     no later loss
+ * @param laterNeverCheckedShare of those
  * @param watched false if no watcher ran, so that delays end when reports were acknowledged
  * @param details the first few failures of each kind, in words
  */
@@ -49,6 +54,9 @@ public record Outcome(
     long uncheckedBesidesStreams,
     double uncheckedShare,
     double neverCheckedShare,
+    double arrivedToldShare,
+    long laterTriggers,
+    double laterNeverCheckedShare,
     long delayP99Ms,
     long delayMaxMs,
     boolean watched,

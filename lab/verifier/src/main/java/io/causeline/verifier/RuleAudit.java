@@ -14,9 +14,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,7 +54,9 @@ final class RuleAudit {
   /** The violations of the clause at hand that have a suspect. */
   private Map<Violation, Report> suspected = Map.of();
 
-  /** {@code ownEvents} is empty unless there is a listener for verdicts. */
+  /** The ids of those whose chains are false or short. */
+  private final Set<String> faultySuspects = new HashSet<>();
+
   private record Found(Trigger trigger, Breach breach, List<Verdict.OwnEvent> ownEvents) {
     Violation violation() {
       return Violation.of(trigger, breach);
@@ -163,8 +167,7 @@ final class RuleAudit {
         }
         settled.violated += breaches.stream().anyMatch(Breach::certain) ? 1 : 0;
         for (Breach breach : breaches) {
-          var found =
-              new Found(trigger, breach, verdicts == null ? List.of() : inquiry.ownEvents(breach));
+          var found = new Found(trigger, breach, inquiry.ownEvents(breach));
           if (breach.certain() && reachesCutLog(inquiry, breach.settledAt())) {
             settled.nearCutLogs++;
           } else if (breach.certain() && breach.partner() != Run.NONE) {
@@ -183,6 +186,8 @@ final class RuleAudit {
     Clause clause = inquiry.plan.clause();
     Trigger trigger = inquiry.trigger;
     into.triggers++;
+    int later = desk.lostMachines().isOfLaterFlow(trigger.event()) ? 1 : 0;
+    into.laterTriggers += later;
     // A gap for one trigger is only an instant long, so the log's time can miss it.
     boolean listed = standingGaps.listsKeyOf(clause, trigger, desk.tolerance());
     if (!listed
@@ -194,9 +199,11 @@ final class RuleAudit {
     if (timeline.isBeyondChecking(trigger.event())
         || standingGaps.covers(clause, trigger, desk.tolerance(), left -> left == null)) {
       into.neverChecked++;
+      into.laterNeverChecked += later;
     } else if (standingGaps.covers(
         clause, trigger, desk.tolerance(), left -> left != null && left > 0)) {
       into.perhapsLeftByLateChecking++;
+      into.laterPerhapsLeft += later;
     }
     into.uncheckedByStreams += desk.strands().causesReachStream(clause, trigger.event()) ? 1 : 0;
     if (verdicts != null) {
@@ -275,7 +282,11 @@ final class RuleAudit {
     Map<String, Report> byId = new LinkedHashMap<>();
     timeline.gaps.forEach(span -> span.gap().suspects().forEach(it -> byId.put(it.id(), it)));
     Map<Violation, Report> claimed = new HashMap<>();
-    audit("suspects", plan, byId.values().stream()).forEach(it -> it.claim(claimed, new Tally()));
+    for (ReportAudit audit : audit("suspects", plan, byId.values().stream())) {
+      if (audit.claim(claimed, new Tally()) != null && !audit.chainFaults().isEmpty()) {
+        faultySuspects.add(audit.report.id());
+      }
+    }
     return claimed;
   }
 
@@ -331,6 +342,11 @@ final class RuleAudit {
     long toldAt = firstSeen(gapsEverSeen, clause, ways);
     into.violations++;
     Report suspect = report == null ? suspected.get(first.violation()) : null;
+    if (desk.lostMachines().allArrived(first.ownEvents)) {
+      into.arrived++;
+      boolean hasChain = suspect != null && !faultySuspects.contains(suspect.id());
+      into.arrivedTold += report != null || hasChain ? 1 : 0;
+    }
     boolean inTime = report != null && timeline.seenAt(report) - settledAt <= PROMISED_MICROS;
     if (verdicts != null) {
       verdicts.accept(

@@ -5,6 +5,7 @@ import io.causeline.truth.EventKind;
 import io.causeline.truth.NodeLog;
 import io.causeline.truth.Schema;
 import io.causeline.truth.Surroundings;
+import io.causeline.truth.WitnessedLoss;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
@@ -74,6 +75,7 @@ final class Run {
 
   Pairs takeOvers = Pairs.NONE;
   long messages;
+  List<WitnessedLoss> lostMachines = List.of();
 
   Run(List<NodeLog> nodes, int[] nodeFirst, int lanes, long start, long end, long clockError) {
     this.nodes = nodes;

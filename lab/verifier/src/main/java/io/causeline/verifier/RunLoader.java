@@ -99,6 +99,7 @@ final class RunLoader {
     long start = surveys.stream().mapToLong(survey -> survey.start).reduce(end, Math::min);
     long error = surveys.stream().mapToLong(survey -> survey.clockError).max().orElseThrow();
     run = new Run(nodes, nodeFirst, nodeFirstLane[nodes.size()], start, end, error);
+    run.lostMachines = truth.lostMachines();
     Arrays.setAll(run.nodeEnd, node -> surveys.get(node).end);
   }
 

@@ -26,6 +26,14 @@ final class Tally {
 
   long leftByLateChecking;
   long suspected;
+
+  // As in Outcome.
+  long arrived;
+  long arrivedTold;
+  long laterTriggers;
+  long laterNeverChecked;
+  long laterPerhapsLeft;
+
   long violated;
   long violations;
   long reported;
@@ -65,6 +73,11 @@ final class Tally {
     perhapsLeftByLateChecking += later.perhapsLeftByLateChecking;
     leftByLateChecking += later.leftByLateChecking;
     suspected += later.suspected;
+    arrived += later.arrived;
+    arrivedTold += later.arrivedTold;
+    laterTriggers += later.laterTriggers;
+    laterNeverChecked += later.laterNeverChecked;
+    laterPerhapsLeft += later.laterPerhapsLeft;
     uncheckedByStreams += later.uncheckedByStreams;
     violated += later.violated;
     violations += later.violations;
@@ -89,6 +102,7 @@ final class Tally {
   Outcome outcome(long messages, long gaps, boolean watched) {
     delays.sort(null);
     long never = neverChecked + Math.min(perhapsLeftByLateChecking, leftByLateChecking);
+    long laterNever = laterNeverChecked + Math.min(laterPerhapsLeft, leftByLateChecking);
     return new Outcome(
         messages,
         triggers,
@@ -112,6 +126,9 @@ final class Tally {
         unchecked - uncheckedByStreams,
         triggers == 0 ? 0 : (double) unchecked / triggers,
         triggers == 0 ? 0 : (double) never / triggers,
+        arrived == 0 ? 1 : (double) arrivedTold / arrived,
+        laterTriggers,
+        laterTriggers == 0 ? 0 : (double) laterNever / laterTriggers,
         delayMillis(0.99),
         delayMillis(1),
         watched,
