@@ -10,15 +10,20 @@ import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.SpareTime;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.slice.HeldRecords;
 import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.slice.SliceOwner;
 import io.causeline.engine.state.SuspectedTriggers;
+import io.causeline.engine.story.Respondent;
+import io.causeline.engine.story.Sources;
+import io.causeline.engine.story.Telling;
 import io.causeline.report.Findings;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
@@ -28,9 +33,12 @@ import io.causeline.report.Outage;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import io.causeline.report.Totals;
 import io.causeline.report.ViolatedTrigger;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.CapturePlan;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
@@ -43,6 +51,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +109,7 @@ public final class Engine {
     }
   }
 
-  private final class Monitor implements Post, PieceSource {
+  private final class Monitor implements Post, PieceSource, SpareTime {
     final int number;
     final String name;
     ArchiveFiles files;
@@ -139,6 +149,22 @@ public final class Engine {
     public void toKeyOwner(String monitor, byte[] message) {
       int to = Integer.parseInt(monitor);
       network.carry(number, to, () -> monitors.get(to).keys.receive(name, message));
+    }
+
+    byte[] answer(byte[] message) {
+      var records = new HeldRecords(this, old, situation(), name, this);
+      return Respondent.answer(message, records, keys::decidedBy);
+    }
+
+    @Override
+    public void awaitTurn() {}
+
+    @Override
+    public <T> @Nullable T await(CompletableFuture<@Nullable T> result) {
+      while (!result.isDone()) {
+        old.tick();
+      }
+      return result.join();
     }
 
     @Override
@@ -352,6 +378,15 @@ public final class Engine {
    */
   public void skip(int monitor, long to) {
     monitors.get(monitor).keys.skipTo(Slices.of(to));
+  }
+
+  /** Tells a story. {@code sources} is given what its {@link Sources#askAll} must do. */
+  public Story story(
+      StoryQuery query,
+      CapturePlan captured,
+      Function<Function<byte[], List<byte[]>>, Sources> sources) {
+    return new Telling(query, situation(), captured)
+        .tell(sources.apply(message -> monitors.stream().map(it -> it.answer(message)).toList()));
   }
 
   /** How many receives have been linked. */

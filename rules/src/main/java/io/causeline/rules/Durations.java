@@ -3,6 +3,7 @@ package io.causeline.rules;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 
 /** Reads and writes lengths of time such as {@code 30s}. */
 public final class Durations {
@@ -22,6 +23,16 @@ public final class Durations {
           new Unit(TimeUnit.MICROSECONDS, List.of("us")));
 
   private Durations() {}
+
+  /** Converts a time such as "30s" to microseconds, and throws as the next method does. */
+  public static long micros(String time) {
+    Matcher parts =
+        java.util.regex.Pattern.compile("(\\d{1,20}(?:\\.\\d{1,20})?) ?([a-z]+)").matcher(time);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("a time is a number and its unit, such as 30s or 2h");
+    }
+    return micros(parts.group(1), parts.group(2));
+  }
 
   /**
    * Converts an amount and its unit to microseconds.

@@ -75,6 +75,24 @@ public final class BatchReader {
     return header;
   }
 
+  /**
+   * Whether an id or a field of a batch has this {@link Keys#code}. It decodes no record, and so
+   * takes a fraction of the time of {@link #open}, whose results it spoils.
+   */
+  public boolean holds(byte[] batch, long code) {
+    if (BatchHeader.read(in.reset(inColumns(batch), 0)).records() == 0) {
+      return false;
+    }
+    in.skip(in.count());
+    in.signed();
+    int valueCount = in.count();
+    if (valueCount > in.bytes().length) {
+      throw new WireException("a batch has more values than bytes");
+    }
+    columns.skipToValues(in);
+    return valueReader.holds(in, valueCount, code);
+  }
+
   private byte[] inColumns(byte[] batch) {
     if (!BatchHeader.isInRows(batch)) {
       return batch;

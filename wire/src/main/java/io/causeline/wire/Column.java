@@ -227,7 +227,7 @@ final class Column {
     int size = count;
     boolean listed = isListed(size, wider);
     int placeWidth = widthOf(size);
-    int places = listed ? skipBits(in, wider, placeWidth) : skipBits(in, size, 1);
+    int places = skipPlaces(in, size, wider);
     long[] high = unpackHighs(in, wider, highWidth, nesting);
     if (listed) {
       for (int next = 0; next < wider; next++, places += placeWidth) {
@@ -267,6 +267,26 @@ final class Column {
       numbers = new long[most + most / 4 + 1];
     }
     return numbers;
+  }
+
+  /** Passes over a column, and unpacks none of its numbers. */
+  static void skip(ByteReader in) {
+    for (int size = in.count(); size > 0; ) {
+      in.varint();
+      int width = in.int8() & ~ZIGZAG;
+      int wider = in.count();
+      int highWidth = wider == 0 ? 0 : in.int8();
+      skipBits(in, size, width);
+      if (wider > 0) {
+        skipPlaces(in, size, wider);
+        skipBits(in, wider, highWidth);
+      }
+      size = wider > 0 && highWidth == 0 ? in.count() : 0;
+    }
+  }
+
+  private static int skipPlaces(ByteReader in, int size, int wider) {
+    return isListed(size, wider) ? skipBits(in, wider, widthOf(size)) : skipBits(in, size, 1);
   }
 
   /** Returns the place of the first of the bits that it passes over. */

@@ -87,4 +87,11 @@ final class Columns {
       }
     }
   }
+
+  /** Passes over the columns that come before those of the values. */
+  void skipToValues(ByteReader in) {
+    for (int at = 0; all[at] != sources; at++) {
+      Column.skip(in);
+    }
+  }
 }

@@ -23,14 +23,35 @@ final class ValueReader {
   BatchValues read(ByteReader in, int count) {
     long[] sources = columns.sources.unpack(in, count);
     long[] wholes = columns.wholes.unpack(in, count);
-    long[] others = columns.templates.unpack(in, count);
     columns.sources.requireUsed(count);
+    long[] others = spellOthers(in, count);
+    return new BatchValues(resolve(sources, wholes, others, count), spelt.toArray());
+  }
+
+  /** Whether any value has this code. Each distinct one is stored once, so no source is read. */
+  boolean holds(ByteReader in, int count, long code) {
+    Column.skip(in);
+    long[] wholes = columns.wholes.unpack(in, count);
+    boolean found = false;
+    for (int at = 0; at < columns.wholes.count; at++) {
+      found |= Keys.code(wholes[at]) == code;
+    }
+    long[] others = spellOthers(in, count);
+    var spelling = new BatchValues(others, spelt.bytes());
+    for (int at = 0; at < columns.templates.count; at++) {
+      found |= spelling.code(at) == code;
+    }
+    return found;
+  }
+
+  private long[] spellOthers(ByteReader in, int count) {
+    long[] others = columns.templates.unpack(in, count);
     spelt.clear();
     templates.count = 0;
     for (int at = 0; at < columns.templates.count; at++) {
       others[at] = spell(in, others[at]);
     }
-    return new BatchValues(resolve(sources, wholes, others, count), spelt.toArray());
+    return others;
   }
 
   /** Sources follow no pattern, so it chooses by masks and not by branches. */

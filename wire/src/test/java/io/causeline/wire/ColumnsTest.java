@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,23 @@ class ColumnsTest {
   }
 
   @Test
+  void aValueIsFoundWithNoRecordDecoded() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      byte[] batch = seed == 0 ? ofFormat3() : new RandomRecords(seed, 12).batch(30 * seed);
+      Set<Long> codes = new HashSet<>();
+      for (int at = reader.open(batch).records() - 1; at >= 0; at--) {
+        Shape shape = reader.shape(at);
+        codes.add(reader.values().code(reader.idPlace(reader.actor(at))));
+        for (int field = 0; shape != null && field < shape.fields().size(); field++) {
+          codes.add(reader.values().code(reader.fieldsPlace(at) + field));
+        }
+      }
+
+      assertThat(codes).allMatch(code -> reader.holds(batch, code) && !reader.holds(batch, ~code));
+    }
+  }
+
+  @Test
   void aColumnHoldsNumbersOfAnyWidthAndSign() {
     Random dice = new Random(1);
     Column column = new Column();
@@ -58,6 +77,8 @@ class ColumnsTest {
 
       assertThat(Arrays.copyOf(new Column().unpack(in, 200), numbers.length)).isEqualTo(numbers);
       assertThat(in.remaining()).isEqualTo(Column.SLACK);
+      Column.skip(in.reset(in.bytes(), 0));
+      assertThat(in.remaining()).as("after skipping it").isEqualTo(Column.SLACK);
     }
   }
 

@@ -309,6 +309,15 @@ public final class Archive {
         .findFirst();
   }
 
+  /** Every copy that holds any of {@code first..last}. */
+  public List<Stored> overlapping(long first, long last) {
+    return catalogs.stream()
+        .filter(catalog -> catalog.firstSlice <= last && catalog.lastSlice >= first)
+        .flatMap(catalog -> catalog.slices.stream())
+        .filter(stored -> stored.head().lastSlice() >= first && isKeptWithin(stored, 0, last))
+        .toList();
+  }
+
   private boolean isKeptWithin(Stored stored, long first, long last) {
     long slice = stored.head().slice();
     return slice >= first && slice <= last && stored.volume() >= volumes.firstKey();

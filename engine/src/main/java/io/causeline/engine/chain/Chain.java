@@ -195,7 +195,12 @@ public final class Chain {
 
   /** Adds an event's causes, nearest first. */
   public void addCauses(long record) {
-    int limit = events.size() + EVENTS_MAX;
+    addCauses(record, EVENTS_MAX);
+  }
+
+  /** The same, until the chain has grown by so many events. */
+  public void addCauses(long record, int most) {
+    int limit = events.size() + most;
     Queue<Cause> queue = new ArrayDeque<>(List.of(new Cause(record, Set.of())));
     while (!queue.isEmpty()) {
       Cause next = queue.remove();
@@ -468,12 +473,25 @@ public final class Chain {
     if (record.type.role.provisional()) {
       graph.noteUndecidedInChain(record.clock);
     }
-    String id =
-        Stamp.node(record.id) + "-" + Stamp.seq(record.id) + (index == 0 ? "" : "." + index);
+    String id = idOf(record.id, index);
     return events
         .computeIfAbsent(
             id, unused -> new Placed(describe(id, record, kind, message), record, index))
         .event();
+  }
+
+  /** The id of a record's own event, or from index 1 of a later send that has no record. */
+  public static String idOf(long record, int index) {
+    return Stamp.node(record) + "-" + Stamp.seq(record) + (index == 0 ? "" : "." + index);
+  }
+
+  /** The record of the event with this id, or {@link Stamp#NONE} if it has none. */
+  public static long recordOf(String id) {
+    int dash = id.indexOf('-');
+    return id.contains(".")
+        ? Stamp.NONE
+        : Stamp.record(
+            Integer.parseInt(id.substring(0, dash)), Long.parseLong(id.substring(dash + 1)));
   }
 
   private Event describe(String id, Vertex record, Event.Kind kind, Vertex message) {

@@ -49,6 +49,12 @@ public final class Flow {
     }
   }
 
+  /** The work for one value, which is expected in these fields. */
+  public Flow(Object value, Set<String> itsFields) {
+    values.add(value);
+    fields.addAll(itsFields);
+  }
+
   /** Says that the verdict rests on a record. */
   public void needs(long record) {
     needed.add(record);

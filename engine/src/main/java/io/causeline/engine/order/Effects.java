@@ -68,7 +68,28 @@ public final class Effects {
    */
   public record Way(LongArrayList path, boolean cutShort) {}
 
+  /**
+   * A record and its effects.
+   *
+   * @param cutShort there may be more
+   */
+  public record Found(List<Vertex> records, boolean cutShort) {}
+
   private Effects() {}
+
+  /**
+   * The first few effects of a record. Its step's later sends, which name it too, are among them.
+   */
+  public static Found nearest(Graph graph, Vertex record, long until, int limit) {
+    Cone cone = growAcross(graph, record, until, grown -> grown.reached.size() >= limit);
+    return new Found(
+        cone.reached.inOrder.stream().limit(limit).map(visit -> visit.record).toList(),
+        mayHaveMore(cone, limit));
+  }
+
+  private static boolean mayHaveMore(Cone cone, int limit) {
+    return cone.partial || cone.reached.size() > limit || cone.front() != Long.MAX_VALUE;
+  }
 
   /** The first receives of a send that lie in its own slice or the next. */
   public static List<Vertex> promptReceives(Graph graph, Vertex send) {
@@ -126,10 +147,7 @@ public final class Effects {
             grown -> grown.reached.size() >= limit || found.apply(grown).isPresent());
     LongArrayList path = found.apply(cone).map(Reached.Visit::trace).orElseGet(LongArrayList::new);
     LongArrays.reverse(path.elements(), 0, path.size());
-    return new Way(
-        path,
-        path.isEmpty()
-            && (cone.partial || cone.reached.size() > limit || cone.front() != Long.MAX_VALUE));
+    return new Way(path, path.isEmpty() && mayHaveMore(cone, limit));
   }
 
   /** The steps that an actor took from one of its records on, in that incarnation. */

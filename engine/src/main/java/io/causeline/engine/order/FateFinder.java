@@ -30,23 +30,23 @@ final class FateFinder {
     this.graph = graph;
   }
 
-  void take(Question question, Reply reply) {
+  void take(Question.Kind asked, Reply reply) {
     for (int at = reply.records.size() - 1; at >= 0; at--) {
       Vertex record = reply.records.get(at);
       if (record.type.isUndecided()) {
-        take(new Sought(record, reply), question);
+        take(new Sought(record, reply), asked);
       }
     }
   }
 
-  private void take(Sought undecided, Question question) {
+  private void take(Sought undecided, Question.Kind asked) {
     Role role = undecided.record.type.role;
     Fate fate = graph.coverage.fates().of(undecided.record.id);
     if (fate != null) {
       if (!fate.isOpen()) {
         settle(undecided, fate.role());
       }
-    } else if (question.kind() == Question.Kind.PAST && !role.provisional()) {
+    } else if (asked == Question.Kind.PAST && !role.provisional()) {
       // Another record names it, so it was handled. Or its cell does, which has its own outcome.
       settle(undecided, role);
     } else {

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,18 @@ public final class Graph {
     return open;
   }
 
+  /**
+   * Takes records that were found in another way. Once {@link #findOutcomes} is done, the list that
+   * it returns has all of them but the withdrawn ones.
+   */
+  public List<Vertex> offer(Collection<Vertex> records) {
+    Reply reply = new Reply();
+    reply.records.addAll(records);
+    records.forEach(record -> known.put(record.id, record));
+    fates.take(Question.Kind.FUTURE, reply);
+    return reply.records;
+  }
+
   /** Notes that a trigger waits for the open questions. */
   public void addAsker(long trigger) {
     askers.add(trigger);
@@ -171,7 +184,7 @@ public final class Graph {
     }
     lookup.done = true;
     if (question != null) {
-      fates.take(question, reply);
+      fates.take(question.kind(), reply);
     }
     reply.partial |= !allAnswered || lacksWhatCounts(lookup);
     if (question != null && question.kind() == Question.Kind.PAST) {

@@ -18,6 +18,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Extent;
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
@@ -411,6 +412,11 @@ public final class KeyOwner {
                         .orElse(partition.pass.nextSlice)))
         .min()
         .orElse(0);
+  }
+
+  /** For each trigger, a time by which it had its verdict; 0 if it is open, or not judged here. */
+  public List<Long> decidedBy(List<FiledTrigger> triggers) {
+    return triggers.stream().map(new OpenTriggers(partitions, plan)::decidedBy).toList();
   }
 
   /** How many questions its keys have put to other owners. */

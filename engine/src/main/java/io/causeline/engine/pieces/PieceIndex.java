@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,16 @@ public final class PieceIndex {
   public synchronized List<Piece> of(long slice) {
     SlicePieces held = bySlice.get(slice);
     return held == null ? List.of() : held.copy();
+  }
+
+  /** The earliest slice that has a piece here; {@code Long.MAX_VALUE} if none has. */
+  public synchronized long firstSlice() {
+    return bySlice.isEmpty() ? Long.MAX_VALUE : bySlice.firstKey();
+  }
+
+  /** The latest such slice up to this one, or 0. */
+  public synchronized long latestUpTo(long slice) {
+    return Objects.requireNonNullElse(bySlice.floorKey(slice), 0L);
   }
 
   /** The largest error of a clock that the slice's pieces state, up to a limit. */

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,15 @@ public final class Sealer {
 
   /** Null while the slice must wait. A slice with no piece takes the empty ones after it along. */
   public @Nullable Sealed seal(long slice, Situation situation) {
-    if (situation.rosterTime() < Slices.lastMicro(slice)) {
-      return null;
-    }
+    return situation.rosterTime() < Slices.lastMicro(slice) ? null : seal(slice, situation, true);
+  }
+
+  /** The same with the pieces that are here now. It fetches none, and waits for none. */
+  public Sealed sealAsHeld(long slice, Situation situation) {
+    return Objects.requireNonNull(seal(slice, situation, false));
+  }
+
+  private @Nullable Sealed seal(long slice, Situation situation, boolean waits) {
     long changes = index.changes(slice);
     List<Piece> pieces = index.of(slice);
     Int2LongOpenHashMap latestOfIncomplete = new Int2LongOpenHashMap();
@@ -73,7 +80,7 @@ public final class Sealer {
         }
       }
     }
-    if (!missing.isEmpty() && !mayGoWithout(missing, slice, situation.now())) {
+    if (waits && !missing.isEmpty() && !mayGoWithout(missing, slice, situation.now())) {
       return null;
     }
     List<Remark> holes = new ArrayList<>();

@@ -62,6 +62,15 @@ public final class RecordType {
     return shape != null && shape.standsFor() != null ? shape.standsFor() : kind.event();
   }
 
+  /** Whether such a record is an event that a chain can show by itself. */
+  public boolean isShown() {
+    return event() != null
+        && !followsEnd()
+        && !gathersCompletions()
+        && !repeatsStart()
+        && !is(Mark.PLACED);
+  }
+
   /** Whether such a record is a step, or will be one if it is confirmed. */
   public boolean mayBeStep() {
     return kind == RecordKind.STEP || isTentative();

@@ -4,7 +4,9 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which slices some archives hold, as a bit for each. Slices go to the monitors in turn, so the
@@ -93,6 +96,22 @@ public final class Holdings {
         || (from >= 0
             && from < all.bits.length()
             && all.first + all.bits.nextClearBit((int) from) > last);
+  }
+
+  /** The nodes of which every copy of a slice lacks a piece. Null if there is no copy. */
+  public @Nullable IntSet lackingIn(long slice) {
+    IntSet common = null;
+    for (Map.Entry<IntList, Bits> copies : held.entrySet()) {
+      long bit = slice - copies.getValue().first;
+      if (bit >= 0 && bit < SLICES_MAX && copies.getValue().bits.get((int) bit)) {
+        IntSet lacking = new IntOpenHashSet(copies.getKey());
+        if (common != null) {
+          lacking.retainAll(common);
+        }
+        common = lacking;
+      }
+    }
+    return common;
   }
 
   private Bits merged(long first, long last, IntPredicate counts) {

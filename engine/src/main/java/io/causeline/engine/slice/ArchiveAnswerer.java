@@ -89,7 +89,7 @@ final class ArchiveAnswerer {
     }
   }
 
-  private static boolean isDue(Stored.Head head, @Nullable Holdings searched) {
+  static boolean isDue(Stored.Head head, @Nullable Holdings searched) {
     return searched == null
         ? !head.spare()
         : !searched.cover(head.slice(), head.lastSlice(), node -> !head.lacking().contains(node));

@@ -32,11 +32,16 @@ final class ArchivedSlice {
   /** Null until a question has needed it. */
   @Nullable RecordFinder index;
 
-  private final Archive archive;
+  private final Content content;
   private final Stored stored;
   final boolean isOld;
   private final long indexAt;
   private final int indexBytes;
+
+  /** Reads as {@link Archive#read} does. */
+  interface Content {
+    byte[] read(long offset, int length) throws IOException;
+  }
 
   private final class StoredPiece implements Piece {
     private final BatchHeader header;
@@ -76,7 +81,11 @@ final class ArchivedSlice {
   }
 
   ArchivedSlice(Archive archive, Stored stored) {
-    this.archive = archive;
+    this(stored, (offset, length) -> archive.read(stored, offset, length));
+  }
+
+  ArchivedSlice(Stored stored, Content content) {
+    this.content = content;
     this.stored = stored;
     int first = (int) new ByteReader(read(0, Long.BYTES)).int64();
     isOld = first >= 0;
@@ -118,7 +127,7 @@ final class ArchivedSlice {
 
   private byte[] read(long offset, int length) {
     try {
-      return archive.read(stored, offset, length);
+      return content.read(offset, length);
     } catch (IOException unreadable) {
       throw new UncheckedIOException(unreadable);
     }

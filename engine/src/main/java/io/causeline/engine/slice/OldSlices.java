@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,11 @@ public final class OldSlices {
   private record Opened(
       Archive archive, SliceLayout layout, ArchiveAnswerer answerer, ArchiveRepair repair) {}
 
+  /** A short piece of work on the archive, for another thread. */
+  interface Errand<T> {
+    T run(Archive archive) throws IOException;
+  }
+
   private final EngineConfig config;
   private final Supplier<ArchiveFiles> files;
   private final Post post;
@@ -62,6 +69,9 @@ public final class OldSlices {
   /** A message that finds no room here is asked for again. */
   private final Queue<Map.Entry<String, ByteReader>> repairs =
       new ArrayBlockingQueue<>(REPAIRS_QUEUED_MAX);
+
+  /** Each is given the archive, or null if that cannot be opened. */
+  private final Queue<Consumer<@Nullable Archive>> errands = new ConcurrentLinkedQueue<>();
 
   private long unstoredBytes;
   private volatile @Nullable Situation situation;
@@ -127,6 +137,24 @@ public final class OldSlices {
     wake.run();
   }
 
+  /** Runs an errand in a turn that has no question to answer. It gives null if the disk fails. */
+  <T> CompletableFuture<@Nullable T> whenIdle(Errand<T> errand) {
+    CompletableFuture<@Nullable T> result = new CompletableFuture<>();
+    errands.add(
+        archive -> {
+          try {
+            result.complete(archive == null ? null : errand.run(archive));
+          } catch (IOException failure) {
+            warn.accept("cannot read old slices: " + failure);
+            result.complete(null);
+          } catch (RuntimeException bug) {
+            result.completeExceptionally(bug);
+          }
+        });
+    wake.run();
+    return result;
+  }
+
   /** It takes the rest of the message. */
   void repair(String from, ByteReader in) {
     if (repairs.offer(
@@ -185,9 +213,11 @@ public final class OldSlices {
     }
     if (question != null) {
       answer(open, question.getKey(), question.getValue());
+    } else if (!errands.isEmpty()) {
+      errands.remove().accept(open == null ? null : open.archive);
     }
     opened = open;
-    return question != null;
+    return question != null || !errands.isEmpty();
   }
 
   private Opened open() throws IOException {

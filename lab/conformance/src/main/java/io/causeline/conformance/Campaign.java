@@ -19,7 +19,8 @@ import java.util.stream.LongStream;
 
 /**
  * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to
- * explain some. After {@code compare}, the cases go to {@link BothPaths}.
+ * explain some. After {@code compare}, the cases go to {@link BothPaths}, and after {@code stories}
+ * to {@link Stories}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
@@ -37,8 +38,13 @@ public final class Campaign {
   private Campaign() {}
 
   public static void main(String[] all) throws IOException {
-    boolean compares = all.length > 0 && all[0].equals("compare");
-    String[] args = Arrays.copyOfRange(all, compares ? 1 : 0, all.length);
+    Function<Case, Case.Result> other =
+        switch (all.length == 0 ? "" : all[0]) {
+          case "compare" -> new BothPaths()::run;
+          case "stories" -> new Stories()::run;
+          default -> null;
+        };
+    String[] args = Arrays.copyOfRange(all, other == null ? 0 : 1, all.length);
     if (args.length > 1 && args[0].equals("seed")) {
       boolean allPass = true;
       for (int i = 1; i < args.length; i++) {
@@ -54,7 +60,7 @@ public final class Campaign {
                 .filter(
                     seed -> args.length < 3 || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
                 .limit(count),
-            compares ? new BothPaths()::run : Case::run);
+            other == null ? Case::run : other);
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);
   }

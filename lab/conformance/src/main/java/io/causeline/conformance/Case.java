@@ -96,6 +96,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
 
   /** {@code finished} is shown the monitors once they have run. */
   Result run(boolean judgesQuickly, Consumer<Monitors> finished) {
+    return run(judgesQuickly, finished, monitors -> {});
+  }
+
+  Result run(boolean judgesQuickly, Consumer<Monitors> finished, Consumer<Monitors> afterTurn) {
     RuleSet ruleSet;
     Edits edits;
     try {
@@ -117,6 +121,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     var monitors =
         new Monitors(
             ruleSet, agents, truth.nodes().size(), twists, dice, tickMicros, judgesQuickly);
+    monitors.afterTurn = afterTurn;
     Claims claims;
     try {
       claims = twists.contains(Twist.ODD_VALUES) ? readBack(monitors.run()) : monitors.run();

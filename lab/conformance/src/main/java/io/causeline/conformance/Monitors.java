@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Drives the real engine, as one to five monitors, in simulated time. */
@@ -52,6 +53,7 @@ final class Monitors {
           Twist.NEIGHBOUR_DEATH);
 
   final Ledger ledger = new Ledger();
+  Consumer<Monitors> afterTurn = monitors -> {};
 
   private final Agents agents;
   private final Set<Twist> twists;
@@ -262,6 +264,7 @@ final class Monitors {
     if (crashes.stores(now)) {
       ledger.store(findings, now);
       crashes.maybeCheckpoint();
+      afterTurn.accept(this);
     }
   }
 

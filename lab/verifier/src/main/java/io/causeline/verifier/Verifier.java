@@ -58,7 +58,7 @@ public final class Verifier {
   public Outcome check(
       RuleSet rules, Claims claims, @Nullable KeyedHash key, @Nullable Consumer<Verdict> verdicts) {
     var kinds = new Kinds(desk.run(), desk.fields(), rules.kinds());
-    Desk reading = desk.with(Hashes.of(kinds, rules.hashing(), key), rules.shown());
+    Desk reading = deskFor(rules, kinds, key);
     var tally = new Tally();
     var timeline = new Timeline(desk.run(), claims);
     tally.leftByLateChecking =
@@ -76,6 +76,14 @@ public final class Verifier {
                   new RuleAudit(rule, kinds, reading, timeline, tally, progress, verdicts).run()));
     }
     return tally.outcome(desk.run().messages, timeline.gaps.size(), timeline.watched);
+  }
+
+  public StoryAudit auditOfStories(RuleSet rules, @Nullable KeyedHash key) {
+    return new StoryAudit(deskFor(rules, new Kinds(desk.run(), desk.fields(), rules.kinds()), key));
+  }
+
+  private Desk deskFor(RuleSet rules, Kinds kinds, @Nullable KeyedHash key) {
+    return desk.with(Hashes.of(kinds, rules.hashing(), key), rules.shown());
   }
 
   private static void checkClausesExist(RuleSet rules, List<Report> reports, Tally tally) {

@@ -1,0 +1,44 @@
+package io.causeline.engine.owner;
+
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.FiledTrigger;
+import io.causeline.engine.protocol.Use;
+import io.causeline.engine.state.Row;
+import io.causeline.wire.Keys;
+import java.util.Map;
+
+/** Looks triggers up in their keys' rows, and changes nothing. */
+final class OpenTriggers {
+  private final Map<Integer, Partition> partitions;
+  private final Plan plan;
+  private final Row row = new Row();
+  private boolean loaded;
+
+  OpenTriggers(Map<Integer, Partition> partitions, Plan plan) {
+    this.partitions = partitions;
+    this.plan = plan;
+  }
+
+  /** A time by which the trigger had its verdict. 0 if it has none, or is another monitor's. */
+  long decidedBy(FiledTrigger trigger) {
+    Partition partition = partitions.get(Keys.partition(trigger.key()));
+    Slot slot = plan.named(trigger.slot());
+    if (partition == null || slot == null || partition.pass.moment.frontier() < trigger.clock()) {
+      return 0;
+    }
+    if (!loaded || row.key != trigger.key()) {
+      partition.pass.rows.load(trigger.key(), row);
+      row.parse();
+      loaded = true;
+    }
+    int cell = row.find(trigger.record());
+    for (int use = 0; cell != Row.NO_CELL && use < Cell.uses(row.words[cell]); use++) {
+      if (Use.slot(row.words[cell + Cell.USES + use]) == slot.id) {
+        return 0;
+      }
+    }
+    return partition.pass.moment.frontier();
+  }
+}

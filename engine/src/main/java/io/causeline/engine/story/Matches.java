@@ -1,0 +1,97 @@
+package io.causeline.engine.story;
+
+import io.causeline.engine.protocol.Scan;
+import io.causeline.engine.protocol.ScanReply;
+import io.causeline.engine.protocol.Span;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.StoryQuery.Page;
+import io.causeline.wire.Slices;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds one page of the records that carry a value, by reading time backward in stretches. */
+final class Matches {
+  /** A stretch takes each monitor about a fifth of a second at the reference load. */
+  private static final int SLICES_LEAST = 400;
+
+  /** A long search has about so many stretches, since each costs a round of messages. */
+  private static final int STRETCHES = 200;
+
+  private static final int SLICES_MOST = 6_000;
+
+  /** So many slices at a time are read before the first, if one may hold a later record. */
+  private static final int SLICES_BEFORE = 20;
+
+  private final Asker asker;
+  private final Scan scan;
+  private final Missing missing;
+  private final NavigableMap<Scan.Place, Vertex> found = new TreeMap<>();
+  private long firstKept = Long.MAX_VALUE;
+  private boolean hasMore;
+
+  Matches(Asker asker, Scan scan, Missing missing) {
+    this.asker = asker;
+    this.scan = scan;
+    this.missing = missing;
+  }
+
+  void find(LongConsumer progress) {
+    long first = scan.slices().first();
+    long last = Math.min(scan.slices().last(), scan.before().slice());
+    long stretch = SLICES_LEAST;
+    while (last >= first && !hasMore) {
+      Span slices = new Span(Math.max(first, last - stretch + 1), last);
+      ScanReply reply = read(slices);
+      if (slices.first() == first && reply.latestEarlier >= scan.from()) {
+        first -= SLICES_BEFORE;
+      }
+      first = Math.max(first, firstKept);
+      last = slices.first() - 1;
+      stretch = Math.max(stretch, Math.min(SLICES_MOST, (last - first) / STRETCHES));
+      progress.accept(Math.max(scan.from(), Slices.firstMicro(slices.first())));
+    }
+  }
+
+  private ScanReply read(Span slices) {
+    ScanReply reply = new ScanReply();
+    int wanted = scan.limit() - found.size();
+    asker.scan(scan.of(slices, wanted), false, reply);
+    Span due = due(slices, reply);
+    if (!reply.holdings.cover(due.first(), due.last(), any -> true)) {
+      asker.scan(scan.of(due, wanted), true, reply);
+    }
+    firstKept = Math.min(firstKept, reply.firstKept);
+    missing.add(due(slices, reply), reply);
+    found.putAll(reply.found);
+    hasMore = found.size() > scan.limit();
+    while (found.size() > scan.limit()) {
+      found.pollFirstEntry();
+    }
+    return reply;
+  }
+
+  /** The slices that should have been read. */
+  private static Span due(Span asked, ScanReply reply) {
+    return new Span(
+        Math.max(asked.first(), Math.max(reply.stoppedAt, reply.firstKept)), asked.last());
+  }
+
+  Collection<Vertex> records() {
+    return found.values();
+  }
+
+  /** The earliest time of which any monitor has records; {@code Long.MAX_VALUE} if none has. */
+  long recordsFrom() {
+    return firstKept == Long.MAX_VALUE ? firstKept : Slices.firstMicro(firstKept);
+  }
+
+  @Nullable Page next() {
+    Scan.Place end = hasMore ? found.firstKey() : null;
+    return end == null
+        ? null
+        : new Page(scan.from(), scan.to(), end.slice(), end.clock(), end.record());
+  }
+}

@@ -1,0 +1,158 @@
+package io.causeline.engine.story;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.Flow;
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Scan;
+import io.causeline.engine.protocol.Span;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Event;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
+import io.causeline.report.Times;
+import io.causeline.rules.Durations;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Slices;
+import io.causeline.wire.Values;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one {@link Story}. One thread uses it, and waits for the other monitors. */
+public final class Telling {
+  /** So many events lead to each match of a key, which joins the messages that do not carry it. */
+  private static final int CAUSES_OF_A_KEYS_EVENT = 24;
+
+  /** By then a node has sent its records, or counts as silent. */
+  private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
+
+  /** The time that is searched, in microseconds of cluster time. */
+  public final long from;
+
+  public final long to;
+
+  private final StoryQuery query;
+  private final Scan scan;
+  private final Plan plan = new Plan();
+  private final Roster roster = new Roster();
+  private final Advice advice;
+  private final long lastSlice;
+
+  public Telling(StoryQuery query, Situation situation, CapturePlan captured) {
+    this.query = query;
+    advice = new Advice(query, captured);
+    plan.install(situation.rules());
+    roster.set(situation.roster());
+    roster.setForgotten(situation.forgottenNodes());
+    long checked = Math.min(situation.rosterTime(), Collections.min(situation.checkedThrough()));
+    lastSlice = Slices.endedBy(Math.max(checked, situation.rosterTime() - ARRIVED_AFTER));
+    long latest = Slices.lastMicro(lastSlice);
+    StoryQuery.Page page = query.page();
+    to = Math.min(latest, page != null ? page.to() : micros(query.to(), latest));
+    long since = lengthOf(Objects.requireNonNullElse(query.since(), StoryQuery.SINCE_USUAL));
+    from =
+        Math.max(0, page != null ? page.from() : micros(query.from(), to - Math.max(0, since - 1)));
+    if (from > to) {
+      throw new BadQuery(
+          "records have come only up to " + Times.instant(latest) + ", and from is later");
+    }
+    scan =
+        scanFor(
+            page == null
+                ? Scan.Place.LAST
+                : new Scan.Place(page.slice(), page.clock(), page.record()));
+  }
+
+  private static long lengthOf(String since) {
+    try {
+      return Durations.micros(since);
+    } catch (IllegalArgumentException e) {
+      throw new BadQuery("since: " + e.getMessage());
+    }
+  }
+
+  private static long micros(@Nullable Instant time, long otherwise) {
+    return time == null ? otherwise : Times.micros(time);
+  }
+
+  private Scan scanFor(Scan.Place before) {
+    String actor = query.actor();
+    int slash = actor == null ? 0 : actor.indexOf('/');
+    return new Scan(
+        Objects.requireNonNull(
+            Values.normalize(actor == null ? query.key() : actor.substring(slash + 1))),
+        Objects.requireNonNullElse(query.field(), ""),
+        actor == null ? "" : actor.substring(0, slash),
+        from,
+        to,
+        new Span(Slices.of(from), Slices.of(to)),
+        before,
+        query.limit());
+  }
+
+  public Story tell(Sources sources) {
+    Asker asker = new Asker(sources);
+    Missing missing = new Missing(roster);
+    Matches found = new Matches(asker, scan, missing);
+    found.find(sources::searchedBackTo);
+
+    var flow = new Flow(scan.value(), Advice.carriers(found.records(), scan));
+    Linking linking = new Linking(asker, roster, lastSlice, flow);
+    List<Vertex> matches = new ArrayList<>(linking.withOutcomes(found.records()));
+    List<String> notes = new ArrayList<>();
+    if (matches.removeIf(it -> it.type.isTentative())) {
+      notes.add("A message is left out whose handler has not ended, and may yet stash it.");
+    }
+    notes.addAll(
+        matches.isEmpty()
+            ? advice.onNoMatch(found.recordsFrom() < from)
+            : advice.onMatches(matches, scan, plan));
+
+    Verdicts verdicts = new Verdicts(matches, plan, roster, asker, sources);
+    Chain chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
+    Focus focus = matches.isEmpty() ? null : focus(chain, linking, notes);
+    List<Event> events = focus == null ? chain.events() : focus.events();
+    Set<String> shown = events.stream().map(Event::id).collect(Collectors.toSet());
+
+    StoryQuery.Page next = found.next();
+    long begins = next == null ? from : Math.max(from, next.clock());
+    return new Story(
+        Times.instant(begins),
+        Times.instant(to),
+        found.recordsFrom() == Long.MAX_VALUE ? null : Times.instant(found.recordsFrom()),
+        events,
+        focus == null ? chain.links() : focus.links(),
+        matches.stream().map(it -> Chain.idOf(it.id, 0)).filter(shown::contains).toList(),
+        focus == null ? null : focus.event(),
+        verdicts.all().stream().filter(it -> shown.contains(it.trigger())).toList(),
+        missing.between(begins, to, sources),
+        notes,
+        matches.isEmpty() && !advice.hashed().isEmpty(),
+        next == null ? null : next.toString(),
+        null);
+  }
+
+  private @Nullable Focus focus(Chain chain, Linking linking, List<String> notes) {
+    String why = query.why();
+    String after = query.after();
+    Focus focus =
+        why != null
+            ? Focus.onCauses(why, chain, linking)
+            : after != null ? Focus.onEffects(after, chain, linking, to) : null;
+    if (focus != null && !focus.complete()) {
+      notes.add(
+          why != null
+              ? "The earliest causes are not known."
+              : "There may be more effects than these.");
+    }
+    return focus;
+  }
+}

@@ -1,0 +1,119 @@
+package io.causeline.engine.story;
+
+import io.causeline.engine.chain.Chain;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Answer;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.FiledTrigger;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.rules.Relation;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An event that fits the last pattern of a clause's {@code when}. */
+final class Trigger {
+  final Vertex record;
+  final Check check;
+
+  /** False if a value is unreadable, so that it may not fit. */
+  final boolean isSure;
+
+  private final Route route;
+  private final @Nullable Object[] bindings;
+
+  private Trigger(
+      Vertex record, Check check, Route route, @Nullable Object[] bindings, boolean isSure) {
+    this.record = record;
+    this.check = check;
+    this.route = route;
+    this.bindings = bindings;
+    this.isSure = isSure;
+  }
+
+  static List<Trigger> of(Vertex record, Plan plan) {
+    List<Trigger> triggers = new ArrayList<>();
+    for (Route route : plan.routes(record.type)) {
+      Check check = route.slot.check;
+      if (route.slot.part == Slot.Part.TRIGGER
+          && check != null
+          && record.clock >= check.installed.installedAt()) {
+        @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+        Answer fits = route.bind(record.values(), bindings);
+        if (fits != Answer.NO) {
+          triggers.add(new Trigger(record, check, route, bindings, fits == Answer.YES));
+        }
+      }
+    }
+    return triggers;
+  }
+
+  String event() {
+    return Chain.idOf(record.id, 0);
+  }
+
+  FiledTrigger filed() {
+    return new FiledTrigger(route.keyHash(bindings), route.slot.name, record.id, record.clock);
+  }
+
+  int partition() {
+    return Keys.partition(route.keyHash(bindings));
+  }
+
+  /** A value under which its report is listed, whichever of a concurrent pair made that. */
+  @Nullable String reportKey() {
+    return route.keyValues(bindings).stream()
+        .filter(value -> value != null && value != Values.UNREADABLE)
+        .map(String::valueOf)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A time by which its violation would be settled, whatever the clocks' error. */
+  long settledBy() {
+    long reach = check.clause.reachMicros();
+    return record.clock + (reach == 0 ? 0 : reach + 2 * Timing.CLOCK_ERROR_MAX);
+  }
+
+  boolean isAbout(Report report) {
+    return report.rule().equals(check.rule.name())
+        && report.clauseText().equals(check.clause.text())
+        && (report.trigger().equals(event())
+            || (check.relation == Relation.CONCURRENT_WITH && report.matches().contains(event())));
+  }
+
+  /** A gap whose time was checked late, with nothing left over, no longer leaves it unchecked. */
+  boolean isLeftUncheckedBy(Gap gap, Roster roster) {
+    return gap.rules().contains(check.rule.name())
+        && !gap.beforeJoining()
+        && Times.micros(gap.from()) <= record.clock
+        && (gap.to() == null || record.clock <= Times.micros(gap.to()))
+        && (gap.nodes() == null || gap.nodes().contains(roster.nameOf(record.node())))
+        && (gap.keys() == null || gap.keys().stream().anyMatch(this::mayHave))
+        && (!route.hasKey(bindings)
+            || ((gap.keyRanges() == null || gap.keyRanges().contains(partition()))
+                && gap.checkedLate().getOrDefault(partition(), 1L) != 0));
+  }
+
+  private boolean mayHave(Map<String, Object> key) {
+    return key.entrySet().stream()
+        .allMatch(
+            entry -> {
+              int variable = check.rule.variables().indexOf(entry.getKey());
+              return variable < 0
+                  || bindings[variable] == Route.UNBOUND
+                  || Objects.equals(bindings[variable], Values.normalize(entry.getValue()));
+            });
+  }
+}

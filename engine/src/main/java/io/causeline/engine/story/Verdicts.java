@@ -1,0 +1,139 @@
+package io.causeline.engine.story;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.order.Roster;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Story.Outcome;
+import io.causeline.report.Story.Verdict;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out what each rule decided. Nobody stores that a trigger held. But one that has been
+ * decided, and has neither a report nor a gap once the ledger has that time, did hold.
+ */
+final class Verdicts {
+  /** A report may be settled a little before its trigger's time, by the clocks' error. */
+  private static final long EARLY_MICROS = 2 * Timing.CLOCK_ERROR_MAX;
+
+  private final Sources sources;
+  private final Roster roster;
+  private final List<Trigger> triggers;
+
+  /** For each trigger, a time by which it has been, or will be, decided. */
+  private final Map<Trigger, Long> decidedBy = new HashMap<>();
+
+  /** The triggers that their owners have decided, which the ledger will show in a moment. */
+  private final Set<Trigger> awaited = new HashSet<>();
+
+  /** Reports are listed by each of their values, and by their rule. */
+  private record Listing(@Nullable String rule, @Nullable String key) {
+    static Listing of(Trigger trigger) {
+      String key = trigger.reportKey();
+      return new Listing(key == null ? trigger.check.rule.name() : null, key);
+    }
+  }
+
+  /** It asks the keys' owners at once, so that the ledger can catch up while other work is done. */
+  Verdicts(List<Vertex> matches, Plan plan, Roster roster, Asker asker, Sources sources) {
+    this.sources = sources;
+    this.roster = roster;
+    triggers = matches.stream().flatMap(match -> Trigger.of(match, plan).stream()).toList();
+    triggers.forEach(it -> decidedBy.put(it, it.settledBy()));
+    List<Trigger> young =
+        triggers.stream()
+            .filter(it -> it.isSure && sources.checkedThrough(it.partition(), 0) < it.settledBy())
+            .sorted(Comparator.comparingLong(it -> it.filed().key()))
+            .toList();
+    long[] times = asker.decidedBy(young.stream().map(Trigger::filed).toList());
+    for (int at = 0; at < times.length; at++) {
+      if (times[at] != 0) {
+        decidedBy.merge(young.get(at), times[at], Math::min);
+        awaited.add(young.get(at));
+      }
+    }
+  }
+
+  /** The order of the reads matters: what is stored later only adds to what was stored before. */
+  List<Verdict> all() {
+    Set<Trigger> decided = triggers.stream().filter(this::isDecided).collect(Collectors.toSet());
+    Map<Trigger, Verdict> stored = new HashMap<>();
+    addStored(Outcome.SUSPECT, stored);
+    addGaps(stored);
+    addStored(Outcome.VIOLATED, stored);
+    return triggers.stream()
+        .map(
+            it ->
+                stored.containsKey(it)
+                    ? stored.get(it)
+                    : verdict(it, byItself(it, decided.contains(it)), null))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isDecided(Trigger trigger) {
+    long time = Objects.requireNonNull(decidedBy.get(trigger));
+    return !trigger.record.type.isUndecided()
+        && sources.checkedThrough(trigger.partition(), awaited.contains(trigger) ? time : 0)
+            >= time;
+  }
+
+  private void addStored(Outcome outcome, Map<Trigger, Verdict> into) {
+    triggers.stream()
+        .collect(Collectors.groupingBy(Listing::of))
+        .forEach(
+            (listing, listed) -> {
+              long from = listed.get(0).record.clock - EARLY_MICROS;
+              long to = listed.stream().mapToLong(Trigger::settledBy).max().orElseThrow();
+              sources
+                  .stored(
+                      outcome == Outcome.SUSPECT,
+                      listing.rule,
+                      listing.key,
+                      from,
+                      to + Timing.WRITE_AWAITED)
+                  .forEach(
+                      report ->
+                          listed.stream()
+                              .filter(it -> it.isAbout(report))
+                              .forEach(it -> into.put(it, verdict(it, outcome, report.id()))));
+            });
+  }
+
+  private void addGaps(Map<Trigger, Verdict> into) {
+    if (!triggers.isEmpty()) {
+      sources
+          .gaps(triggers.get(0).record.clock, triggers.get(triggers.size() - 1).record.clock)
+          .forEach(
+              gap ->
+                  triggers.stream()
+                      .filter(it -> !into.containsKey(it) && it.isLeftUncheckedBy(gap, roster))
+                      .forEach(it -> into.put(it, verdict(it, Outcome.UNCHECKED, gap.id()))));
+    }
+  }
+
+  /** For a trigger of which the ledger has nothing. */
+  private Outcome byItself(Trigger trigger, boolean decided) {
+    if (!trigger.isSure) {
+      return Outcome.UNCHECKED;
+    } else if (!decided) {
+      return Outcome.OPEN;
+    } else if (sources.deletedThrough(trigger.check.rule.name())
+        >= trigger.record.clock - EARLY_MICROS) {
+      return Outcome.UNKNOWN;
+    }
+    return trigger.check.earlier.isEmpty() ? Outcome.HELD : Outcome.NOT_VIOLATED;
+  }
+
+  private static Verdict verdict(Trigger of, Outcome outcome, @Nullable String id) {
+    return new Verdict(of.event(), of.check.rule.name(), of.check.clause.number(), outcome, id);
+  }
+}

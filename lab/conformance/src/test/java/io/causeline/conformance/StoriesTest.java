@@ -1,0 +1,24 @@
+package io.causeline.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Story.Outcome;
+import java.util.EnumSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StoriesTest {
+  @Test
+  void everyLinkIsRealAndNoVerdictIsTakenBack() {
+    var stories = new Stories();
+    Campaign campaign =
+        Campaign.run(
+            LongStream.range(0, 12)
+                .flatMap(at -> LongStream.of(at, Twist.FIRST_SLOW + at, Twist.FIRST_CROSSING + at)),
+            stories::run);
+
+    assertThat(campaign.failures).as("see 'lab/conformance/run stories 1 SEED'").isEmpty();
+    assertThat(stories.links).hasValueGreaterThan(10_000);
+    assertThat(stories.outcomes).containsAll(EnumSet.complementOf(EnumSet.of(Outcome.UNKNOWN)));
+  }
+}
