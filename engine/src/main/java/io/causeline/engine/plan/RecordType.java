@@ -68,7 +68,9 @@ public final class RecordType {
         && !followsEnd()
         && !gathersCompletions()
         && !repeatsStart()
-        && !is(Mark.PLACED);
+        && !is(Mark.PLACED)
+        && !is(Mark.ANSWERED)
+        && !is(Mark.OUTSIDE);
   }
 
   /** Whether such a record is a step, or will be one if it is confirmed. */
