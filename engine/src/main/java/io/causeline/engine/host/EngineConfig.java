@@ -42,6 +42,9 @@ public final class EngineConfig {
   /** With fewer witnesses that lie in earlier slices, the keys' own questions cost less. */
   public int witnessesWorthAsking = 32;
 
+  /** A clause gets further witnesses once more of its orders have needed a question in a while. */
+  public int missesTolerated = 20;
+
   /** With more step counts in vain in one partition and second, triggers wait longer for events. */
   public int stepCountsInVain = 5;
 

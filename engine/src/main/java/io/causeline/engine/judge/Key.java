@@ -48,6 +48,7 @@ final class Key {
 
   final Row row = new Row();
   final Plan plan;
+  final WitnessMisses misses;
   Scope scope;
   Coverage coverage;
   Moment moment;
@@ -109,7 +110,8 @@ final class Key {
     long oldestTrigger;
   }
 
-  Key(Plan plan, RecordTypes types, GraphMaker graphs) {
+  Key(Plan plan, RecordTypes types, GraphMaker graphs, WitnessMisses misses) {
+    this.misses = misses;
     this.plan = plan;
     this.types = types;
     this.graphs = graphs;

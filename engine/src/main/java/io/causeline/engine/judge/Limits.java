@@ -41,6 +41,8 @@ public final class Limits {
   /** How many ended histories one partition may remember. Each takes about 16 bytes of heap. */
   final int endedHistoriesMax;
 
+  public final WitnessMisses misses;
+
   private final AtomicLong retries = new AtomicLong(Long.MAX_VALUE);
   private final AtomicLong spareChains = new AtomicLong(Long.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
@@ -119,6 +121,7 @@ public final class Limits {
 
   public Limits(EngineConfig config) {
     crowd = config.crowd;
+    misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));

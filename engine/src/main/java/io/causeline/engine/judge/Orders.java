@@ -19,6 +19,7 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -70,20 +71,42 @@ final class Orders {
     }
     long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
     return noted(
-        asker, code, () -> shown ? Order.YES : searched(asker, a, b, findOrder(a, b, through)));
+        asker, code, () -> shown ? Order.YES : searched(asker, findOrder(asker, a, b, through)));
   }
 
-  private Order findOrder(int a, int b, @Nullable Through through) {
-    return hasMoved(a, b, through)
-            || causesCross(a, b, through)
-            || (through == null && meetsNearby(a, b))
-        ? Order.YES
-        : search(a, b, through);
+  private Order findOrder(Trial asker, int a, int b, @Nullable Through through) {
+    if (hasMoved(a, b, through)
+        || causesCross(a, b, through)
+        || (through == null && meetsNearby(asker, a, b))) {
+      return Order.YES;
+    }
+    Order found = search(a, b, through);
+    noteCarrier(asker, a, b, found.path());
+    return found;
   }
 
-  private Order searched(Trial asker, int a, int b, Order found) {
+  /** Looks along a path from {@code a} for the effect that would have spared the questions. */
+  private void noteCarrier(Trial asker, int a, int b, LongList path) {
+    for (int at = 1; at < Math.min(path.size(), EFFECTS_TRIED); at++) {
+      Vertex effect = key.graph().find(path.getLong(at), Walk.CAUSES, Long.MAX_VALUE);
+      if (effect == null || (effect.receivesMessage() && effect.cause != path.getLong(at - 1))) {
+        return;
+      } else if (effect.receivesMessage() && witnesses.leadsTo(effect, a, b)) {
+        // A send's own receive is a witness already, unless the monitors had no time to find it.
+        boolean isNew = at > 1 || key.type(a).event() != EventKind.SEND;
+        for (int use = 0; isNew && use < row.useCount; use++) {
+          if (row.cellOf(use) == a && row.slot(use) != 0 && key.slot(use).check == asker.check) {
+            key.misses.missedCarrier(key.slot(use), effect.type.role.kind(), key.moment.frontier());
+          }
+        }
+        return;
+      }
+    }
+  }
+
+  private Order searched(Trial asker, Order found) {
     if (found.answer() == Answer.YES) {
-      Waypoints.noteSearched(key, asker.check, a, b);
+      key.misses.missedPath(asker.check, key.moment.frontier());
     }
     return found;
   }
@@ -99,8 +122,7 @@ final class Orders {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
-    return noted(
-        asker, code, () -> shown ? Order.YES : searched(asker, a, b, walkCauses(a, b, through)));
+    return noted(asker, code, () -> shown ? Order.YES : searched(asker, walkCauses(a, b, through)));
   }
 
   /** The exact answer with its path, which witnesses do not have. */
@@ -163,15 +185,16 @@ final class Orders {
   }
 
   /** Tries the two cheap ways in which orders are usually found, before a search. */
-  private boolean meetsNearby(int a, int b) {
-    return (row.clock(b) - row.clock(a) > PROMPT_MICROS && effectsReach(a, b)) || causesReach(a, b);
+  private boolean meetsNearby(Trial asker, int a, int b) {
+    return (row.clock(b) - row.clock(a) > PROMPT_MICROS && effectsReach(asker, a, b))
+        || causesReach(a, b);
   }
 
   /**
    * Whether word of an event soon came to an actor that leads to the later one. That receive then
    * takes the place of the event's first, so the key's other clauses need not ask.
    */
-  private boolean effectsReach(int a, int b) {
+  private boolean effectsReach(Trial asker, int a, int b) {
     if (!row.is(a, Cell.HAS_FIRST_RECEIVE)
         || row.clock(a) <= key.moment.horizon()
         || hasFirstEffect(a)) {
@@ -188,6 +211,7 @@ final class Orders {
     if (path.isEmpty()) {
       return false;
     }
+    noteCarrier(asker, a, b, path);
     Vertex effect = Objects.requireNonNull(key.graph().find(path.topLong(), Walk.CAUSES, 0));
     int receive = a + Cell.firstReceiveAt(row.words[a]);
     row.words[receive] = effect.id;

@@ -27,7 +27,7 @@ final class Tidying {
 
   private final Key key;
   private final Row row;
-  private final Waypoints waypoints;
+  final Waypoints waypoints;
   private final int endedHistoriesMax;
   private int rulesVersion = -1;
 
@@ -156,12 +156,13 @@ final class Tidying {
         }
       }
     }
-    waypoints.keep();
+    long pathsEndAt = waypoints.keep();
     if (asked != null) {
       throw asked;
     }
     boolean mayWait = !hasEnd && row.useCount <= FEW_USES;
-    long next = Math.min(soughtAt, mayWait ? Math.max(first, lastSoon) : first);
+    long next =
+        Math.min(Math.min(soughtAt, pathsEndAt), mayWait ? Math.max(first, lastSoon) : first);
     return next >= FAR ? Rows.NEVER : (next / DELAY + 2) * DELAY;
   }
 

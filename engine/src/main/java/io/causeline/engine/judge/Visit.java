@@ -64,7 +64,7 @@ public final class Visit {
   public long forgetBefore;
 
   public Visit(Plan plan, RecordTypes types, GraphMaker graphs, Limits limits) {
-    key = new Key(plan, types, graphs);
+    key = new Key(plan, types, graphs, limits.misses);
     row = key.row;
     historiesAhead = new HistoriesAhead(plan);
     crowd = limits.crowd;
@@ -116,6 +116,9 @@ public final class Visit {
       } catch (NotYet question) {
         waits = true;
       }
+    }
+    if (waits) {
+      tidying.waypoints.keep();
     }
     row.compact();
     return waits ? key.graph() : null;

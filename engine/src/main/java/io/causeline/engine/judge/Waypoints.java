@@ -1,73 +1,113 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
-import io.causeline.wire.Stamp;
+import io.causeline.engine.state.Rows;
 
 /**
- * Witnesses lead from parent to parent, and a parent may be another rule's event that is no longer
- * needed. Such cells are kept for a moment, but only behind the events of a clause that has often
- * missed them, since they make rows longer. See journal/many-rules.md.
+ * Keeps the cells that no rule needs any more, but that witnesses lead through. An {@link
+ * Cell#EFFECT} stays for as long as its event does. Other rules' events make rows longer, so they
+ * stay only behind the events of a clause that has often missed them, and only while their path
+ * grows. See journal/witnesses-on-demand.md.
  */
 final class Waypoints {
-  /** In one second and one monitor. */
-  private static final int MISSES_TOLERATED = 20;
-
   private static final long SECOND = 1_000_000;
-  private static final long KEPT_AFTER_MISSES = 30 * Timing.PROMISE;
-  private static final long PATH_MICROS_MAX = 3 * SECOND;
-  private static final int CELLS_MAX = 48;
+
+  /** No cell names a parent that is much older than this. */
+  private static final long PAUSE_MAX = 3 * SECOND / 2;
+
+  private static final long PATH_MICROS_MAX = Timing.PROMISE;
+
+  /** A row with more keeps none. */
+  static final int CELLS_MAX = 96;
+
+  private static final int VISITS_TOLD_TOGETHER = 256;
 
   private final Key key;
+  private final Row row;
+  private int untoldVisits;
   private long reviewedSecond;
-  private boolean anyKept;
+
+  /** By slot: whether paths from its events are kept. It is empty if none are. */
+  private boolean[] keepsPaths = new boolean[0];
 
   Waypoints(Key key) {
     this.key = key;
+    row = key.row;
   }
 
-  /** Notes that only a question showed the order of two cells. Threads may lose a count. */
-  static void noteSearched(Key key, Check check, int a, int b) {
-    if (key.row.clock(b) - key.row.clock(a) > PATH_MICROS_MAX || !lacksAncestor(key.row, b)) {
-      return;
-    }
-    Slot earlier = check.relation.forward() ? check.trigger : check.target;
-    long second = key.moment.frontier() / SECOND;
-    earlier.waypointsMissed = earlier.waypointsMissedIn == second ? earlier.waypointsMissed + 1 : 1;
-    earlier.waypointsMissedIn = second;
-    if (earlier.waypointsMissed > MISSES_TOLERATED) {
-      earlier.keepsWaypointsUntil = key.moment.frontier() + KEPT_AFTER_MISSES;
-    }
-  }
-
-  private static boolean lacksAncestor(Row row, int cell) {
-    int at = cell;
-    for (int left = CELLS_MAX;
-        left > 0 && at != Row.NO_CELL && row.words[at + Cell.PARENT] != Stamp.NONE;
-        left--) {
-      at = row.find(row.words[at + Cell.PARENT]);
-    }
-    return at == Row.NO_CELL;
-  }
-
-  /** Call it when the row's uses have been dropped, and before it is compacted. */
-  void keep() {
+  /**
+   * Call it when the row's uses have been dropped, and before it is compacted. Returns when to call
+   * it again.
+   */
+  long keep() {
     long now = key.moment.frontier();
+    review(now);
+    long from = keepsPaths.length == 0 ? Rows.NEVER : startOfPaths(now);
+    if (from == Rows.NEVER && !row.hasUnusedCell()) {
+      return Rows.NEVER;
+    }
+    long until = latestClock() + PAUSE_MAX;
+    boolean keepsPath = false;
+    for (int number = 0; number < row.cellCount; number++) {
+      int cell = row.cellAt(number);
+      boolean kept = row.cellCount <= CELLS_MAX && !isUsed(cell) && !row.is(cell, Cell.UNDECIDED);
+      if (row.is(cell, Cell.EFFECT)) {
+        kept = kept && isUsed(row.find(row.words[cell + Cell.PARENT]));
+      } else {
+        kept &= row.clock(cell) >= from && now < until;
+        keepsPath |= kept;
+      }
+      row.set(cell, Cell.KEPT, kept);
+    }
+    return keepsPath ? until : Rows.NEVER;
+  }
+
+  private void review(long now) {
+    if (++untoldVisits == VISITS_TOLD_TOGETHER) {
+      untoldVisits = 0;
+      key.misses.addVisits(VISITS_TOLD_TOGETHER);
+    }
     if (now / SECOND != reviewedSecond) {
       reviewedSecond = now / SECOND;
-      anyKept = key.plan.slots().stream().anyMatch(slot -> slot.keepsWaypointsUntil > now);
+      boolean[] bySlot = new boolean[key.plan.slots().size() + 1];
+      boolean any = false;
+      for (Slot slot : key.plan.slots()) {
+        bySlot[slot.id] = slot.check != null && key.misses.needsLongPaths(slot.check, now);
+        any |= bySlot[slot.id];
+      }
+      keepsPaths = any ? bySlot : new boolean[0];
     }
-    Row row = key.row;
-    for (int use = 0; anyKept && row.cellCount <= CELLS_MAX && use < row.useCount; use++) {
-      long clock = row.clock(row.cellOf(use));
-      if (row.slot(use) != 0
-          && clock > now - PATH_MICROS_MAX
-          && key.slot(use).keepsWaypointsUntil > now) {
-        row.keepCellsFrom(clock);
+  }
+
+  private long startOfPaths(long now) {
+    long first = Rows.NEVER;
+    for (int use = 0; use < row.useCount; use++) {
+      if (row.slot(use) < keepsPaths.length && keepsPaths[row.slot(use)]) {
+        first = Math.min(first, row.clock(row.cellOf(use)));
       }
     }
+    return Math.max(first, now - PATH_MICROS_MAX);
+  }
+
+  private long latestClock() {
+    long latest = 0;
+    for (int number = 0; number < row.cellCount; number++) {
+      latest = Math.max(latest, row.clock(row.cellAt(number)));
+    }
+    return latest;
+  }
+
+  private boolean isUsed(int cell) {
+    int uses = cell == Row.NO_CELL ? 0 : Cell.uses(row.words[cell]);
+    for (int use = 0; use < uses; use++) {
+      if (Use.slot(row.words[cell + Cell.USES + use]) != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 }

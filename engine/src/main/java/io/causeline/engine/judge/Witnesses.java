@@ -53,7 +53,26 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to have happened before {@code b}. */
   boolean showOrder(int a, int b, @Nullable Through through) {
-    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor, through));
+    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor, through))
+        || (row.hasUnusedCell() && anyEffectLeadsTo(a, b, through));
+  }
+
+  private boolean anyEffectLeadsTo(int a, int b, @Nullable Through through) {
+    for (int number = 0; number < Math.min(row.cellCount, Waypoints.CELLS_MAX); number++) {
+      int effect = row.cellAt(number);
+      if (row.is(effect, Cell.EFFECT)
+          && row.words[effect + Cell.PARENT] == row.id(a)
+          && passes(effect, a, b, through)
+          && anyLeadsTo(
+              a,
+              b,
+              through,
+              (record, actor) ->
+                  actor == row.actor(effect) && isAtOrAfter(record, -row.id(effect)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a record other than {@code a} is sure to have happened before {@code b}. */

@@ -70,12 +70,6 @@ public final class Slot {
   /** Whether this engine, or by the ledger's word another, has seen an event match. */
   public boolean hasMatched;
 
-  /** How often witnesses have lacked a cell behind one of its events, and in which second. */
-  public int waypointsMissed;
-
-  public long waypointsMissedIn;
-  public volatile long keepsWaypointsUntil;
-
   /** Its events travel with their actor's id and their fields. */
   public boolean needsValues;
 

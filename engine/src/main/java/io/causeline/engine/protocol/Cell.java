@@ -57,6 +57,15 @@ public final class Cell {
 
   public static final long NAMES_SENDERS = 1L << 59;
 
+  /**
+   * It is no event, but a receive that its parent led to, by way of its senders. Its record is
+   * negated, since that may have a cell of its own.
+   */
+  public static final long EFFECT = 1L << 60;
+
+  /** It stays in its row as a witness, though it has no use. */
+  public static final long KEPT = 1L << 61;
+
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
   private static final int VALUES_SHIFT = 32;

@@ -30,6 +30,8 @@ public final class Messages {
     WITNESSES_WANTED,
     /** The reply to that, alone. One with nothing but the request's code asks for more time. */
     WITNESSES,
+    /** To a slice's owner: {@link WitnessHints}. */
+    WITNESS_HINTS,
     /** To a key's owner: a {@link Reply}. */
     REPLY,
     /** To a key's owner: an {@link Extent}. */

@@ -1,6 +1,5 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.Role;
@@ -68,8 +67,8 @@ final class CauseWalk {
   }
 
   /** A walk that finds no parent goes on through whatever came before the key's first event. */
-  static int sendersWorthListing(int found, long parent) {
-    return parent == Stamp.NONE ? Math.min(found, ThroughNames.USUAL_SENDERS) : found;
+  static int sendersWorthListing(int found, long parent, int usual) {
+    return parent == Stamp.NONE ? Math.min(found, usual) : found;
   }
 
   void begin(Records records, int position, long ofKey, int room) {
@@ -145,18 +144,33 @@ final class CauseWalk {
 
   private boolean endsAt(Records records, int position, long hop, boolean sameActor) {
     flags &= (hop & Hops.HIDES_CAUSES) != 0 ? ~Cell.SHARES_PARENTS_CAUSES : -1L;
-    if (Hops.seemsOfKey(hop, mark)) {
+    if (records.hops.seemsOfKey(hop, mark)) {
       parent = records.id(position);
       parentAt = position;
       setCaused(((flags & Cell.CAUSED_BY_PARENT) | (hop & Hops.CAUSES_WHAT_FOLLOWS)) != 0);
       return true;
     } else if (!sameActor && senderCount < senderRoom) {
       long id = records.id(position);
+      if ((hop & Hops.ON_STRAND) == 0 && isListed(id, records.hops.actor(position))) {
+        return false;
+      }
       senders[2 * senderCount] = (hop & Hops.ON_STRAND) != 0 ? -id : id;
       names[senderCount] = (hop & Hops.NAMED) == 0 ? 0 : records.hops.names.of(records, position);
       senders[2 * senderCount++ + 1] = records.hops.actor(position);
     } else if (!sameActor) {
       flags &= ~Cell.LISTS_ALL_SENDERS;
+    }
+    return false;
+  }
+
+  /** A later record of the same actor and node shows all that this one would. */
+  private boolean isListed(long record, long actor) {
+    for (int at = 0; at < 2 * senderCount; at += 2) {
+      if (senders[at + 1] == actor
+          && senders[at] > record
+          && Stamp.node(senders[at]) == Stamp.node(record)) {
+        return true;
+      }
     }
     return false;
   }

@@ -7,6 +7,7 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.plan.ThroughNames;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
+import io.causeline.engine.protocol.WitnessHints;
 import io.causeline.rules.Clause;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
@@ -38,6 +39,10 @@ final class CellWriter {
   private static final long IS_SEND = 1L << 38;
   private static final long NEEDS_FIRST_EFFECT = 1L << 39;
 
+  private static final long AWAITS_CARRIER = 1L << 40;
+
+  private static final int SENDERS_ON_LONG_PATHS = 4;
+
   /** In place of a partition, for the {@link OpenCells}. */
   private static final int OPEN = Keys.PARTITIONS;
 
@@ -56,6 +61,9 @@ final class CellWriter {
 
   private int olderStepsTaken;
   private Plan plan = new Plan();
+  private WitnessHints hints = WitnessHints.NONE;
+  Carriers carriers = new Carriers(plan, hints);
+  private int usualSenders;
   private int sendersMax;
   private boolean findsEffects;
 
@@ -76,10 +84,13 @@ final class CellWriter {
     Arrays.setAll(incarnations, unused -> new LongArrayList());
   }
 
-  void reset(Plan rules, int records, long sliceEnd) {
-    if (!rules.equals(plan)) {
+  void reset(Plan rules, WitnessHints wanted, int records, long sliceEnd) {
+    if (!rules.equals(plan) || !wanted.equals(hints)) {
       plan = rules;
-      sendersMax = Math.min(Cell.SENDERS_MAX, rules.throughNames().senders);
+      hints = wanted;
+      carriers = new Carriers(rules, hints);
+      usualSenders = hints.longPaths() ? SENDERS_ON_LONG_PATHS : ThroughNames.USUAL_SENDERS;
+      sendersMax = Math.min(Cell.SENDERS_MAX, Math.max(usualSenders, rules.throughNames().senders));
       findsEffects = rules.slots().stream().anyMatch(Slot::needsFirstEffect);
       needsOfSlots = new long[rules.slots().size() + 1];
       rules.slots().forEach(slot -> needsOfSlots[slot.id] = needsOf(slot));
@@ -91,15 +102,17 @@ final class CellWriter {
     stepsBack.sliceEnd = sliceEnd;
     receivers.beginSlice(records, sliceEnd, findsEffects);
     open = new OpenWitnesses(openInLastSlice);
+    open.longPaths = hints.longPaths();
     keysOfUnreceived = new Long2LongOpenHashMap(keysOfUnreceived.size());
     Stream.of(incarnations).forEach(LongArrayList::clear);
   }
 
   private long needsOf(Slot slot) {
-    // A long path under a `through` leads by way of other rules' events too.
+    // A long path leads by way of other rules' events too.
     boolean mayBeOnPath = slot.needsOrder() && sendersMax > ThroughNames.USUAL_SENDERS;
     return (slot.needsOrder() || slot.needsSenders ? NEEDS_PARENT : 0)
         | (slot.needsSenders || mayBeOnPath ? NEEDS_SENDERS : 0)
+        | (carriers.areAwaitedBy(slot) ? AWAITS_CARRIER : 0)
         | (slot.needsFirstEffect() ? NEEDS_FIRST_EFFECT : 0)
         | (slot.needsFirstReceive ? NEEDS_FIRST_RECEIVE : 0)
         | (slot.steps != Clause.NONE ? NEEDS_STEPS : 0)
@@ -151,6 +164,9 @@ final class CellWriter {
     if ((needs & NEEDS_STEPS) != 0) {
       addStepsBack(records, position, cell);
     }
+    if ((needs & AWAITS_CARRIER) != 0) {
+      carriers.await(records.hops.effects, position, key, uses, useCount);
+    }
     Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
   }
 
@@ -168,7 +184,7 @@ final class CellWriter {
       }
     }
     openInLastSlice = open.size();
-    open.cells = new OpenCells(Arrays.copyOf(cells[OPEN], ends[OPEN]));
+    open.cells = new OpenCells(Arrays.copyOf(cells[OPEN], ends[OPEN]), usualSenders);
   }
 
   long draftBytes() {
@@ -230,7 +246,9 @@ final class CellWriter {
     }
     boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
     int senderCount =
-        goesOn ? senderRoom : CauseWalk.sendersWorthListing(walk.senderCount, walk.parent);
+        goesOn
+            ? senderRoom
+            : CauseWalk.sendersWorthListing(walk.senderCount, walk.parent, usualSenders);
     boolean needsReceive = (needs & NEEDS_FIRST_RECEIVE) != 0;
     int receive = needsReceive ? receivers.firstOf(position) : PieceTable.ELSEWHERE;
     boolean received = receive != PieceTable.ELSEWHERE;

@@ -98,7 +98,7 @@ final class Events {
       }
     }
     if (count > 0) {
-      records.hops.mark(position, keys[0], file(records, position));
+      records.hops.mark(position, keys, file(records, position));
     }
   }
 
@@ -148,7 +148,7 @@ final class Events {
     uses[count++] = use;
   }
 
-  /** Begins a cell for each key, and returns how many there are. */
+  /** Begins a cell for each key, moves those to the front, and returns how many there are. */
   private int file(Records records, int position) {
     int filed = 0;
     for (int first = 0; first < count; first++) {
@@ -161,7 +161,7 @@ final class Events {
           }
         }
         cells.draft(records, position, keys[first], usesOfKey, own);
-        filed++;
+        keys[filed++] = keys[first];
       }
     }
     return filed;

@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.RecordKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -41,9 +42,18 @@ final class Hops {
   static final long NAMED = 1L << 42;
 
   private static final int MARK_SHIFT = 43;
-  private static final int SEVERAL_KEYS = 1;
+
+  /** With this bit, the rest of a mark says where the marks of several keys are listed. */
+  private static final int SEVERAL_KEYS = 1 << 20;
+
+  private static final int LIST_UNIT = 4;
 
   SenderNames names = SenderNames.NONE;
+  EffectWalk effects = new EffectWalk();
+
+  /** Each list ends with 0. The first is empty, and serves the events that find no room. */
+  private final IntArrayList lists = new IntArrayList();
+
   private long[] words = new long[0];
 
   /** The flags that a record has by its type. */
@@ -69,31 +79,43 @@ final class Hops {
   }
 
   static int markOf(long key) {
-    return Math.max(SEVERAL_KEYS + 1, (int) (key >>> MARK_SHIFT));
+    return Math.max(1, (int) (key >>> MARK_SHIFT + 1));
   }
 
   /**
-   * Whether a record is an event of the key with this mark. It says yes for any record with several
-   * keys, and for one other key in millions. That costs an event its witness, and nothing more.
+   * Whether a record is an event of the key with this mark. It also says yes for one other key in a
+   * million. That costs an event its witness, and nothing more.
    */
-  static boolean seemsOfKey(long hop, int mark) {
-    return unlikeKey(hop, mark) == 0;
+  boolean seemsOfKey(long hop, int mark) {
+    int own = (int) (hop >>> MARK_SHIFT);
+    if (own < SEVERAL_KEYS) {
+      return own == mark;
+    }
+    int[] marks = lists.elements();
+    int at = LIST_UNIT * (own - SEVERAL_KEYS);
+    while (marks[at] != 0 && marks[at] != mark) {
+      at++;
+    }
+    return marks[at] != 0;
   }
 
-  /** 0 if it {@link #seemsOfKey}, and otherwise 1. */
+  /** 0 if it has this mark or several, and otherwise 1. */
   static int unlikeKey(long hop, int mark) {
-    int own = (int) (hop >>> MARK_SHIFT);
-    return (-(own ^ mark) & -(own ^ SEVERAL_KEYS)) >>> 31;
+    return -((int) (hop >>> MARK_SHIFT) ^ mark) >>> 31 & (int) (~hop >>> 63);
   }
 
   void makeRoom(int records) {
+    lists.size(LIST_UNIT);
+    effects = new EffectWalk();
     if (words.length < 2L * records) {
       words = new long[Math.multiplyExact(2, records + records / 8)];
     }
   }
 
   long heapBytes() {
-    return (long) Long.BYTES * words.length;
+    return (long) Long.BYTES * words.length
+        + (long) Integer.BYTES * lists.elements().length
+        + effects.heapBytes();
   }
 
   void put(int position, long flags, int causeAt, long actor) {
@@ -105,9 +127,21 @@ final class Hops {
     Arrays.fill(words, 2 * from, 2 * to, 0);
   }
 
-  /** Notes that a record is an event of so many keys, of which this is one. */
-  void mark(int position, long key, int keys) {
-    words[2 * position] |= (long) (keys > 1 ? SEVERAL_KEYS : markOf(key)) << MARK_SHIFT;
+  /** Notes that a record is an event of the first {@code count} keys. */
+  void mark(int position, long[] keys, int count) {
+    words[2 * position] |= (long) (count == 1 ? markOf(keys[0]) : list(keys, count)) << MARK_SHIFT;
+  }
+
+  private int list(long[] keys, int count) {
+    int number = lists.size() / LIST_UNIT;
+    if (number >= SEVERAL_KEYS) {
+      return SEVERAL_KEYS;
+    }
+    lists.size(LIST_UNIT * (number + count / LIST_UNIT + 1));
+    for (int at = 0; at < count; at++) {
+      lists.set(LIST_UNIT * number + at, markOf(keys[at]));
+    }
+    return SEVERAL_KEYS + number;
   }
 
   long hop(int position) {

@@ -96,7 +96,7 @@ final class KeptSlice {
   }
 
   void takeLate(OpenWitnesses witnesses) {
-    lateCells = witnesses.cells.close();
+    lateCells = witnesses.cells.plus(witnesses.effects.cells).close();
     lateReceives = witnesses.lateReceives();
   }
 

@@ -16,6 +16,7 @@ import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.engine.protocol.ThreadKeys;
+import io.causeline.engine.protocol.WitnessHints;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Homes;
@@ -56,6 +57,8 @@ final class Linker {
 
   /** Once a slice's cells take more, its further pieces count as lost. */
   long cellBytesMax = Long.MAX_VALUE;
+
+  WitnessHints hints = WitnessHints.NONE;
 
   Linker(RecordTypes types, long searchMicros) {
     this.searchMicros = searchMicros;
@@ -126,6 +129,9 @@ final class Linker {
     long earlierThrough = lacking.isEmpty() ? sealed.extent().latestEarlier() : Long.MAX_VALUE;
     records.hops.names = new SenderNames(handlings.seen);
     cells.complete(records, earlierThrough);
+    if (withCells && !cells.carriers.isEmpty()) {
+      cells.carriers.walk(records, handlings.seen, cells.open.effects);
+    }
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
@@ -160,7 +166,7 @@ final class Linker {
   private void begin(PieceTable table, Records records, Plan plan, long sliceEnd) {
     records.reset(table, 0, table.pieces.length);
     records.hops.makeRoom(table.size());
-    cells.reset(plan, table.size(), sliceEnd);
+    cells.reset(plan, hints, table.size(), sliceEnd);
     handlings.beginSlice(plan);
     index.clear();
     stepped.clear();
@@ -300,7 +306,7 @@ final class Linker {
     List<RecordType> routed = new ArrayList<>();
     for (Handling handling : handlings.seen) {
       remarkOnIds(handling);
-      if (handling.routes.length > 0) {
+      if (handling.routes.length > 0 || cells.carriers.has(handling.type)) {
         routed.add(handling.type);
       }
     }

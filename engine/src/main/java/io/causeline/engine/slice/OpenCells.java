@@ -3,6 +3,8 @@ package io.causeline.engine.slice;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * The cells whose walks go on in earlier slices, each after its key. They have room for all the
@@ -11,8 +13,20 @@ import io.causeline.wire.Stamp;
 final class OpenCells {
   final long[] words;
 
-  OpenCells(long[] words) {
+  private final int usualSenders;
+
+  OpenCells(long[] words, int usualSenders) {
+    this.usualSenders = usualSenders;
     this.words = words;
+  }
+
+  OpenCells plus(LongArrayList more) {
+    if (more.isEmpty()) {
+      return this;
+    }
+    long[] all = Arrays.copyOf(words, words.length + more.size());
+    more.getElements(0, all, words.length, more.size());
+    return new OpenCells(all, usualSenders);
   }
 
   /** The same by partition, without the room that was not needed. */
@@ -38,7 +52,8 @@ final class OpenCells {
         && words[cell + Cell.sendersAt(head) + 2 * found] != Stamp.NONE) {
       found++;
     }
-    return Cell.withSenders(head, CauseWalk.sendersWorthListing(found, words[cell + Cell.PARENT]));
+    return Cell.withSenders(
+        head, CauseWalk.sendersWorthListing(found, words[cell + Cell.PARENT], usualSenders));
   }
 
   /** Returns the copy's length. */

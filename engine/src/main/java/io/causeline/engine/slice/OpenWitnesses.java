@@ -37,7 +37,11 @@ final class OpenWitnesses {
   /** By partition: a key, its send, and the receive's record and actor, and so on. */
   private final LongArrayList[] lateReceives = new LongArrayList[Keys.PARTITIONS];
 
-  OpenCells cells = new OpenCells(new long[0]);
+  OpenCells cells = new OpenCells(new long[0], 0);
+  final EffectCells effects = new EffectCells();
+
+  /** As {@link io.causeline.engine.protocol.WitnessHints#longPaths}. */
+  boolean longPaths;
 
   /** It has room for so many walks, and as many receives, before it must grow. */
   OpenWitnesses(int room) {
@@ -74,23 +78,26 @@ final class OpenWitnesses {
   }
 
   int size() {
-    return places.size() + sends.size();
+    return places.size() + sends.size() + effects.openCount();
   }
 
   void writeRequest(ByteWriter out) {
     out.varint(walks.size()).words(walks.elements(), 0, walks.size());
     out.varint(sends.size()).words(sends.elements(), 0, sends.size());
+    effects.writeRequest(out);
   }
 
   /** What a later slice's owner has asked. */
   static final class Asked {
     private final long[] walks;
     private final long[] sends;
+    private final EffectCells.Asked effects;
     private final long[] ahead = new long[CauseWalk.READ_AHEAD];
 
     Asked(ByteReader in) {
       walks = Messages.words(in);
       sends = Messages.words(in);
+      effects = new EffectCells.Asked(in);
     }
 
     /** Each list names its entries by their number in the request, from 1, and ends with 0. */
@@ -123,6 +130,7 @@ final class OpenWitnesses {
         }
       }
       out.varint(0);
+      effects.reply(records, out);
     }
 
     private void readAhead(Records records, int first) {
@@ -157,7 +165,7 @@ final class OpenWitnesses {
     }
     keepUnfinished(walks, WALK_WORDS, 1, places, 1);
     keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
-    return found;
+    return found + effects.takeReply(in);
   }
 
   private void takeWalk(ByteReader in, int walk, long[] words, int cell) {

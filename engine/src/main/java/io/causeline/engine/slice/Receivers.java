@@ -64,7 +64,7 @@ final class Receivers {
     int step = withEffects == 0 ? PieceTable.ELSEWHERE : records.hops.stepOf(Hops.causeAt(hop));
     long ofStep = step == PieceTable.ELSEWHERE ? 0 : records.hops.hop(step);
     if (Hops.isEvent(ofStep)
-        && Hops.seemsOfKey(ofStep, Hops.markOf(keyOfActor(records, receive)))) {
+        && records.hops.seemsOfKey(ofStep, Hops.markOf(keyOfActor(records, receive)))) {
       firstOf[step] = receive;
     }
   }

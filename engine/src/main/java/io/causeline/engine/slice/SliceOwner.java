@@ -14,6 +14,7 @@ import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Request;
+import io.causeline.engine.protocol.WitnessHints;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
@@ -72,6 +73,7 @@ public final class SliceOwner {
   private final Sealer sealer;
   private final KeptSlices kept;
   private final WitnessExchange witnesses;
+  private final HintBook hints = new HintBook();
   private final Letters letters = new Letters();
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -167,6 +169,7 @@ public final class SliceOwner {
         case FOR_ARCHIVE -> old.store(Unstored.read(in), List.of());
         case ARCHIVE_REPAIR -> old.repair(letter.from, in);
         case WITNESSES_WANTED -> witnesses.asked(letter.from, in, now);
+        case WITNESS_HINTS -> hints.take(letter.from, WitnessHints.read(in), now);
         case WITNESSES -> witnesses.answered(in, situation);
         default -> throw new WireException("a slice's owner was sent what is for a key's owner");
       }
@@ -351,6 +354,7 @@ public final class SliceOwner {
     linking++;
     Linker linker =
         idleLinkers.isEmpty() ? new Linker(types, config.searchMicros) : idleLinkers.pop();
+    linker.hints = hints.at(now);
     linker.cellBytesMax = config.sliceCellBytesMax;
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords(types);
     Plan rules = plan;

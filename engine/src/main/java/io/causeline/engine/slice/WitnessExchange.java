@@ -29,6 +29,7 @@ final class WitnessExchange {
   private static final long LINKING_MICROS = Timing.OVERLOADED;
 
   private static final int SLICES_BACK_MAX = 6;
+  private static final int SLICES_BACK_ON_LONG_PATHS = 10;
 
   /** Two clocks' errors reach this far, with a record that lies ahead of its slice. */
   private static final long SLICES_BACK_FOR_FALLS = 3 * Timing.CLOCK_ERROR_MAX / Slices.MICROS + 1;
@@ -139,7 +140,9 @@ final class WitnessExchange {
     // Some causes are timers of long ago, and they alone are no reason to go on.
     boolean gains =
         asking.open.size() >= worthAsking && found >= Math.max(worthAsking, asking.open.size() / 8);
+    boolean isWanted = asking.open.longPaths && asking.open.size() >= worthAsking;
     if ((gains && asking.slicesBack < SLICES_BACK_MAX)
+        || (isWanted && asking.slicesBack < SLICES_BACK_ON_LONG_PATHS)
         || (asking.falls.size() > 0 && asking.slicesBack < SLICES_BACK_FOR_FALLS)) {
       askNext(asking, situation);
     } else {

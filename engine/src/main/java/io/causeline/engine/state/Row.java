@@ -5,7 +5,6 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
@@ -37,7 +36,6 @@ public final class Row {
   private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
   private boolean mapped;
   private boolean hasUnusedCell;
-  private long keepsCellsFrom;
   private final ByteReader in = new ByteReader(new byte[0]);
   private byte[] valueBytes = new byte[64];
 
@@ -67,7 +65,6 @@ public final class Row {
     useCount = 0;
     mapped = false;
     hasUnusedCell = false;
-    keepsCellsFrom = Long.MAX_VALUE;
     notes.clear();
     for (int at = 0; at < length; ) {
       long head = words[at];
@@ -93,9 +90,9 @@ public final class Row {
     }
   }
 
-  /** The next {@link #compact} keeps the cells from this clock on that may lie on a path. */
-  public void keepCellsFrom(long clock) {
-    keepsCellsFrom = Math.min(keepsCellsFrom, clock);
+  /** Whether a cell had no use when the row was parsed. */
+  public boolean hasUnusedCell() {
+    return hasUnusedCell;
   }
 
   /** Leaves out the uses that were dropped, the cells that have none left, and their notes. */
@@ -138,19 +135,13 @@ public final class Row {
       all[end] = use;
       end += Math.min(1, Use.slot(use));
     }
-    if (end == to + Cell.USES && !mayLieOnPath(head, to)) {
+    if (end == to + Cell.USES && (head & Cell.KEPT) == 0) {
       return to;
     }
     all[to] = Cell.withUses(head, end - to - Cell.USES);
     int restWords = cell + Cell.length(head) - rest;
     System.arraycopy(all, rest, all, end, restWords);
     return end + restWords;
-  }
-
-  private boolean mayLieOnPath(long head, int cell) {
-    return clock(cell) >= keepsCellsFrom
-        && words[cell + Cell.PARENT] != Stamp.NONE
-        && (head & Cell.UNDECIDED) == 0;
   }
 
   public int cellAt(int number) {

@@ -1,0 +1,112 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.host.Situation;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
+import io.causeline.engine.protocol.WitnessHints;
+import io.causeline.engine.protocol.WitnessHints.Carrier;
+import io.causeline.wire.Slices;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts the orders that only a question showed, and turns frequent ones into {@link WitnessHints}.
+ * A key owner's threads share it. See journal/witnesses-on-demand.md.
+ */
+public final class WitnessMisses {
+  /** One question costs about as much as further witnesses add to so many visits. */
+  private static final int VISITS_PER_MISS = 200;
+
+  /** Overload causes misses too. A need that lasts is seen again at once. */
+  private static final long LONG_PATHS_MICROS = 30 * Timing.PROMISE;
+
+  private final class Misses {
+    private int count;
+    private long sinceVisit;
+
+    /** When they were last frequent, or 0. */
+    long frequentAt;
+
+    void add(long now) {
+      if (visits - sinceVisit > (long) VISITS_PER_MISS * tolerated) {
+        sinceVisit = visits;
+        count = 0;
+      }
+      frequentAt = ++count > tolerated ? Math.max(frequentAt, now) : frequentAt;
+    }
+
+    boolean wereLatelyFrequent(long now) {
+      return frequentAt != 0 && now - frequentAt < LONG_PATHS_MICROS;
+    }
+  }
+
+  private final int tolerated;
+
+  /** By the check's index. */
+  private final Map<Integer, Misses> paths = new HashMap<>();
+
+  /** These stay in force, since a lack of them shows only when the later events come. */
+  private final Map<Carrier, Misses> carriers = new LinkedHashMap<>();
+
+  private long visits;
+  private WitnessHints sent = WitnessHints.NONE;
+  private long sentAt;
+  private long reviewedIn;
+
+  WitnessMisses(int tolerated) {
+    this.tolerated = tolerated;
+  }
+
+  synchronized void addVisits(int more) {
+    visits += more;
+  }
+
+  synchronized void missedPath(Check check, long now) {
+    paths.computeIfAbsent(check.index, unused -> new Misses()).add(now);
+  }
+
+  synchronized void missedCarrier(Slot slot, String kind, long now) {
+    carriers.computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses()).add(now);
+  }
+
+  synchronized boolean needsLongPaths(Check check, long now) {
+    Misses misses = paths.get(check.index);
+    return misses != null && misses.wereLatelyFrequent(now);
+  }
+
+  /** Tells every slice owner its hints, if there is a new one or they are due to be repeated. */
+  public synchronized void send(Plan plan, Situation situation, Letters toSlices) {
+    long now = situation.now();
+    if (Slices.of(now) == reviewedIn) {
+      return;
+    }
+    reviewedIn = Slices.of(now);
+    carriers.keySet().removeIf(carrier -> isRetired(plan, carrier.slot()));
+    List<Carrier> frequent =
+        carriers.entrySet().stream()
+            .filter(entry -> entry.getValue().frequentAt != 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    var hints =
+        new WitnessHints(
+            paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)), frequent);
+    if (!hints.equals(sent) || (!hints.equals(WitnessHints.NONE) && now - sentAt >= Timing.RETRY)) {
+      sent = hints;
+      sentAt = now;
+      for (String monitor : situation.owners().live()) {
+        hints.write(toSlices.begin(monitor, Messages.Part.WITNESS_HINTS));
+      }
+    }
+  }
+
+  private static boolean isRetired(Plan plan, String name) {
+    Slot slot = plan.named(name);
+    return slot == null || slot.retired;
+  }
+}
