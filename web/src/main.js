@@ -7,6 +7,7 @@ import { coverageView } from "./views/coverage.js";
 import { gapView } from "./views/gap.js";
 import { reportView, suspectView } from "./views/report.js";
 import { reportsView } from "./views/reports.js";
+import { suspectsView } from "./views/suspects.js";
 
 const REFRESH_MS = 1500;
 
@@ -29,8 +30,8 @@ function route() {
   if (screen === "gaps" && id) {
     return ["coverage", suspect ? suspectView(suspect) : gapView(id)];
   }
-  if (screen === "suspects" && id) {
-    return ["coverage", suspectView(id)];
+  if (screen === "suspects") {
+    return [screen, id ? suspectView(id) : suspectsView(query)];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];

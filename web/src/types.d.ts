@@ -53,10 +53,19 @@ interface Violation {
   assumptions?: string[];
   neverMatched?: boolean;
   ruleText?: string;
+  hangsOn?: { gap: string; reason: string; node?: string; lostFrom?: string };
   settledAt: string;
   acknowledgedAt?: string;
   events: ChainEvent[];
   links: Link[];
+}
+
+/** What tells the list of suspects from that of reports. */
+interface Listing {
+  noun: string;
+  column: string;
+  address: (search: Record<string, string>) => string;
+  chain: (id: string) => string;
 }
 
 interface ReportPage {

@@ -149,6 +149,23 @@ export function liveTests(given) {
     await page.close();
   });
 
+  test("suspects have groups, and each names its loss", async () => {
+    const hangsOn = { gap: "g", reason: "west fell silent", node: "west" };
+    const group = { rule: "paid", clause: 1, shape: [], matches: [], first: START, last: START };
+    const { page } = await open("suspects", {
+      "suspects/groups": [{ ...group, id: "one", count: 31, example: "r7" }],
+      suspects: (/** @type {URLSearchParams} */ query) => ({
+        reports: [report(query.get("group") === "one" ? 8 : 7, { hangsOn })],
+      }),
+    });
+    await page.getByRole("heading", { name: "31 suspects in 1 group" }).waitFor();
+    const loss = page.getByRole("link", { name: "Records of west" });
+    assert.equal(await loss.getAttribute("href"), "#/gaps/g");
+    await page.getByRole("link", { name: "31", exact: true }).click();
+    await page.getByRole("link", { name: "Dock 8 sent" }).waitFor();
+    await page.close();
+  });
+
   test("a search finds a suspect", async () => {
     const suspects = [report(7)];
     const gap = { id: "g", suspects };

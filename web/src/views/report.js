@@ -83,6 +83,7 @@ function drawHeading({ report, gapId }, exportTrouble) {
         "Not a report: what was lost in ",
         html("a", { href: `#/gaps/${gapId}` }, "its gap"),
         " could clear it.",
+        report.hangsOn && ` Reason: ${report.hangsOn.reason}.`,
       ),
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
     report.neverMatched === true &&

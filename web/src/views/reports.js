@@ -2,11 +2,19 @@ import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
 import { count, plural, reportsAddress, utc, values } from "../format.js";
 
-const PAGE_SIZE = "25";
+export const PAGE_SIZE = "25";
 const GROUPS_SHOWN = 100;
 
 /** For this long after it is stored, a report may grow and move to another group. */
 const GROWS_MS = 15_000;
+
+/** @type {Listing} */
+const REPORTS = {
+  noun: "report",
+  column: "#Reports",
+  address: reportsAddress,
+  chain: (id) => `#/reports/${id}`,
+};
 
 /** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], mistake: string}} Results */
 
@@ -17,10 +25,10 @@ const GROWS_MS = 15_000;
  */
 export function reportsView(search) {
   const searching = Object.keys(search).length > 0;
-  const form = searchForm(search);
+  const form = searchForm(search, REPORTS);
   const results = part((/** @type {Results} */ found) => [
-    search.group && oneGroup(search),
-    html("div", {}, drawGroups(found.groups, search)),
+    search.group && oneGroup(search, REPORTS),
+    html("div", {}, drawGroups(found.groups, search, REPORTS)),
     drawList(found, search),
     found.suspects.length > 0 && drawSuspects(found.suspects),
   ]);
@@ -96,8 +104,8 @@ function focusList(results) {
   });
 }
 
-/** @param {Record<string, string>} search */
-function searchForm(search) {
+/** @param {Record<string, string>} search @param {Listing} listing */
+export function searchForm(search, listing) {
   const rules = html("datalist", { id: "rules" });
   /** @param {string} label @param {string} name @param {Record<string, string>} attributes */
   const field = (label, name, attributes) =>
@@ -140,7 +148,7 @@ function searchForm(search) {
           : input.value.trim();
       }
     }
-    location.hash = reportsAddress(next);
+    location.hash = listing.address(next);
   }
 
   /** @param {string[]} names */
@@ -152,22 +160,22 @@ function searchForm(search) {
   return { element, offerRules };
 }
 
-/** The form has no field for it. @param {Record<string, string>} search */
-function oneGroup({ group: _group, page: _page, ...rest }) {
+/** The form has no field for it. @param {Record<string, string>} search @param {Listing} listing */
+export function oneGroup({ group: _group, page: _page, ...rest }, listing) {
   return note(
     "Only one group is shown. ",
-    html("a", { href: reportsAddress(rest) }, "Show all groups"),
+    html("a", { href: listing.address(rest) }, "Show all groups"),
   );
 }
 
-/** @param {Group[]} groups @param {Record<string, string>} search */
-function drawGroups(groups, { page: _, ...search }) {
+/** @param {Group[]} groups @param {Record<string, string>} search @param {Listing} listing */
+export function drawGroups(groups, { page: _, ...search }, listing) {
   const total = groups.reduce((sum, group) => sum + group.count, 0);
   const rows = groups.slice(0, GROUPS_SHOWN).map((group) => [
     html(
       "a",
       {
-        href: reportsAddress({ ...search, group: group.id }),
+        href: listing.address({ ...search, group: group.id }),
         class: "total",
         title: "List them",
       },
@@ -181,13 +189,13 @@ function drawGroups(groups, { page: _, ...search }) {
       ...group.matches.map((match) => html("div", { class: "matches" }, match)),
     ),
     html("time", { title: `First seen ${utc(group.first)}` }, utc(group.last)),
-    html("a", { href: `#/reports/${group.example}`, class: "nowrap" }, "Latest chain"),
+    html("a", { href: listing.chain(group.example), class: "nowrap" }, "Latest chain"),
   ]);
   return (
     groups.length > 0 &&
     section(
-      `${plural(total, "report")} in ${plural(groups.length, "group")}`,
-      table(["#Reports", "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
+      `${plural(total, listing.noun)} in ${plural(groups.length, "group")}`,
+      table([listing.column, "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
       groups.length > rows.length && note(`The ${rows.length} largest groups are shown.`),
     )
   );

@@ -113,13 +113,16 @@ public final class ApiClient {
     return read("/api/v1/gaps/" + Query.encode(id), Gap.class);
   }
 
+  public Report suspect(String id) {
+    return read("/api/v1/suspects/" + Query.encode(id) + "/chain", Report.class);
+  }
+
   /** Adds the chains that a large gap comes without. A suspect that has gone since is left out. */
   public Gap withChains(Gap gap) {
     List<Report> whole = new ArrayList<>();
     for (Report suspect : gap.suspects()) {
       try {
-        String path = "/api/v1/suspects/" + Query.encode(suspect.id()) + "/chain";
-        whole.add(suspect.events().isEmpty() ? read(path, Report.class) : suspect);
+        whole.add(suspect.events().isEmpty() ? suspect(suspect.id()) : suspect);
       } catch (Refusal refusal) {
         if (refusal.httpStatus() != 404) {
           throw refusal;
@@ -165,8 +168,15 @@ public final class ApiClient {
 
   /** The same for the reports that fit; see {@link Archive#groupsOf(Search)}. */
   public List<Archive.Group> groupsOf(Search search) {
-    return List.of(
-        read("/api/v1/groups" + Query.of(search).replaceFirst("^&", "?"), Archive.Group[].class));
+    return groups("/api/v1/groups", search);
+  }
+
+  public List<Archive.Group> suspectGroups(Search search) {
+    return groups("/api/v1/suspects/groups", search);
+  }
+
+  private List<Archive.Group> groups(String path, Search search) {
+    return List.of(read(path + Query.of(search).replaceFirst("^&", "?"), Archive.Group[].class));
   }
 
   /** Passes on each change after a position, up to the present, and returns the new position. */
@@ -212,7 +222,18 @@ public final class ApiClient {
    */
   public void follow(
       long after, Consumer<Change> consumer, Consumer<String> outages, Runnable startsAgain) {
+    follow(Archive.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
+  }
+
+  /** The same for some kinds of change. */
+  public void follow(
+      Set<Archive.Written.Kind> kinds,
+      long after,
+      Consumer<Change> consumer,
+      Consumer<String> outages,
+      Runnable startsAgain) {
     followJson(
+        kinds,
         after,
         change -> consumer.accept(Change.of(change.sequence(), change.value().parsed())),
         outages,
@@ -225,11 +246,25 @@ public final class ApiClient {
       Consumer<Archive.Change<Archive.Written>> consumer,
       Consumer<String> outages,
       Runnable startsAgain) {
+    followJson(Archive.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
+  }
+
+  private void followJson(
+      Set<Archive.Written.Kind> kinds,
+      long after,
+      Consumer<Archive.Change<Archive.Written>> consumer,
+      Consumer<String> outages,
+      Runnable startsAgain) {
+    String wanted = kinds.stream().map(Archive.Written.Kind::word).collect(Collectors.joining(","));
     long position = after;
     String lineage = null;
     boolean told = false;
     while (!Thread.currentThread().isInterrupted()) {
-      String path = "/api/v1/stream?after=" + position + Query.parameter("lineage", lineage);
+      String path =
+          "/api/v1/stream?after="
+              + position
+              + Query.parameter("lineage", lineage)
+              + Query.parameter("kinds", wanted);
       try (EventStream stream = connection.open(path, FOLLOW_TIMEOUT, PATIENCE)) {
         told = false;
         if (lineage != null && !lineage.equals(stream.lineage())) {

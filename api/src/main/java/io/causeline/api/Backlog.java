@@ -6,6 +6,7 @@ import io.causeline.ledger.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -115,8 +116,11 @@ final class Backlog {
 
   boolean isDeleted(News item) {
     Archive archive = ledger.archive();
-    return (item instanceof News.OfGap ? archive.gap(item.id()) : archive.report(item.id()))
-        .isEmpty();
+    return !(item instanceof News.OfCleared)
+        && (item instanceof News.OfGap
+                ? archive.gap(item.id())
+                : archive.report(item.id()).or(() -> archive.suspect(item.id())))
+            .isEmpty();
   }
 
   void triedAside(boolean done) {
@@ -144,7 +148,9 @@ final class Backlog {
     if (read >= ledger.view().sequence()) {
       return;
     }
-    Feed feed = new Feed(ledger, ledger.archive(), read, lineage);
+    Feed feed =
+        new Feed(ledger, ledger.archive(), read, lineage)
+            .giving(EnumSet.allOf(Archive.Written.Kind.class));
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
       Page page = feed.changes(PAGE);
       page.changes().forEach(change -> add(change, nanos));
@@ -155,6 +161,10 @@ final class Backlog {
   private void add(Change change, long nanos) {
     if (change.report() != null && change.position() > reportsPosted) {
       waiting.add(News.OfReport.of(change.position(), change.report()));
+    } else if (change.suspect() != null && change.position() > reportsPosted) {
+      waiting.add(News.OfSuspect.of(change.position(), change.suspect()));
+    } else if (change.cleared() != null && change.position() > reportsPosted) {
+      waiting.add(new News.OfCleared(change.position(), change.cleared().id()));
     } else if (change.gap() != null) {
       News.OfGap gap = News.OfGap.of(change.position(), change.gap());
       if (lasting.admit(gap, nanos)) {

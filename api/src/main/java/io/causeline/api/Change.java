@@ -1,14 +1,23 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Archive;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import org.jspecify.annotations.Nullable;
 
-/** A report or a gap that is new or has changed. Exactly one of the two is present. */
-public record Change(long position, @Nullable Report report, @Nullable Gap gap) {
+/** Something that is new or has changed. Exactly one of the four is present. */
+public record Change(
+    long position,
+    @Nullable Report report,
+    @Nullable Gap gap,
+    @Nullable Report suspect,
+    Archive.@Nullable Cleared cleared) {
   static Change of(long position, Record value) {
-    return value instanceof Report report
-        ? new Change(position, report, null)
-        : new Change(position, null, (Gap) value);
+    return new Change(
+        position,
+        value instanceof Report report ? report : null,
+        value instanceof Gap gap ? gap : null,
+        value instanceof Archive.Suspect suspect ? suspect.report() : null,
+        value instanceof Archive.Cleared cleared ? cleared : null);
   }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -30,8 +31,7 @@ final class EventStream implements AutoCloseable {
   static final String SIGN_OF_LIFE = "\n";
 
   private static final String ID = "id: ";
-  private static final String OF_GAP = "event: gap";
-  private static final String OF_REPORT = "event: report";
+  private static final String EVENT = "event: ";
   private static final String DATA = "data: ";
 
   private final Body body;
@@ -49,7 +49,7 @@ final class EventStream implements AutoCloseable {
     StringBuilder text = new StringBuilder(changes.isEmpty() ? ":\n\n" : "");
     for (Archive.Change<Archive.Written> change : changes) {
       text.append(ID).append(change.sequence()).append('\n');
-      text.append(change.value().ofGap() ? OF_GAP : OF_REPORT).append('\n');
+      text.append(EVENT).append(change.value().kind().word()).append('\n');
       text.append(DATA).append(change.value().json()).append("\n\n");
     }
     return text.toString();
@@ -67,7 +67,7 @@ final class EventStream implements AutoCloseable {
   /** Null once the stream has ended, broken or fallen silent, or the thread is interrupted. */
   Archive.@Nullable Change<Archive.Written> next() {
     long position = 0;
-    boolean ofGap = false;
+    var kind = Archive.Written.Kind.REPORT;
     String json = null;
     try {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -76,9 +76,10 @@ final class EventStream implements AutoCloseable {
         } else if (line.startsWith(DATA)) {
           json = line.substring(DATA.length());
         } else if (line.isEmpty() && json != null) {
-          return new Archive.Change<>(position, new Archive.Written(ofGap, json));
-        } else {
-          ofGap = line.equals(OF_GAP);
+          return new Archive.Change<>(position, new Archive.Written(kind, json));
+        } else if (line.startsWith(EVENT)) {
+          kind =
+              Archive.Written.Kind.valueOf(line.substring(EVENT.length()).toUpperCase(Locale.ROOT));
         }
       }
       return null;

@@ -5,6 +5,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -20,6 +21,7 @@ final class Feed {
   private final Ledger ledger;
   private final Archive proven;
   private final String lineage;
+  private Set<Archive.Written.Kind> kinds = Archive.Written.REPORTS_AND_GAPS;
   private long position;
 
   /**
@@ -36,6 +38,12 @@ final class Feed {
     long start = foreign || position > view.sequence() ? 0 : position;
     // Positions do not begin at 1, and the reader of an empty feed must still wait.
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;
+  }
+
+  /** Says what {@link #changes}, {@link #written} and {@link #json} give. */
+  Feed giving(Set<Archive.Written.Kind> wanted) {
+    kinds = wanted;
+    return this;
   }
 
   static String lineageOf(View view) {
@@ -61,7 +69,10 @@ final class Feed {
   }
 
   Page changes(int limit) {
-    return page(read(proven::changesAfter, limit));
+    return page(
+        written(limit).stream()
+            .map(it -> new Archive.Change<>(it.sequence(), it.value().parsed()))
+            .toList());
   }
 
   Page reports(int limit) {
@@ -73,7 +84,7 @@ final class Feed {
   }
 
   List<Archive.Change<Archive.Written>> written(int limit) {
-    return read(proven::jsonAfter, limit);
+    return read((after, most) -> proven.jsonAfter(after, most, kinds), limit);
   }
 
   /** The JSON of {@link #changes}, made without parsing the reports. */
@@ -83,7 +94,7 @@ final class Feed {
     String comma = "";
     for (Archive.Change<Archive.Written> change : changes) {
       json.append(comma).append("{\"position\":").append(change.sequence());
-      json.append(change.value().ofGap() ? ",\"gap\":" : ",\"report\":");
+      json.append(",\"").append(change.value().kind().word()).append("\":");
       json.append(change.value().json()).append('}');
       comma = ",";
     }

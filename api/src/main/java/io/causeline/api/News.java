@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.report.Gap;
+import io.causeline.report.HangsOn;
 import io.causeline.report.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,42 @@ sealed interface News {
       implements News {
 
     static OfReport of(long position, Report report) {
+      return of(position, report, /* suspected= */ false);
+    }
+
+    private static OfReport of(long position, Report report, boolean suspected) {
+      HangsOn doubt = report.hangsOn();
       var kind =
           new Notification.Kind(
-              report.rule(), report.clause(), report.assumptions(), report.neverMatched());
+              report.rule(),
+              report.clause(),
+              report.assumptions(),
+              report.neverMatched(),
+              suspected,
+              doubt == null ? null : doubt.gap());
       return new OfReport(position, report.id(), kind, report.summary(), report.ruleText());
     }
   }
+
+  /** A suspect, likewise. */
+  record OfSuspect(OfReport report) implements News {
+    static OfSuspect of(long position, Report suspect) {
+      return new OfSuspect(OfReport.of(position, suspect, /* suspected= */ true));
+    }
+
+    @Override
+    public long position() {
+      return report.position();
+    }
+
+    @Override
+    public String id() {
+      return report.id();
+    }
+  }
+
+  /** A suspect that has proved to be no violation. */
+  record OfCleared(long position, String id) implements News {}
 
   /** A gap, without its suspects and keys. */
   record OfGap(long position, Gap gap) implements News {

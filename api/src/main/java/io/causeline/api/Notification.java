@@ -3,6 +3,7 @@ package io.causeline.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +15,33 @@ import org.jspecify.annotations.Nullable;
  * The body of one webhook call. It holds no chains and no keys, so that a flood stays small.
  *
  * @param text the whole in a few lines, for a person
+ * @param cleared the ids of suspects that have proved to be no violations
  */
-record Notification(int version, String text, List<Group> reports, List<Gap> gaps) {
+record Notification(
+    int version,
+    String text,
+    List<Group> reports,
+    List<Gap> gaps,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> suspects,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cleared) {
   private static final int VERSION = 1;
   private static final int TEXT_LINES = 10;
 
   /** What the reports of one group have in common. */
-  record Kind(String rule, int clause, List<String> assumptions, boolean neverMatched) {}
+  record Kind(
+      String rule,
+      int clause,
+      List<String> assumptions,
+      boolean neverMatched,
+      boolean suspected,
+      @Nullable String gap) {}
 
   /**
    * Reports of one kind.
    *
    * @param summary the first report's if the receiver may have values; otherwise its line of text
    * @param ruleText null unless the receiver may have values, since a rule can spell them out
+   * @param gap for suspects, the one on which they hang
    */
   record Group(
       String rule,
@@ -35,6 +50,7 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
       @Nullable String ruleText,
+      @Nullable String gap,
       List<String> ids) {
 
     Group {
@@ -44,32 +60,57 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
 
   static Notification of(List<News> news, boolean withValues) {
     Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
+    Map<Kind, Map<String, News.OfReport>> suspects = new LinkedHashMap<>();
+    List<String> cleared = new ArrayList<>();
     Map<String, Gap> gaps = new LinkedHashMap<>();
     for (News item : news) {
       if (item instanceof News.OfReport report) {
-        reports.computeIfAbsent(report.kind(), it -> new LinkedHashMap<>()).put(item.id(), report);
+        addTo(reports, report);
+      } else if (item instanceof News.OfSuspect suspect) {
+        addTo(suspects, suspect.report());
+      } else if (item instanceof News.OfCleared) {
+        cleared.add(item.id());
       } else if (item instanceof News.OfGap gap) {
         gaps.put(item.id(), gap.gap());
       }
     }
     List<String> lines =
-        Stream.concat(
-                reports.entrySet().stream().map(it -> line(it.getKey(), it.getValue().size())),
-                Incident.of(gaps.values()).stream().map(Notification::line))
+        Stream.of(
+                lines(reports),
+                Incident.of(gaps.values()).stream().map(Notification::line),
+                lines(suspects),
+                Stream.of("suspects cleared: " + cleared.size()).filter(it -> !cleared.isEmpty()))
+            .flatMap(some -> some)
             .toList();
     int shown = Math.min(lines.size(), TEXT_LINES);
     String rest = shown < lines.size() ? "\nand " + (lines.size() - shown) + " more" : "";
     return new Notification(
         VERSION,
         String.join("\n", lines.subList(0, shown)) + rest,
-        reports.values().stream().map(it -> group(List.copyOf(it.values()), withValues)).toList(),
-        List.copyOf(gaps.values()));
+        groups(reports, withValues),
+        List.copyOf(gaps.values()),
+        groups(suspects, withValues),
+        cleared);
+  }
+
+  private static void addTo(Map<Kind, Map<String, News.OfReport>> byKind, News.OfReport report) {
+    byKind.computeIfAbsent(report.kind(), it -> new LinkedHashMap<>()).put(report.id(), report);
+  }
+
+  private static Stream<String> lines(Map<Kind, Map<String, News.OfReport>> byKind) {
+    return byKind.entrySet().stream().map(it -> line(it.getKey(), it.getValue().size()));
+  }
+
+  private static List<Group> groups(
+      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues) {
+    return byKind.values().stream().map(it -> group(List.copyOf(it.values()), withValues)).toList();
   }
 
   /** Stands in for something that the receiver will not take. */
   static Notification ofRefused(String what, int status) {
     String text = "This receiver refused %s with HTTP %d. The leader's log has its id.";
-    return new Notification(VERSION, text.formatted(what, status), List.of(), List.of());
+    return new Notification(
+        VERSION, text.formatted(what, status), List.of(), List.of(), List.of(), List.of());
   }
 
   private static Group group(List<News.OfReport> reports, boolean withValues) {
@@ -82,12 +123,15 @@ record Notification(int version, String text, List<Group> reports, List<Gap> gap
         kind.assumptions(),
         kind.neverMatched(),
         withValues ? first.ruleText() : null,
+        kind.gap(),
         reports.stream().map(News::id).toList());
   }
 
   // Chat tools read the text as markup, so it has none of the application's names or values.
   private static String line(Kind kind, int count) {
-    return "%s, clause %d: %d violated".formatted(kind.rule(), kind.clause(), count)
+    return "%s, clause %d: %d ".formatted(kind.rule(), kind.clause(), count)
+        + (kind.suspected() ? "suspected" : "violated")
+        + (kind.gap() == null ? "" : " under gap " + kind.gap())
         + (kind.assumptions().isEmpty()
             ? ""
             : ", assuming " + String.join(" and ", kind.assumptions()))

@@ -1,5 +1,7 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.Archive.Written.Kind;
 import io.causeline.ledger.Search;
 import io.javalin.http.Context;
 import java.net.URLEncoder;
@@ -9,6 +11,9 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 
@@ -118,5 +123,20 @@ final class Query {
       throw Refusal.badInput(name + " must be in the years 1970 to 9999");
     }
     return time;
+  }
+
+  /** What a reader of the feed wants. */
+  static Set<Kind> kinds(Context http) {
+    String words = text(http, "kinds");
+    return words == null
+        ? Archive.Written.REPORTS_AND_GAPS
+        : Stream.of(words.split(",", -1)).map(Query::kind).collect(Collectors.toSet());
+  }
+
+  private static Kind kind(String word) {
+    return Stream.of(Kind.REPORT, Kind.GAP, Kind.SUSPECT)
+        .filter(kind -> kind.word().equals(word))
+        .findAny()
+        .orElseThrow(() -> Refusal.badInput("kinds must list some of report, gap and suspect"));
   }
 }

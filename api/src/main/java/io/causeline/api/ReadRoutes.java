@@ -65,6 +65,9 @@ final class ReadRoutes {
     routes.get("/api/v1/reports", turns.inTurn(this::reports));
     routes.get("/api/v1/reports/{id}", turns.inTurn(this::report));
     routes.get("/api/v1/suspects", turns.inTurn(this::suspects));
+    routes.get(
+        "/api/v1/suspects/groups",
+        turns.inTurn(http -> http.json(archive().suspectGroups(Query.search(http)))));
     routes.get("/api/v1/suspects/{id}", turns.inTurn(this::suspect));
     routes.get("/api/v1/suspects/{id}/chain", turns.inTurn(this::suspectAlone));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
@@ -166,7 +169,7 @@ final class ReadRoutes {
   private static Page withoutKeys(Page gaps) {
     List<Change> changes =
         gaps.changes().stream()
-            .map(it -> new Change(it.position(), null, requireNonNull(it.gap()).withKeys(null)))
+            .map(it -> Change.of(it.position(), requireNonNull(it.gap()).withKeys(null)))
             .toList();
     return new Page(changes, gaps.next(), gaps.more(), gaps.lineage());
   }
@@ -262,7 +265,8 @@ final class ReadRoutes {
   }
 
   private Feed feed(Context http, long after, Archive archive) {
-    return new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"));
+    return new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"))
+        .giving(Query.kinds(http));
   }
 
   private static byte[] bytes(String text) {

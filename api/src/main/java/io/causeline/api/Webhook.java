@@ -200,7 +200,9 @@ final class Webhook implements Runnable {
   }
 
   private static String kindOf(News item) {
-    return item instanceof News.OfGap ? "a gap" : "a report";
+    return item instanceof News.OfGap
+        ? "a gap"
+        : item instanceof News.OfReport ? "a report" : "a suspect";
   }
 
   /** The limit grows slowly, so that few calls are spent on finding the receiver's own again. */

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.HangsOn;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -97,6 +100,28 @@ class WebhookTest {
     assertThat(ids()).containsExactly(Samples.id(1), Samples.id(2));
     assertThat(taken.get(1).reports().get(0).summary()).contains("ada");
     assertThat(taken.get(1).reports().get(0).ruleText()).contains("rule paid");
+  }
+
+  @Test
+  void suspectsArePostedApartFromReportsOnceAndThenTheirClearing() {
+    var loss = new HangsOn("lost", "west fell silent", "west", Samples.START);
+    Report suspect = Samples.report(7_100, "paid", "ada").hangingOn(loss);
+    monitor.store(
+        List.of(), Samples.gap("lost", false, List.of("paid")).withSuspects(List.of(suspect)));
+    run(1);
+    webhook = newLeader("");
+    var cleared = new Findings(List.of(), List.of(), List.of(suspect.id()), Map.of(), Map.of());
+    monitor.ledger().submit(cleared).join();
+    run(1);
+
+    assertThat(ids()).isEmpty();
+    assertThat(taken.get(0).suspects())
+        .flatMap(Notification.Group::ids)
+        .containsExactly(suspect.id());
+    assertThat(taken.get(0).text()).contains("paid, clause 1: 1 suspected under gap lost");
+    assertThat(taken.get(1).cleared()).containsExactly(suspect.id());
+    assertThat(bodies).noneMatch(body -> body.contains("ada"));
+    assertThat(bodies.get(1)).doesNotContain("suspected");
   }
 
   @Test

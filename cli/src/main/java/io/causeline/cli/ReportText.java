@@ -3,6 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.export.Chain;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
+import io.causeline.report.HangsOn;
 import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
@@ -49,6 +50,8 @@ final class ReportText {
             : null);
     page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
     page.fact("settled", report.settledAt());
+    HangsOn doubt = report.hangsOn();
+    page.fact("hangs on", doubt == null ? null : "gap " + doubt.gap() + ": " + doubt.reason());
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption)));
     page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
     return page.text + "\n" + events(chain) + "\n";

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,15 +55,7 @@ final class ReportsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     boolean selects = limit != null || !selection.picksAll();
-    if (Stream.of(id != null, follow, groups || selects).filter(given -> given).count() > 1) {
-      throw Refusal.badInput("give only one of: an id, --follow, or options that select or group");
-    }
-    if (groups && limit != null) {
-      throw Refusal.badInput("give only one of --groups and --limit");
-    }
-    if (limit != null && limit < 1) {
-      throw Refusal.badInput("--limit must be at least 1");
-    }
+    selection.requireOneWay(id, follow, groups, limit);
     if (format != null && format != Export.JSON && (json || groups)) {
       throw Refusal.badInput("with --json or --groups, the only --format is json");
     }
@@ -140,19 +130,6 @@ final class ReportsCommand implements Callable<Integer> {
       all.forEach(Out::json);
       return;
     }
-    Table table = new Table("reports", "rule", "clause", "group", "latest", "chain ends with");
-    all.forEach(
-        it ->
-            table.row(
-                it.count(),
-                it.rule(),
-                it.clause(),
-                it.id(),
-                it.last(),
-                String.join(" > ", it.shape())
-                    + it.matches().stream()
-                        .map(match -> "; " + match)
-                        .collect(Collectors.joining())));
-    Out.lines(all.isEmpty() ? "No reports" : table.toString());
+    Out.lines(GroupsText.of("reports", all));
   }
 }

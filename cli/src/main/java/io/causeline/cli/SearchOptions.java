@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,6 +46,20 @@ final class SearchOptions {
 
   boolean picksAll() {
     return search().equals(Search.ALL);
+  }
+
+  /** Refuses options of a list that do not go together. */
+  void requireOneWay(@Nullable String id, boolean follow, boolean groups, @Nullable Long limit) {
+    boolean selects = limit != null || !picksAll();
+    if (Stream.of(id != null, follow, groups || selects).filter(given -> given).count() > 1) {
+      throw Refusal.badInput("give only one of: an id, --follow, or options that select or group");
+    }
+    if (groups && limit != null) {
+      throw Refusal.badInput("give only one of --groups and --limit");
+    }
+    if (limit != null && limit < 1) {
+      throw Refusal.badInput("--limit must be at least 1");
+    }
   }
 
   /** Passes on the reports that fit, latest first, up to a limit. */

@@ -89,7 +89,7 @@ final class Watcher implements AutoCloseable {
 
   /** In a flood, parsing each report would make this client the slowest stage. */
   private void note(Archive.Change<Archive.Written> change) {
-    if (change.value().ofGap()) {
+    if (change.value().kind() == Archive.Written.Kind.GAP) {
       log.saw((Gap) change.value().parsed());
     } else {
       log.sawReport(change.value().json());

@@ -49,6 +49,7 @@ class CommandsTest {
       demo --port 65530                           | --port must be
       off rule --dir $D                           | 'rule NAME'
       reports abc --follow --dir $D               | only one of
+      suspects --groups --follow --dir $D         | only one of
       reports delete --dir $D                     | give one of
       reports delete --dir $D --rule=             | cannot be empty
       reports --key 7 delete --all --dir $D       | after the word 'delete'

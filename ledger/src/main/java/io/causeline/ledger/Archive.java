@@ -6,7 +6,9 @@ import io.causeline.wire.Sighting;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,12 @@ public interface Archive {
   }
 
   /** The same as JSON. Parsing a report costs several times as much as passing it on. */
-  List<Change<Written>> jsonAfter(long sequence, int limit);
+  default List<Change<Written>> jsonAfter(long sequence, int limit) {
+    return jsonAfter(sequence, limit, Written.REPORTS_AND_GAPS);
+  }
+
+  /** The same for some kinds. {@code SUSPECT} brings {@code CLEARED} along. */
+  List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds);
 
   /** Reports that fit, by {@code settledAt}. {@code page} is an earlier result's next. */
   Page search(Search search, @Nullable String page, int limit);
@@ -69,17 +76,46 @@ public interface Archive {
   /** The groups of the reports that fit, with only those counted. */
   List<Group> groupsOf(Search search);
 
+  /** The same for suspects. */
+  List<Group> suspectGroups(Search search);
+
   /** The kinds, messages and fields that agents have seen. */
   List<Sighting> catalog();
 
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}
 
-  /** A report or a gap as JSON, on one line. */
-  record Written(boolean ofGap, String json) {
+  /** A suspect among the changes. */
+  record Suspect(Report report) {}
+
+  /** A suspect that has proved to be no violation. */
+  record Cleared(String id, String rule, String group) {}
+
+  /** A change as JSON, on one line. */
+  record Written(Kind kind, String json) {
+    public static final Set<Kind> REPORTS_AND_GAPS = Set.of(Kind.REPORT, Kind.GAP);
+
+    /** What has changed. */
+    public enum Kind {
+      REPORT,
+      GAP,
+      SUSPECT,
+      CLEARED;
+
+      /** As the API spells it. */
+      public String word() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+    }
+
     public Record parsed() {
       byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
-      return ofGap ? Codec.read(bytes, Gap.class) : Codec.read(bytes, Report.class);
+      return switch (kind) {
+        case REPORT -> Codec.read(bytes, Report.class);
+        case GAP -> Codec.read(bytes, Gap.class);
+        case SUSPECT -> new Suspect(Codec.read(bytes, Report.class));
+        case CLEARED -> Codec.read(bytes, Cleared.class);
+      };
     }
   }
 

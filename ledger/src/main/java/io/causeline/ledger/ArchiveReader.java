@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,20 +77,31 @@ final class ArchiveReader implements Archive {
   }
 
   @Override
-  public List<Change<Written>> jsonAfter(long sequence, int limit) {
-    List<Change<Supplier<Written>>> all =
-        after(Layout.REPORT_CHANGES, sequence, limit, this::reportAsJson);
-    all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gapAsJson));
+  public List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds) {
+    List<Change<Supplier<Written>>> all = new ArrayList<>();
+    if (kinds.contains(Written.Kind.REPORT)) {
+      all.addAll(after(Layout.REPORT_CHANGES, sequence, limit, this::reportAsJson));
+    }
+    if (kinds.contains(Written.Kind.GAP)) {
+      all.addAll(after(Layout.GAP_CHANGES, sequence, limit, this::gapAsJson));
+    }
+    if (kinds.contains(Written.Kind.SUSPECT)) {
+      all.addAll(after(Layout.SUSPECT_CHANGES, sequence, limit, this::suspectAsJson));
+    }
     return load(
         all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
   }
 
   private Optional<Written> reportAsJson(String id) {
-    return stored(id).map(stored -> new Written(false, stored.json()));
+    return stored(id).map(stored -> new Written(Written.Kind.REPORT, stored.json()));
+  }
+
+  private Optional<Written> suspectAsJson(String id) {
+    return Optional.of(SuspectFeed.read(reading, suspects, id));
   }
 
   private Optional<Written> gapAsJson(String id) {
-    return gap(id).map(gap -> new Written(true, Codec.text(gap)));
+    return gap(id).map(gap -> new Written(Written.Kind.GAP, Codec.text(gap)));
   }
 
   @Override
@@ -99,8 +111,11 @@ final class ArchiveReader implements Archive {
 
   @Override
   public Page suspects(Search search, @Nullable String page, int limit) {
-    return search(
-        new SearchIndexes(reading, Layout.OF_SUSPECTS, this::suspect), search, page, limit);
+    return search(suspectIndexes(), search, page, limit);
+  }
+
+  private SearchIndexes suspectIndexes() {
+    return new SearchIndexes(reading, Layout.OF_SUSPECTS, this::suspect);
   }
 
   private SearchIndexes reportIndexes() {
@@ -153,22 +168,52 @@ final class ArchiveReader implements Archive {
   }
 
   private List<Group> count(Search search, Function<String, String> groupOf) {
+    return count(
+        reportIndexes(),
+        search,
+        groupOf,
+        (id, place) -> Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class)));
+  }
+
+  /** Suspects come and go, so no count of them is stored. Their groups' indexes are read. */
+  @Override
+  public List<Group> suspectGroups(Search search) {
+    SearchIndexes indexes = suspectIndexes();
+    BiFunction<String, String, StoredGroup> describe =
+        (id, place) -> StoredGroup.emptyLike(indexes.at(place));
+    List<Group> groups = new ArrayList<>();
+    if (search.key() != null || search.actor() != null) {
+      groups.addAll(
+          count(indexes, search, place -> suspects.groupOf(Layout.idAt(place)), describe));
+    } else {
+      for (String id : search.group() != null ? List.of(search.group()) : indexes.groupIds()) {
+        groups.addAll(count(indexes, search.inGroup(id), place -> id, describe));
+      }
+    }
+    groups.sort(Comparator.comparingLong(Group::count).reversed());
+    return groups;
+  }
+
+  /** {@code describe} is given a group's id, and the place of its latest member. */
+  private List<Group> count(
+      SearchIndexes indexes,
+      Search search,
+      Function<String, String> groupOf,
+      BiFunction<String, String, StoredGroup> describe) {
     record Tally(long count, String first, String last) {}
     Map<String, Tally> tallies = new TreeMap<>();
-    reportIndexes()
-        .forEachPlace(
-            search.fromTheEarliest(),
-            place ->
-                tallies.merge(
-                    groupOf.apply(place),
-                    new Tally(1, place, place),
-                    (old, next) -> new Tally(old.count + 1, old.first, next.last)));
+    indexes.forEachPlace(
+        search.fromTheEarliest(),
+        place ->
+            tallies.merge(
+                groupOf.apply(place),
+                new Tally(1, place, place),
+                (old, next) -> new Tally(old.count + 1, old.first, next.last)));
     List<Group> groups = new ArrayList<>();
     tallies.forEach(
-        (id, tally) -> {
-          var stored = Objects.requireNonNull(reading.get(Layout.GROUPS + id, StoredGroup.class));
-          groups.add(group(id, stored, tally.count, tally.first, tally.last));
-        });
+        (id, tally) ->
+            groups.add(
+                group(id, describe.apply(id, tally.last), tally.count, tally.first, tally.last)));
     return groups;
   }
 

@@ -5,6 +5,7 @@ import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,8 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
-  public List<Change<Written>> jsonAfter(long sequence, int limit) {
-    return query(archive -> archive.jsonAfter(sequence, limit));
+  public List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds) {
+    return query(archive -> archive.jsonAfter(sequence, limit, kinds));
   }
 
   @Override
@@ -77,6 +78,11 @@ final class CurrentArchive implements Archive {
   @Override
   public List<Group> groupsOf(Search search) {
     return query(archive -> archive.groupsOf(search));
+  }
+
+  @Override
+  public List<Group> suspectGroups(Search search) {
+    return query(archive -> archive.suspectGroups(search));
   }
 
   @Override

@@ -22,11 +22,13 @@ final class GapWriter {
   private final Head head;
   private final Database.Writing writing;
   private final IncidentWriter incidents;
+  private final SuspectFeed feed;
 
   GapWriter(Head head, Database.Writing writing) {
     this.head = head;
     this.writing = writing;
     incidents = new IncidentWriter(head, writing);
+    feed = new SuspectFeed(head, writing);
   }
 
   void add(Gap gap) {
@@ -50,7 +52,13 @@ final class GapWriter {
 
   void clear(String suspect) {
     writing.mark(Layout.cleared(suspect));
+    List<String> gaps = writing.texts(Layout.gapsOf(suspect));
+    PackedReport shown =
+        gaps.isEmpty() ? null : writing.get(Layout.suspect(suspect), PackedReport.class);
     dropSuspect(suspect);
+    if (shown != null) {
+      feed.clear(shown, gaps.get(0));
+    }
   }
 
   void deleteIfClosed(String id) {
@@ -69,6 +77,7 @@ final class GapWriter {
         writing.put(Layout.gapsOf(suspect), others);
       }
     }
+    feed.removeClearedIn(id);
     old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
@@ -128,11 +137,12 @@ final class GapWriter {
     gaps.add(gap);
     writing.put(Layout.gapsOf(suspect.id()), gaps);
     writing.mark(Layout.suspectsOf(gap) + suspect.id());
+    store(stored, stored.gap(), stored.keyLists());
     if (!writing.has(Layout.suspect(suspect.id()))) {
       writing.put(Layout.suspect(suspect.id()), suspect);
       indexKeys(suspect).forEach(writing::mark);
+      feed.add(suspect.id());
     }
-    store(stored, stored.gap(), stored.keyLists());
   }
 
   private boolean mayBeDeleted(PackedReport suspect) {
@@ -144,6 +154,7 @@ final class GapWriter {
     PackedReport suspect = writing.get(Layout.suspect(id), PackedReport.class);
     if (suspect != null) {
       writing.delete(Layout.suspect(id));
+      feed.remove(id);
       indexKeys(suspect).forEach(writing::delete);
     }
   }

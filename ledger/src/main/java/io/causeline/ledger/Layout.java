@@ -24,6 +24,7 @@ final class Layout {
   static final String REPORT_CHANGES = "change/report/";
 
   static final String GAP_CHANGES = "change/gap/";
+  static final String SUSPECT_CHANGES = "change/suspect/";
   static final String GROUPS = "group/";
   static final String CATALOG = "catalog/";
 
@@ -35,6 +36,9 @@ final class Layout {
 
   /** The index that holds every report. */
   static final String BY_TIME = "by/time/";
+
+  /** Goes before the length and id of each group, as in {@link #byGroup}. */
+  static final String BY_GROUP = "by/group/";
 
   /** Goes before each index's key, for the same index of suspects. */
   static final String OF_SUSPECTS = "suspects/";
@@ -103,10 +107,22 @@ final class Layout {
   /** The incident that a gap with some reason last joined, and when. */
   record LatestIncident(String id, long at) {}
 
+  /** A suspect's place in the {@link SuspectFeed}. */
+  record SuspectChange(long sequence, Archive.@Nullable Cleared cleared) {}
+
   record KeyList(List<Map<String, Object>> keys) {}
 
   record StoredGroup(
       String rule, int clause, List<String> shape, @Nullable List<String> matches, long count) {
+    static StoredGroup emptyLike(Report example) {
+      return new StoredGroup(
+          example.rule(),
+          example.clause(),
+          ChainShape.of(example),
+          ChainShape.ofMatches(example),
+          0);
+    }
+
     StoredGroup plus(long reports) {
       return new StoredGroup(rule, clause, shape, matches, count + reports);
     }
@@ -138,6 +154,15 @@ final class Layout {
   /** Followed by each suspect's id. Only in format 1 is the suspect itself the value. */
   static String suspectsOf(String gap) {
     return prefix("suspect/", gap);
+  }
+
+  static String suspectChange(String id) {
+    return "suspect-change/" + id;
+  }
+
+  /** Followed by the id of each suspect that the gap had until it was cleared. */
+  static String clearedIn(String gap) {
+    return prefix("cleared-in/", gap);
   }
 
   static String keysOf(String gap) {
@@ -181,7 +206,7 @@ final class Layout {
   }
 
   static String byGroup(String group) {
-    return prefix("by/group/", group);
+    return prefix(BY_GROUP, group);
   }
 
   /** Each index key of a report: an index's prefix, then its settling time and id. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class RemoteArchive implements Archive {
     SEARCH,
     SUSPECTS,
     GROUPS,
+    SUSPECT_GROUPS,
     CATALOG
   }
 
@@ -36,7 +38,8 @@ final class RemoteArchive implements Archive {
       @Nullable String text,
       long sequence,
       int limit,
-      @Nullable Search search) {}
+      @Nullable Search search,
+      Set<Written.Kind> kinds) {}
 
   private record Item(
       long sequence, @Nullable Report report, @Nullable Gap gap, @Nullable Written written) {
@@ -95,17 +98,19 @@ final class RemoteArchive implements Archive {
 
   @Override
   public List<Change<Report>> reportsAfter(long sequence, int limit) {
-    return changes(Kind.REPORTS_AFTER, sequence, limit, Report.class);
+    return changes(ask(Kind.REPORTS_AFTER, null, sequence, limit, null), Report.class);
   }
 
   @Override
   public List<Change<Gap>> gapsAfter(long sequence, int limit) {
-    return changes(Kind.GAPS_AFTER, sequence, limit, Gap.class);
+    return changes(ask(Kind.GAPS_AFTER, null, sequence, limit, null), Gap.class);
   }
 
   @Override
-  public List<Change<Written>> jsonAfter(long sequence, int limit) {
-    return changes(Kind.JSON_AFTER, sequence, limit, Written.class);
+  public List<Change<Written>> jsonAfter(long sequence, int limit, Set<Written.Kind> kinds) {
+    return changes(
+        ask(new Question(from, Kind.JSON_AFTER, null, sequence, limit, null, kinds)),
+        Written.class);
   }
 
   @Override
@@ -121,6 +126,11 @@ final class RemoteArchive implements Archive {
   @Override
   public List<Group> groupsOf(Search search) {
     return ask(Kind.GROUPS, null, 0, 0, search).groups();
+  }
+
+  @Override
+  public List<Group> suspectGroups(Search search) {
+    return ask(Kind.SUSPECT_GROUPS, null, 0, 0, search).groups();
   }
 
   @Override
@@ -150,7 +160,7 @@ final class RemoteArchive implements Archive {
       case SUSPECT -> listing(archive.suspect(id).map(it -> new Change<>(0, it)).stream().toList());
       case REPORTS_AFTER -> listing(archive.reportsAfter(asked.sequence(), asked.limit()));
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
-      case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit()));
+      case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit(), asked.kinds()));
       case SEARCH, SUSPECTS -> {
         Search search = Objects.requireNonNull(asked.search());
         Page page =
@@ -160,6 +170,9 @@ final class RemoteArchive implements Archive {
         yield new Answer(List.of(), page, List.of(), null);
       }
       case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog());
+      case SUSPECT_GROUPS ->
+          new Answer(
+              List.of(), null, archive.suspectGroups(Objects.requireNonNull(asked.search())), null);
       case GROUPS ->
           new Answer(
               List.of(), null, archive.groupsOf(Objects.requireNonNull(asked.search())), null);
@@ -170,16 +183,19 @@ final class RemoteArchive implements Archive {
     return new Answer(changes.stream().map(Item::of).toList(), null, List.of(), null);
   }
 
-  private <T> List<Change<T>> changes(Kind kind, long sequence, int limit, Class<T> type) {
-    return ask(kind, null, sequence, limit, null).items().stream()
+  private static <T> List<Change<T>> changes(Answer answer, Class<T> type) {
+    return answer.items().stream()
         .map(it -> new Change<>(it.sequence(), type.cast(it.value())))
         .toList();
   }
 
   private Answer ask(
       Kind kind, @Nullable String text, long sequence, int limit, @Nullable Search search) {
-    byte[] question = Codec.write(new Question(from, kind, text, sequence, limit, search));
-    Answer answer = Codec.read(voter.apply(question), Answer.class);
+    return ask(new Question(from, kind, text, sequence, limit, search, Set.of()));
+  }
+
+  private Answer ask(Question question) {
+    Answer answer = Codec.read(voter.apply(Codec.write(question)), Answer.class);
     if (answer.refusal() != null) {
       throw new RefusedException(answer.refusal());
     }

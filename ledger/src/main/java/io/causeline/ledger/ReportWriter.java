@@ -81,7 +81,7 @@ final class ReportWriter {
   private void joinGroup(PackedReport report) {
     String key = Layout.GROUPS + report.group();
     StoredGroup group = writing.get(key, StoredGroup.class);
-    writing.put(key, (group == null ? emptyGroup(report.unpack()) : group).plus(1));
+    writing.put(key, (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1));
   }
 
   private void leaveGroup(StoredReport old) {
@@ -92,11 +92,6 @@ final class ReportWriter {
     } else {
       writing.put(key, group.plus(-1));
     }
-  }
-
-  private static StoredGroup emptyGroup(Report example) {
-    return new StoredGroup(
-        example.rule(), example.clause(), ChainShape.of(example), ChainShape.ofMatches(example), 0);
   }
 
   private void store(String group, PackedReport report, long acknowledgedAt) {

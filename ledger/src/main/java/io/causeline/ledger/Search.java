@@ -33,6 +33,10 @@ public record Search(
     this(rule, key, actor, group, from, to, false);
   }
 
+  Search inGroup(String id) {
+    return new Search(rule, key, actor, id, from, to, earliestFirst);
+  }
+
   public Search fromTheEarliest() {
     return new Search(rule, key, actor, group, from, to, true);
   }

@@ -53,6 +53,22 @@ final class SearchIndexes {
     return places.stream().limit(limit).toList();
   }
 
+  /** It reads one key of each group. */
+  List<String> groupIds() {
+    List<String> ids = new ArrayList<>();
+    for (int known = -1; known < ids.size(); ) {
+      known = ids.size();
+      String after =
+          known == 0
+              ? ""
+              : Layout.byGroup(ids.get(known - 1)).substring(Layout.BY_GROUP.length())
+                  + Database.LAST;
+      reading.ascend(
+          space + Layout.BY_GROUP, after, (key, none) -> !ids.add(key.split("/", -1)[1]));
+    }
+    return ids;
+  }
+
   /** Holds only a page of them at a time. */
   void forEachPlace(Search search, Consumer<String> visitor) {
     String page = null;

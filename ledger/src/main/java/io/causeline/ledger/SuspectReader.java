@@ -6,6 +6,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Report;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +39,16 @@ final class SuspectReader {
     return reading.texts(Layout.gapsOf(id)).stream()
         .findFirst()
         .map(gap -> Codec.read(json(gap, id), Report.class));
+  }
+
+  /** For one that is known to be there. */
+  String json(String id) {
+    return new String(json(reading.texts(Layout.gapsOf(id)).get(0), id), StandardCharsets.UTF_8);
+  }
+
+  /** A suspect of format 1 has none, and is in no index. */
+  String groupOf(String id) {
+    return Objects.requireNonNull(reading.get(Layout.suspect(id), PackedReport.class)).group();
   }
 
   /** Earliest first. The suspect {@code wanted} has its chain even if there is no room for it. */

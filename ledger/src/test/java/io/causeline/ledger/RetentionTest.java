@@ -11,6 +11,7 @@ import io.causeline.wire.Keys;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,9 +79,14 @@ class RetentionTest {
       end(ledger, "silent", Status.SILENT);
       end(ledger, "exited", Status.EXITED);
       var open = Samples.gap("open", null, Samples.report(1));
-      var old = Samples.gap("old", Samples.START, Samples.report(1), Samples.report(2));
+      var old =
+          Samples.gap(
+              "old", Samples.START, Samples.report(1), Samples.report(2), Samples.report(9));
       var recent = Samples.gap("recent", Samples.START.plusSeconds(HOUR_SECONDS));
-      ledger.submit(Samples.findings(List.of(), List.of(open, old, recent))).get();
+      ledger.submit(Samples.findings(List.of(), List.of(open, old))).get();
+      List<String> cleared = List.of(Samples.id(9));
+      ledger.submit(new Findings(List.of(), List.of(), cleared, Map.of(), Map.of())).get();
+      ledger.submit(Samples.findings(List.of(), List.of(recent))).get();
       ledger.retain(new Retention(0, 0, HOUR_SECONDS, HOUR_SECONDS)).get();
 
       passTo(ledger, START + (HOUR_SECONDS + 1) * 1_000_000);
@@ -99,6 +105,7 @@ class RetentionTest {
       // The deleted gap's suspects no longer lead to it.
       assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
           .containsExactly(Samples.report(1));
+      assertThat(ledger.archive().jsonAfter(0, 9, Set.of(Archive.Written.Kind.SUSPECT))).hasSize(1);
       ledger.submit(Samples.reports(1, 3)).get();
       assertThat(ledger.view().reports()).isEqualTo(2);
       assertThat(ledger.archive().gap("open")).contains(Samples.gap("open", null));
