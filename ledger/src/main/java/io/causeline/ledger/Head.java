@@ -7,6 +7,7 @@ import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Head implements Cloneable {
   long gaps;
   long openGaps;
   Set<String> openLosses = Set.of();
+  @Nullable OverloadGap overloadGap;
   int lastNode;
   ForgottenNodes forgottenNodes = ForgottenNodes.NONE;
   long rosterChangedAt;
@@ -116,6 +118,17 @@ final class Head implements Cloneable {
           }
         });
     missed = Map.copyOf(now);
+  }
+
+  void advance(String cursor, long to) {
+    Map<String, Long> now = new HashMap<>(cursors);
+    now.merge(cursor, to, Math::max);
+    cursors = Map.copyOf(now);
+  }
+
+  /** As {@link View#promisedThrough}. */
+  long promisedThrough() {
+    return Math.max(Collections.min(checkedThrough), cursors.getOrDefault(View.FLAGGED, 0L));
   }
 
   private Deletions knownDeletions() {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * run on the ledger's threads and must not block.
  */
 public interface Ledger extends Changes, AutoCloseable {
+  /** In place of a time, for {@link #flag}. */
+  long UNTIL_CAUGHT_UP = Long.MAX_VALUE;
 
   /** This monitor's copy of the small state, at the cost of a field read. It may lag. */
   View view();
@@ -108,6 +110,8 @@ public interface Ledger extends Changes, AutoCloseable {
   /**
    * Stores gaps for all that is unchecked up to a time, and that time with them. It goes ahead of
    * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.
+   *
+   * @param through {@link #UNTIL_CAUGHT_UP} for open gaps of all rules, which the ledger closes
    */
   CompletableFuture<Void> flag(List<Gap> gaps, long through);
 

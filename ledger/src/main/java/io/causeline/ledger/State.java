@@ -198,11 +198,13 @@ final class State {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
       return new ReportWriter(head, writing, gaps).delete(doomed.ids());
     } else if (command instanceof Command.AdvanceCursor cursor) {
-      advance(cursor.consumer(), cursor.sequence());
+      head.advance(cursor.consumer(), cursor.sequence());
+    } else if (command instanceof Command.Flag flag && flag.through() == Ledger.UNTIL_CAUGHT_UP) {
+      OverloadGap.open(flag.gaps(), this, writing);
     } else if (command instanceof Command.Flag flag) {
       flag.gaps().forEach(gaps::add);
       if (!UnheardTime.isLost(flag.through(), head)) {
-        advance(View.FLAGGED, flag.through());
+        head.advance(View.FLAGGED, flag.through());
       }
     } else if (command instanceof Command.Admit admit) {
       head.membership = head.membership.admit(admit.monitor(), admit.replaces());
@@ -210,12 +212,6 @@ final class State {
       head.membership = head.membership.dismiss(dismiss.name());
     }
     return 0;
-  }
-
-  private void advance(String cursor, long to) {
-    Map<String, Long> cursors = new HashMap<>(head.cursors);
-    cursors.merge(cursor, to, Math::max);
-    head.cursors = Map.copyOf(cursors);
   }
 
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {

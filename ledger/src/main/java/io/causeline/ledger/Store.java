@@ -132,6 +132,7 @@ final class Store implements AutoCloseable {
     } else if (entry.hasStateMachineLogEntry()) {
       byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
       Command.Entry commands = Entries.read(json);
+      OverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
       commands.batches().forEach(batch -> apply(batch, commands, writing));
     }
     state.head.applied =

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
@@ -61,6 +62,9 @@ public record View(
   /** The cursor that holds {@link #flaggedThrough}. */
   static final String FLAGGED = "watchdog";
 
+  /** The cursor that holds {@link #underOpenGapThrough}. */
+  static final String UNDER_OPEN_GAP = "overload";
+
   /** The leader has put whatever was unchecked by this time under a gap; 0 if it never had to. */
   public long flaggedThrough() {
     return cursors.getOrDefault(FLAGGED, 0L);
@@ -96,9 +100,26 @@ public record View(
     return Collections.min(checkedThrough);
   }
 
-  /** The time up to which every violation has a report or a gap. */
+  /** The time up to which every violation has a report, or a gap that will not narrow. */
   public long promisedThrough() {
     return Math.max(overallCheckedThrough(), flaggedThrough());
+  }
+
+  /** For readers: the time up to which every violation has a report or a gap, open or closed. */
+  public long toldThrough() {
+    return Math.max(promisedThrough(), underOpenGapThrough());
+  }
+
+  /** Whether the open gap of an overload covers all that is not checked yet. */
+  @JsonIgnore
+  public boolean isUnderOpenGap() {
+    // Each of an entry's commands adds a microsecond to the ledger's time.
+    return rosterTime - underOpenGapThrough() < OverloadGap.TOLD_BEHIND_MICROS + 50_000;
+  }
+
+  /** How far the open gap of an overload has covered all triggers. It moves while that is open. */
+  public long underOpenGapThrough() {
+    return cursors.getOrDefault(UNDER_OPEN_GAP, 0L);
   }
 
   /**

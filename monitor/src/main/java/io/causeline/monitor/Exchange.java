@@ -1,11 +1,11 @@
 package io.causeline.monitor;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.owner.LeadersGaps;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
 import io.causeline.monitor.leader.OldGaps;
 import io.causeline.monitor.leader.Outages;
+import io.causeline.monitor.leader.Overload;
 import io.causeline.monitor.leader.Resignation;
 import io.causeline.monitor.leader.Silence;
 import io.causeline.monitor.leader.Staffing;
@@ -22,7 +22,6 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
-import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
@@ -51,6 +50,7 @@ public final class Exchange {
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
   private final Absences absences = new Absences();
+  private final Overload overload = new Overload();
   private final Silence silence;
   private final OldGaps oldGaps;
   private final UnheardRaces unheardRaces;
@@ -76,7 +76,7 @@ public final class Exchange {
     silence =
         new Silence(around.ledger(), stages.marks, peers, stages.intake::flagTimeBeforeJoining);
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
-    watchdog = new Watchdog(around.ledger(), this::tellKeyOwners);
+    watchdog = new Watchdog(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
     outages = new Outages(around.ledger(), clock);
     resignation = new Resignation(around.ledger(), machine.monotonic());
@@ -165,11 +165,6 @@ public final class Exchange {
     machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
   }
 
-  private void tellKeyOwners(List<Gap> leadersGaps) {
-    byte[] message = LeadersGaps.message(leadersGaps);
-    peers.members().forEach(member -> around.links().send(member, Topic.FOR_KEY_OWNER, message));
-  }
-
   private boolean isStarved() {
     return starvedAt > 0 && clock.now() - starvedAt < Timing.NODE_SILENT;
   }
@@ -232,14 +227,16 @@ public final class Exchange {
       outages.noneIsJudging();
     }
     long sinceOutage = outages.microsSinceLast();
+    if (clock.known()) {
+      overload.follow(view, live, clock.now(), sinceOutage, starvedAt);
+    }
     if (leads) {
       silence.judge(view, clock.now(), monotonic);
       oldGaps.close(view, clock.now());
     }
     if (peers.self().equals(view.health().leader()) && clock.known()) {
       unheardRaces.flag(view, stages.rulebook.current().rules());
-      watchdog.watch(
-          view, stages.rulebook.current().rules(), live, clock.now(), sinceOutage, starvedAt);
+      watchdog.watch(view, stages.rulebook.current().rules(), overload, clock.now(), sinceOutage);
     }
   }
 

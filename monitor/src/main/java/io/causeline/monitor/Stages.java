@@ -15,7 +15,6 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.NodeMarks;
@@ -303,7 +302,7 @@ public final class Stages {
   private KeyOwner newKeyOwner(Post post) {
     EngineConfig config = machine.engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
-    config.checkedThrough = () -> Watchdog.checkedThrough(around.ledger().view());
+    config.checkedThrough = () -> around.ledger().view().promisedThrough();
     return new KeyOwner(config, post, recentStates);
   }
 
@@ -319,7 +318,7 @@ public final class Stages {
     }
 
     // What only the leader's gap has passed is put aside, and must not keep the present out.
-    long checked = Watchdog.checkedThrough(view);
+    long checked = view.promisedThrough();
     boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, checked);
     boolean refilling = refill.tick(view, needed - searchMicros);
     return more

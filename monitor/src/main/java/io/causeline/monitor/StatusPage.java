@@ -6,7 +6,6 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.Copies;
@@ -62,7 +61,7 @@ final class StatusPage {
         Map.of(
             "ledger", Format.CURRENT, "monitors", Topic.PROTOCOL_VERSION, "agents", Frames.VERSION),
         Times.instant(now),
-        view.clusterId() == 0 ? null : Times.instant(Watchdog.checkedThrough(view)),
+        view.clusterId() == 0 ? null : Times.instant(view.toldThrough()),
         problem(view),
         warning(view),
         view.reports(),

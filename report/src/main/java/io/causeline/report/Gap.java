@@ -129,11 +129,19 @@ public record Gap(
   }
 
   public Gap startingAt(Instant start) {
+    return spanning(start, to);
+  }
+
+  public Gap endingAt(@Nullable Instant end) {
+    return spanning(from, end);
+  }
+
+  private Gap spanning(Instant start, @Nullable Instant end) {
     return new Gap(
         id,
         rules,
         start,
-        to,
+        end,
         reason,
         nodes,
         keys,

@@ -13,11 +13,11 @@ public final class Timing {
   /** The leader flags whatever is not checked by now. The rest is for storing and reading that. */
   public static final long OVERDUE = PROMISE * 85 / 100;
 
-  /** Short of processor time it flags sooner, since an election and a write then take seconds. */
+  /** Short of processor time it opens a gap sooner, since an election and a write take seconds. */
   public static final long OVERDUE_WHILE_STARVED = PROMISE * 60 / 100;
 
-  /** Once that gap has opened it keeps further ahead, which leaves 5 s for the leader's death. */
-  public static final long OVERDUE_ONCE_FLAGGED = PROMISE * 45 / 100;
+  /** If a skip is coming anyway it does so by now, which leaves 5 s for the leader's death. */
+  public static final long OVERDUE_BEFORE_A_SKIP = PROMISE / 2;
 
   /** A partition that is this late, and does not catch up, puts the time in between aside. */
   public static final long OVERLOADED = PROMISE * 75 / 100;

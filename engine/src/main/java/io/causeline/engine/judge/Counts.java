@@ -181,6 +181,11 @@ public final class Counts {
     return shares;
   }
 
+  public long of(String rule, Kind kind) {
+    Total total = byRule.get(rule);
+    return total == null ? 0 : total.byKind[kind.ordinal()];
+  }
+
   /** One kind of the totals, over all rules. */
   public long sum(Kind kind) {
     return byRule.values().stream().mapToLong(total -> total.byKind[kind.ordinal()]).sum();

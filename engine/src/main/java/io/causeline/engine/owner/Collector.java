@@ -69,7 +69,6 @@ final class Collector {
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
       partition.pass.flagSkipped(visit, situation.now(), covered(partition));
-      checkedLate.addAll(LeadersGaps.checked(partition, plan.edition(), situation));
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }

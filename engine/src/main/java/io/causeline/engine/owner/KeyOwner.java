@@ -153,6 +153,7 @@ public final class KeyOwner {
             ? restored
             : new Partition(
                 passes.begin(number, checkedThrough, situation.rosterTime()), checkedThrough));
+    Objects.requireNonNull(partitions.get(number)).adoptedAt = situation.now();
     partitions.values().forEach(each -> each.lateness.startsAfresh(situation.rosterTime()));
     hasWork = true;
     return restored != null || checkpoints.isEmpty();
@@ -304,7 +305,6 @@ public final class KeyOwner {
         }
         case EXTENT -> directory.add(Extent.read(in), letter.from);
         case UNSEALED -> noteUnsealed(in.varint(), now);
-        case FLAGGED -> LeadersGaps.read(in, partitions.values());
         case REPLY -> questions.answered(in, vertices, now);
         case QUESTION -> overlaps.asked(letter.from, in, now);
         case STATES_WANTED -> loans.asked(letter.from, in);
@@ -454,12 +454,13 @@ public final class KeyOwner {
     return pacing.workedThrough();
   }
 
+  public StoredGaps storedGaps() {
+    return new StoredGaps(partitions.values(), plan);
+  }
+
   /** Those that it is checking late, or has yet to. */
   public int partitionsCheckedLate() {
-    return (int)
-        partitions.values().stream()
-            .filter(each -> each.owesLateCheck() || !each.leadersGaps.isEmpty())
-            .count();
+    return (int) partitions.values().stream().filter(Partition::owesLateCheck).count();
   }
 
   /** The bytes that open matches and look-back events take up. */

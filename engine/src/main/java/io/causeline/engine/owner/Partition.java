@@ -6,6 +6,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
+import io.causeline.wire.Slices;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -32,7 +33,13 @@ final class Partition {
   /** Those that the present late pass has left unchecked. */
   final UncheckedTimes leftByLatePass = new UncheckedTimes();
 
-  final LackGaps leadersGaps = new LackGaps();
+  /** As {@link StoredGaps#position}. */
+  long gapPosition;
+
+  /** How far the pass had come that it began with here, and when that was. */
+  final long restoredThrough;
+
+  long adoptedAt;
 
   @Nullable Copy copy;
 
@@ -60,6 +67,7 @@ final class Partition {
     census = new Census(number);
     covered = checkedThrough;
     adoptedThrough = checkedThrough;
+    restoredThrough = Slices.firstMicro(pass.nextSlice);
   }
 
   /** The oldest first. */

@@ -66,6 +66,7 @@ final class Passes {
       for (ByteReader in : readers) {
         partition.copy = Copy.read(partition.copy, in, room::keep);
         partition.parked = Copy.read(partition.parked, in, room::keep);
+        partition.gapPosition = in.varint();
       }
     } catch (WireException unreadable) {
       close(pass);
@@ -118,6 +119,7 @@ final class Passes {
             pass, all, true, (rows, plan) -> partition.census.note(rows, plan, through));
     Copy.write(partition.copy, all, out);
     Copy.write(partition.parked, all, out);
+    out.varint(partition.gapPosition);
     return new Checkpoint(partition.number, all, pass.nextSlice, through, out.toPages());
   }
 

@@ -11,8 +11,10 @@ import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
+import io.causeline.report.Gap;
 import io.causeline.report.RuleCost;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +52,7 @@ public final class KeyStage {
   private final Mailbox mailbox;
   private final Outbox outbox;
   private final Partitions partitions;
+  private final GapReview gapReview;
   private @Nullable KeyOwner owner;
   private int failures;
   private long failedAt;
@@ -79,6 +82,7 @@ public final class KeyStage {
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
     outbox = new Outbox(around.ledger(), bufferBytes);
+    gapReview = new GapReview(around.ledger(), ledgerReader);
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
     partitions = new Partitions(keeper, suspects, outbox, around.counters(), bufferBytes);
   }
@@ -171,6 +175,7 @@ public final class KeyStage {
       engine.storeHasRoomFor(outbox.room());
       Findings findings = engine.tick(situation);
       outbox.add(findings, around.ledger().view().promisedThrough());
+      reviewGaps(engine, view, now);
       partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
       outbox.follow(now, view.overallCheckedThrough());
     }
@@ -188,12 +193,21 @@ public final class KeyStage {
             skippedAt,
             engine.skippedTo());
     stateBytes = engine.stateBytes();
-    checkedLate = engine.partitionsCheckedLate();
+    checkedLate =
+        Math.max(engine.partitionsCheckedLate(), gapReview.isDue() && judging.held() != 0 ? 1 : 0);
     if (now - costsTakenAt >= COSTS_EVERY_MICROS) {
       costsTakenAt = now;
       addCosts(engine.takeCosts(now), view);
     }
     return assigned.isOf(view) && engine.hasWork();
+  }
+
+  private void reviewGaps(KeyOwner engine, View view, long now) {
+    List<Gap> checked = gapReview.follow(engine.storedGaps(), partitions.judged(engine), view, now);
+    if (!checked.isEmpty()) {
+      var findings = new Findings(List.of(), checked, List.of(), Map.of(), Map.of());
+      outbox.add(findings, view.promisedThrough());
+    }
   }
 
   private void addCosts(Map<String, RuleCost> since, View view) {
@@ -215,6 +229,7 @@ public final class KeyStage {
   private void dropEngine() {
     owner = null;
     skipsCounted = 0;
+    gapReview.startAfresh();
     judging = Standing.Judging.NONE;
   }
 }

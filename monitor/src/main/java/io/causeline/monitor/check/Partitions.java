@@ -149,6 +149,10 @@ final class Partitions {
     return bits(it -> engine.holds(it.number) || !it.unwritten.isEmpty());
   }
 
+  long judged(KeyOwner engine) {
+    return bits(it -> engine.holds(it.number));
+  }
+
   long awaited() {
     return bits(it -> it.restored != null);
   }

@@ -15,6 +15,12 @@ final class Pace {
 
   /** Call it often. Workers that are restoring partitions get the benefit of the doubt. */
   boolean gains(long present, List<Standing.Judging> workers) {
+    return lagGrowth(present, workers) < -0.25
+        || workers.stream().anyMatch(worker -> worker.awaited() != 0);
+  }
+
+  /** Call it often. Returns the seconds by which the lag has lately grown in each second. */
+  double lagGrowth(long present, List<Standing.Judging> workers) {
     long frontier =
         workers.stream()
             .mapToLong(Standing.Judging::frontier)
@@ -27,7 +33,6 @@ final class Pace {
     while (present - samples.element().at > MEASURED_OVER) {
       samples.remove();
     }
-    return workers.stream().anyMatch(worker -> worker.awaited() != 0)
-        || present - frontier < samples.element().lag - MEASURED_OVER / 4;
+    return (double) (present - frontier - samples.element().lag) / MEASURED_OVER;
   }
 }

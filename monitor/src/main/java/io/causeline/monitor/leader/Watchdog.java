@@ -1,5 +1,7 @@
 package io.causeline.monitor.leader;
 
+import static io.causeline.engine.owner.StoredGaps.LATE;
+import static io.causeline.engine.owner.StoredGaps.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.engine.gap.Joins;
@@ -10,7 +12,6 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,58 +40,35 @@ public final class Watchdog {
   /** A gap reaches this much further than it must, so that it need not be stated again at once. */
   private static final long AHEAD_MICROS = 500_000;
 
-  /** After a skip the monitors are up to date for a moment, and as overloaded as before. */
-  private static final long SKIPS_COUNT_MICROS = 2 * Timing.PROMISE;
+  /** Once so much more is checked, a gap that starts later takes the open one's place. */
+  private static final long NARROWED_BY_MICROS = Timing.AGENT_RESENDS;
+
+  /** Under a lasting overload the open gap may close between two skips. */
+  private static final long ONE_INCIDENT_MICROS = 6 * Timing.PROMISE;
+
+  private static final List<Integer> ALL_PARTITIONS =
+      IntStream.range(0, Keys.PARTITIONS).boxed().toList();
 
   private static final int WRITES_MAX = 8;
-  private static final String LATE = "checking fell over 8 s behind, so reports may come late";
-  private static final String OVERLOADED =
-      "checking fell behind under overload, so reports may come late";
 
   private record Stretch(long from, long to) {}
 
   private final Ledger ledger;
-  private final Consumer<List<Gap>> stored;
   private final List<CompletableFuture<Void>> writes = new ArrayList<>();
   private long flaggedThrough;
   private long stalledAt;
-  private long overdueAt;
-  private long ledgerWasSlowAt;
+  private CompletableFuture<Void> opening = CompletableFuture.completedFuture(null);
+  private long openedAt;
+  private long openedAfter;
+  private String incident = "";
   private Set<Integer> joinsFlagged = Set.of();
 
-  /** {@code stored} is told of its gaps, on any thread. */
-  public Watchdog(Ledger ledger, Consumer<List<Gap>> stored) {
-    this.stored = stored;
+  public Watchdog(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  /** The time up to which every violation has a report or a gap. */
-  public static long checkedThrough(View view) {
-    return view.promisedThrough();
-  }
-
-  /**
-   * Call it only while this monitor leads. {@code now} is cluster time.
-   *
-   * @param live the members that are live, this one among them
-   * @param starvedAt when it last lacked processor time
-   */
-  public void watch(
-      View view,
-      RuleEdition rules,
-      Map<String, Standing> live,
-      long now,
-      long sinceOutage,
-      long starvedAt) {
-    boolean skipping =
-        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < SKIPS_COUNT_MICROS);
-    boolean overloaded = skipping || areSaturated(view.workers(), live);
-    ledgerWasSlowAt = overloaded && now - view.rosterTime() > Timing.RETRY ? now : ledgerWasSlowAt;
-    boolean takesCare = now - Math.max(starvedAt, ledgerWasSlowAt) < SKIPS_COUNT_MICROS;
-    long overdue =
-        !overloaded
-            ? Timing.OVERDUE
-            : takesCare ? overdueWithRoomForAnElection(view, now) : Timing.OVERLOADED;
+  /** Call it only while this monitor leads. {@code now} is cluster time. */
+  public void watch(View view, RuleEdition rules, Overload overload, long now, long sinceOutage) {
     // A view that stands still says nothing of what has been checked, and what an outage has made
     // late already gets the usual time from its end. But overload slows the ledger down too,
     // and a gap that was open before a long election must go on at once.
@@ -100,44 +77,56 @@ public final class Watchdog {
         view.health().ready()
             && now - view.rosterTime() < Timing.AGENT_RESENDS
             && (gapIsOpen || sinceOutage >= Timing.OVERDUE);
+    boolean opens =
+        view.isUnderOpenGap()
+            ? view.promisedThrough() - openedAfter >= NARROWED_BY_MICROS
+            : now - view.toldThrough() >= overload.lagMax();
+    if (opens && opening.isDone()) {
+      open(view, rules, now);
+    }
     writes.removeIf(CompletableFuture::isDone);
-    long from = Math.max(checkedThrough(view), writes.isEmpty() ? 0 : flaggedThrough);
-    if ((skipping || ledgerWorks) && now - from >= overdue && writes.size() < WRITES_MAX) {
-      flag(view, rules, now - overdue + AHEAD_MICROS, overloaded ? OVERLOADED : LATE);
+    long from = Math.max(view.promisedThrough(), writes.isEmpty() ? 0 : flaggedThrough);
+    if ((overload.isSkipping() || ledgerWorks)
+        && now - from >= Timing.OVERDUE
+        && writes.size() < WRITES_MAX) {
+      flag(view, rules, now - Timing.OVERDUE + AHEAD_MICROS);
     }
   }
 
-  /** Under overload a gap is coming anyway, and this monitor's death must fit in the time left. */
-  private long overdueWithRoomForAnElection(View view, long now) {
-    if (now - view.overallCheckedThrough() >= Timing.OVERDUE_WHILE_STARVED) {
-      overdueAt = now;
+  /**
+   * Puts all that is unchecked, and all that will follow, under a gap until checking catches up.
+   */
+  private void open(View view, RuleEdition rules, long now) {
+    Map<Long, Set<String>> rulesByStart = new LinkedHashMap<>();
+    for (EndedRule rule : RulesInForce.after(view.promisedThrough(), view, rules)) {
+      rulesByStart
+          .computeIfAbsent(startOf(rule, view, ALL_PARTITIONS), unused -> new LinkedHashSet<>())
+          .add(rule.name());
     }
-    return now - overdueAt < Timing.PROMISE
-        ? Timing.OVERDUE_ONCE_FLAGGED
-        : Timing.OVERDUE_WHILE_STARVED;
-  }
-
-  private static boolean areSaturated(List<String> workers, Map<String, Standing> live) {
-    long saturated =
-        workers.stream().map(live::get).filter(it -> it != null && it.isSaturated()).count();
-    return 2 * saturated > workers.size();
+    if (rulesByStart.isEmpty() || !anyMayHaveRun(view, new Stretch(view.promisedThrough(), now))) {
+      return;
+    }
+    List<Gap> parts = new ArrayList<>();
+    rulesByStart.forEach(
+        (start, names) ->
+            parts.add(gap(now, names, new Stretch(start, now), OVERLOADED, ALL_PARTITIONS)));
+    incident = now - openedAt < ONE_INCIDENT_MICROS ? incident : parts.get(0).id();
+    openedAt = now;
+    openedAfter = view.promisedThrough();
+    parts.replaceAll(part -> part.endingAt(null).partOf(incident));
+    opening = ledger.flag(parts, Ledger.UNTIL_CAUGHT_UP);
   }
 
   /** It starts from what is stored, so that it depends on no earlier write that is still out. */
-  private void flag(View view, RuleEdition rules, long to, String reason) {
-    long from = checkedThrough(view);
+  private void flag(View view, RuleEdition rules, long to) {
+    long from = view.promisedThrough();
     List<Integer> late =
-        IntStream.range(0, Keys.PARTITIONS)
+        ALL_PARTITIONS.stream()
             .filter(partition -> view.checkedThrough().get(partition) < to)
-            .boxed()
             .toList();
     Map<Stretch, Set<String>> rulesByStretch = new LinkedHashMap<>();
     for (EndedRule rule : RulesInForce.after(from, view, rules)) {
-      long openSince = late.stream().mapToLong(part -> openSince(view, rule, part)).min().orElse(0);
-      // What is known of open matches is of the rule's latest version.
-      long open = rule.endedAt() == Long.MAX_VALUE ? openSince : 0;
-      long start = Math.max(rule.installedAt(), Math.max(open, from - rule.reachMicros()));
-      var stretch = new Stretch(start, Math.min(to, rule.endedAt()));
+      var stretch = new Stretch(startOf(rule, view, late), Math.min(to, rule.endedAt()));
       if (stretch.from <= stretch.to && anyMayHaveRun(view, stretch)) {
         rulesByStretch.computeIfAbsent(stretch, unused -> new LinkedHashSet<>()).add(rule.name());
       }
@@ -148,10 +137,19 @@ public final class Watchdog {
     stalledAt = from == flaggedThrough || !writes.isEmpty() ? stalledAt : from;
     flaggedThrough = to;
     List<Gap> gaps = new ArrayList<>();
-    rulesByStretch.forEach((stretch, names) -> gaps.add(gap(names, stretch, reason, late)));
-    List<Gap> behind = List.copyOf(gaps);
+    rulesByStretch.forEach(
+        (stretch, names) -> gaps.add(gap(stalledAt, names, stretch, LATE, late)));
     gaps.addAll(unreadJoins(view, to));
-    writes.add(ledger.flag(gaps, to).thenRun(() -> stored.accept(behind)));
+    writes.add(ledger.flag(gaps, to));
+  }
+
+  /** The earliest trigger in these partitions whose violation may have no report or gap yet. */
+  private static long startOf(EndedRule rule, View view, List<Integer> partitions) {
+    long openSince = partitions.stream().mapToLong(it -> openSince(view, rule, it)).min().orElse(0);
+    // What is known of open matches is of the rule's latest version.
+    long open = rule.endedAt() == Long.MAX_VALUE ? openSince : 0;
+    return Math.max(
+        rule.installedAt(), Math.max(open, view.promisedThrough() - rule.reachMicros()));
   }
 
   /** The oldest match that may be open in a partition, and that no gap of a leader covers yet. */
@@ -184,7 +182,8 @@ public final class Watchdog {
     return gaps;
   }
 
-  private Gap gap(Set<String> rules, Stretch stretch, String reason, List<Integer> late) {
+  private static Gap gap(
+      long stalledAt, Set<String> rules, Stretch stretch, String reason, List<Integer> late) {
     byte[] name = ("behind " + stalledAt + " " + rules).getBytes(UTF_8);
     return new Gap(
         UUID.nameUUIDFromBytes(name).toString().replace("-", ""),

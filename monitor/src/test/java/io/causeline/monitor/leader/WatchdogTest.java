@@ -154,7 +154,9 @@ class WatchdogTest {
                   return CompletableFuture.completedFuture(null);
                 });
     View view = SimStore.withHealth(store.view(), new View.Health("a", List.of("a"), null, null));
-    new Watchdog(ledger, stored -> {}).watch(view, compiled, live, now, now, 0);
+    var overload = new Overload();
+    overload.follow(view, live, now, now, 0);
+    new Watchdog(ledger).watch(view, compiled, overload, now, now);
   }
 
   private static double second(Instant time) {

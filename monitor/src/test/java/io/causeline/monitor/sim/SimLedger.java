@@ -10,7 +10,6 @@ import io.causeline.ledger.Series;
 import io.causeline.ledger.SimStore;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
-import io.causeline.monitor.leader.Watchdog;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -47,6 +46,9 @@ final class SimLedger implements AutoCloseable {
   /** Until this time no monitor can read reports or suspects. */
   long unreadableUntil;
 
+  /** Until this time nothing is stored, though the leader stays. */
+  long stalledUntil;
+
   int refusals;
 
   private final World world;
@@ -73,7 +75,7 @@ final class SimLedger implements AutoCloseable {
   }
 
   long checkedThrough() {
-    return Watchdog.checkedThrough(stored);
+    return stored.toldThrough();
   }
 
   boolean hasExited(int id) {
@@ -318,7 +320,7 @@ final class SimLedger implements AutoCloseable {
         found(leading.process);
       }
       List<Write> done =
-          monitor.writesHang
+          monitor.writesHang || timeline.now() < stalledUntil
               ? List.of()
               : writes.stream().filter(write -> !(holdsFindings && write.ofEngine())).toList();
       writes.removeAll(done);

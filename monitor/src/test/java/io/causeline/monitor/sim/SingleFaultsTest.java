@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -298,10 +297,10 @@ class SingleFaultsTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aSlowElectionJustBeforeTheLeadersFirstGapMakesNoAnswerLate() {
     faults.burst(60 * SECOND);
-    while (world.timeline.now() - world.ledger.checkedThrough() < 5_800 * MILLI) {
+    while (world.timeline.now() - world.ledger.checkedThrough() < 5_800 * MILLI
+        && world.ledger.gaps.isEmpty()) {
       pass(10 * MILLI);
     }
     Objects.requireNonNull(world.ledger.leader()).kill();

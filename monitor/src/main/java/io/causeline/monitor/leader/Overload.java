@@ -1,0 +1,79 @@
+package io.causeline.monitor.leader;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.ledger.View;
+import io.causeline.monitor.peer.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Tells from the heartbeats whether the monitors are overloaded, and so how soon the leader must
+ * open a gap. Every monitor follows this, so that a new leader knows it at once.
+ */
+public final class Overload {
+  /** After a skip the monitors are up to date for a moment, and as overloaded as before. */
+  private static final long REMEMBERED_MICROS = 2 * Timing.PROMISE;
+
+  private final Pace pace = new Pace();
+  private long saturatedAt;
+  private long ledgerWasSlowAt;
+  private long takeoverAt;
+  private boolean skipping;
+  private long lagMax = Long.MAX_VALUE;
+
+  /**
+   * Call it often. {@code now} is cluster time.
+   *
+   * @param live the members that are live, this one among them
+   * @param starvedAt when this monitor last lacked processor time
+   */
+  public void follow(
+      View view, Map<String, Standing> live, long now, long sinceOutage, long starvedAt) {
+    List<Standing> workers =
+        view.workers().stream().map(live::get).filter(Objects::nonNull).toList();
+    skipping =
+        live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < REMEMBERED_MICROS);
+    // A backlog from an outage is late already. But a ledger that overload has brought to a
+    // standstill leaves the workers idle, so their saturation is remembered.
+    boolean saturated =
+        2 * workers.stream().filter(Standing::isSaturated).count() > view.workers().size();
+    saturatedAt = saturated && sinceOutage >= Timing.OVERDUE ? now : saturatedAt;
+    boolean overloaded = skipping || now - saturatedAt < Timing.OVERLOADED;
+    if (workers.size() < view.workers().size()
+        || workers.stream().anyMatch(it -> it.judging().awaited() != 0)) {
+      takeoverAt = now;
+    } else if (overloaded && now - view.rosterTime() > Timing.RETRY) {
+      ledgerWasSlowAt = now;
+    }
+    double growth = pace.lagGrowth(now, workers.stream().map(Standing::judging).toList());
+    if (!overloaded) {
+      lagMax = Long.MAX_VALUE;
+    } else if (skipping) {
+      lagMax = Timing.OVERDUE_BEFORE_A_SKIP;
+    } else {
+      boolean starved = now - Math.max(starvedAt, ledgerWasSlowAt) < REMEMBERED_MICROS;
+      // In a takeover the lag grows for some seconds, and then falls.
+      double lasting = now - takeoverAt < Timing.PROMISE ? 0 : Math.min(1, growth);
+      lagMax =
+          Math.min(
+              starved ? Timing.OVERDUE_WHILE_STARVED : Timing.OVERLOADED, lagBeforeSkip(lasting));
+    }
+  }
+
+  /** The lag from which a skip is no further away than the longest election that is allowed for. */
+  private static long lagBeforeSkip(double growth) {
+    long election = Timing.PROMISE - Timing.OVERDUE_BEFORE_A_SKIP;
+    return Math.max(
+        Timing.OVERDUE_BEFORE_A_SKIP, Timing.OVERLOADED - (long) (growth * (double) election));
+  }
+
+  boolean isSkipping() {
+    return skipping;
+  }
+
+  /** The age of {@code checkedThrough} at which the open gap is due. */
+  long lagMax() {
+    return lagMax;
+  }
+}
