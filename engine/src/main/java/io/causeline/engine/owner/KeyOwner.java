@@ -254,6 +254,7 @@ public final class KeyOwner {
         Integer.MAX_VALUE,
         situation,
         toSlices);
+    limits.misses.send(plan, situation, toSlices);
     toSlices.send(post::toSliceOwner);
     toKeys.send(post::toKeyOwner);
     hasWork |= allPasses().anyMatch(pass -> !pass.answered.isEmpty());
