@@ -303,11 +303,16 @@ public final class ApiClient {
     write("/api/v1/retention", retention);
   }
 
+  public SetsClient sets() {
+    return new SetsClient(this);
+  }
+
+  /** The default set. */
   public RuleFile rules() {
     return read("/api/v1/rules", RuleFile.class);
   }
 
-  /** Installs a rule file in place of the present one. A bad file changes nothing. */
+  /** Installs a rule file in place of the default set's. A bad file changes nothing. */
   public RuleFile applyRules(String name, String text) {
     return parse(write("/api/v1/rules", new Requests.ApplyRules(name, text)), RuleFile.class);
   }
@@ -376,12 +381,12 @@ public final class ApiClient {
         : connection.call(path, null, READ_TIMEOUT, PATIENCE);
   }
 
-  private <T> T read(String path, Class<T> type) {
+  <T> T read(String path, Class<T> type) {
     return parse(connection.call(path, null, READ_TIMEOUT, PATIENCE), type);
   }
 
   /** Each attempt says what it has read, so that none can undo a later change if it is delayed. */
-  private byte[] write(String path, Object body) {
+  byte[] write(String path, Object body) {
     long id = ThreadLocalRandom.current().nextLong();
     long began = number(connection.call(BASIS, null, READ_TIMEOUT, PATIENCE));
     return connection.retrying(
@@ -398,7 +403,7 @@ public final class ApiClient {
     return parse(json, Requests.Numbered.class).number();
   }
 
-  private static <T> T parse(byte[] json, Class<T> type) {
+  static <T> T parse(byte[] json, Class<T> type) {
     try {
       return Json.MAPPER.readValue(json, type);
     } catch (IOException e) {

@@ -19,10 +19,10 @@ public interface Backend {
   Status status();
 
   /**
-   * Compiles and installs a rule file. A bad file changes nothing, and throws {@link
-   * Refusal#badInput} with {@code name:line:column: cause}.
+   * Compiles and installs a set's file, and waits until it is acknowledged. A bad file changes
+   * nothing, and throws {@link Refusal#badInput} with {@code name:line:column: cause}.
    */
-  CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes);
+  RuleSet applyRules(SetFile file, Changes changes);
 
   CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes);
 

@@ -2,6 +2,7 @@ package io.causeline.api;
 
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class Backlog {
   private static final String GAPS_ASIDE = GAPS + ASIDE;
 
   private final Ledger ledger;
+  private final Audience audience;
   private final String lineage;
   private final String reportCursor;
   private final String gapCursor;
@@ -49,7 +51,8 @@ final class Backlog {
   private final long reportsPosted;
   private long read;
 
-  Backlog(Ledger ledger, String cursor) {
+  Backlog(Ledger ledger, String cursor, Audience audience) {
+    this.audience = audience;
     this.ledger = ledger;
     reportCursor = cursor;
     gapCursor = cursor + GAPS;
@@ -153,7 +156,9 @@ final class Backlog {
             .giving(EnumSet.allOf(Archive.Written.Kind.class));
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
       Page page = feed.changes(PAGE);
-      page.changes().forEach(change -> add(change, nanos));
+      // Read after the page, so that it knows every rule that the page names.
+      RuleSet rules = ledger.view().rules();
+      page.changes().stream().filter(it -> audience.wants(it, rules)).forEach(it -> add(it, nanos));
       read = page.next();
     }
   }

@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.ledger.Meter;
+import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.View;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCost;
@@ -12,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
@@ -29,6 +31,8 @@ final class Metrics {
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final InfoSnapshot.Builder ruleInfo =
+      InfoSnapshot.builder().name(PREFIX + "rule").help("A rule's set and labels");
 
   private Metrics() {}
 
@@ -40,6 +44,7 @@ final class Metrics {
     Map<String, Meter> meters = new HashMap<>(view.meters());
     status.rules().forEach(rule -> meters.putIfAbsent(rule.name(), Meter.NONE));
     meters.forEach(metrics::addReports);
+    meters.keySet().forEach(rule -> metrics.addTags(rule, view.rules().tagsOf(rule)));
     status
         .rules()
         .forEach(
@@ -67,6 +72,7 @@ final class Metrics {
     metrics.addOpenMatches(status, view.openSince());
 
     MetricSnapshots.Builder all = MetricSnapshots.builder();
+    all.metricSnapshot(metrics.ruleInfo.build());
     metrics.gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
     metrics.counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
     http.contentType(PrometheusTextFormatWriter.CONTENT_TYPE);
@@ -98,6 +104,14 @@ final class Metrics {
       long nodes = status.nodes().stream().filter(node -> node.state().equals(state)).count();
       gauge("nodes", "Runs of application JVMs", (double) nodes, Labels.of("state", state));
     }
+  }
+
+  private void addTags(String rule, RuleTags tags) {
+    Labels labels = Labels.of("rule", rule, "set", tags.set(), "shadow", "" + tags.shadow());
+    for (var label : tags.labels().entrySet()) {
+      labels = labels.add(label.getKey(), label.getValue());
+    }
+    ruleInfo.dataPoint(new InfoSnapshot.InfoDataPointSnapshot(labels));
   }
 
   private void addReports(String rule, Meter meter) {

@@ -1,6 +1,8 @@
 package io.causeline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.RuleTags;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import java.util.ArrayList;
@@ -45,6 +47,8 @@ record Notification(
    */
   record Group(
       String rule,
+      String set,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
       int clause,
       String summary,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
@@ -54,11 +58,12 @@ record Notification(
       List<String> ids) {
 
     Group {
+      labels = Objects.requireNonNullElse(labels, Map.of());
       assumptions = Objects.requireNonNullElse(assumptions, List.of());
     }
   }
 
-  static Notification of(List<News> news, boolean withValues) {
+  static Notification of(List<News> news, boolean withValues, RuleSet rules) {
     Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
     Map<Kind, Map<String, News.OfReport>> suspects = new LinkedHashMap<>();
     List<String> cleared = new ArrayList<>();
@@ -87,9 +92,9 @@ record Notification(
     return new Notification(
         VERSION,
         String.join("\n", lines.subList(0, shown)) + rest,
-        groups(reports, withValues),
+        groups(reports, withValues, rules),
         List.copyOf(gaps.values()),
-        groups(suspects, withValues),
+        groups(suspects, withValues, rules),
         cleared);
   }
 
@@ -102,8 +107,8 @@ record Notification(
   }
 
   private static List<Group> groups(
-      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues) {
-    return byKind.values().stream().map(it -> group(List.copyOf(it.values()), withValues)).toList();
+      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues, RuleSet rules) {
+    return byKind.values().stream().map(it -> group(List.copyOf(it.values()), withValues, rules)).toList();
   }
 
   /** Stands in for something that the receiver will not take. */
@@ -113,11 +118,14 @@ record Notification(
         VERSION, text.formatted(what, status), List.of(), List.of(), List.of(), List.of());
   }
 
-  private static Group group(List<News.OfReport> reports, boolean withValues) {
+  private static Group group(List<News.OfReport> reports, boolean withValues, RuleSet rules) {
     News.OfReport first = reports.get(0);
     Kind kind = first.kind();
+    RuleTags tags = rules.tagsOf(kind.rule());
     return new Group(
         kind.rule(),
+        tags.set(),
+        tags.labels(),
         kind.clause(),
         withValues ? first.summary() : line(kind, reports.size()),
         kind.assumptions(),

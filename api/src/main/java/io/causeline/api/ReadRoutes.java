@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.report.Json;
@@ -73,7 +72,6 @@ final class ReadRoutes {
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
-    routes.get("/api/v1/rules", this::rules);
     routes.get("/api/v1/pages", http -> http.json(pages.probes()));
     routes.get(Pages.PROBE, pages::answerProbe);
     routes.get("/api/v1/retention", this::retention);
@@ -190,12 +188,6 @@ final class ReadRoutes {
             storage.reportBytes(),
             view.gaps(),
             view.roster().size()));
-  }
-
-  private void rules(Context http) {
-    awaitCurrent();
-    RuleSet rules = backend.ledger().view().rules();
-    http.json(new RuleFile(rules.version(), rules.text()));
   }
 
   private void changes(Context http) throws Exception {

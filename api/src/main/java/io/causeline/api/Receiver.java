@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +18,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpDateTime;
+import org.jspecify.annotations.Nullable;
 
-/** The far end of a webhook. Its URL is often its secret, so it is neither stored nor logged. */
+/** The far end of a webhook. Its URL is often its secret, so it is never logged. */
 final class Receiver {
   /** Ends the URL of a receiver that may have the application's values. It is never sent. */
   private static final String WITH_VALUES = "#values";
@@ -50,11 +53,38 @@ final class Receiver {
   }
 
   private final URI url;
+  private final String cursor;
+  private final Audience audience;
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  /** One that the monitor was started with. */
   Receiver(URI url) {
+    this(url, "webhook-" + digest(withoutValues(url)), Audience.ALL);
+  }
+
+  Receiver(StoredWebhook added) {
+    this(URI.create(added.url()), added.cursor(), new Audience(added.set()));
+  }
+
+  private Receiver(URI url, String cursor, Audience audience) {
     this.url = ApiConfig.webhook(url);
+    this.cursor = cursor;
+    this.audience = audience;
+  }
+
+  /** The id of a webhook that is added, so that adding it again changes nothing. */
+  static String idOf(URI url, @Nullable String set) {
+    String both = Objects.toString(set, "") + " " + withoutValues(url);
+    return digest(both).replace("-", "").substring(0, 12);
+  }
+
+  private static String withoutValues(URI url) {
+    return url.toString().replaceFirst(WITH_VALUES + "$", "");
+  }
+
+  private static String digest(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   String host() {
@@ -62,13 +92,20 @@ final class Receiver {
   }
 
   boolean takesValues() {
+    return takesValues(url);
+  }
+
+  static boolean takesValues(URI url) {
     return url.toString().endsWith(WITH_VALUES);
   }
 
   /** It is the same with and without values, so that a change of mind repeats nothing. */
   String cursor() {
-    String address = url.toString().replaceFirst(WITH_VALUES + "$", "");
-    return "webhook-" + UUID.nameUUIDFromBytes(address.getBytes(StandardCharsets.UTF_8));
+    return cursor;
+  }
+
+  Audience audience() {
+    return audience;
   }
 
   Answer post(Notification notification)

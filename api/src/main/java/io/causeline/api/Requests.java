@@ -15,6 +15,12 @@ final class Requests {
 
   record Nothing() {}
 
+  record Revert(int version) {}
+
+  record AddWebhook(String url) {}
+
+  record Id(String id) {}
+
   record SetSwitch(Switch.Scope scope, String name, boolean on) {}
 
   /** Names a node or a monitor. */

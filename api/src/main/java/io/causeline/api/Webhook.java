@@ -33,6 +33,7 @@ final class Webhook implements Runnable {
   private final Backend backend;
   private final LongSupplier nanos;
   private final AtomicLong givenUp = new AtomicLong();
+  private final AtomicLong missed = new AtomicLong();
   private volatile boolean failing;
 
   private @Nullable Backlog backlog;
@@ -70,7 +71,9 @@ final class Webhook implements Runnable {
   }
 
   long givenUp() {
-    return givenUp.get() + Backlog.missed(backend.ledger(), receiver.cursor());
+    // The ledger forgets its count when the webhook is removed.
+    long stored = Backlog.missed(backend.ledger(), receiver.cursor());
+    return givenUp.get() + missed.accumulateAndGet(stored, Math::max);
   }
 
   @Override
@@ -84,7 +87,7 @@ final class Webhook implements Runnable {
         startAfresh();
       } else if (nanos.getAsLong() - resumeAt >= 0) {
         if (backlog == null || backlog.isOutdated()) {
-          backlog = new Backlog(backend.ledger(), receiver.cursor());
+          backlog = new Backlog(backend.ledger(), receiver.cursor(), receiver.audience());
           // The ledger counts what a receiver misses only if it has that receiver's cursors.
           backlog.storeCursors();
         }
@@ -116,7 +119,7 @@ final class Webhook implements Runnable {
     } else if (noticeDue != 0) {
       tellOfRefusal(news.get(0));
     } else {
-      Receiver.Answer answer = receiver.post(Notification.of(news, receiver.takesValues()));
+      Receiver.Answer answer = receiver.post(notification(news));
       if (answer.accepted()) {
         from.remove(news.size());
         succeed();
@@ -143,7 +146,7 @@ final class Webhook implements Runnable {
       return;
     }
     asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
-    Receiver.Answer answer = receiver.post(Notification.of(List.of(item), receiver.takesValues()));
+    Receiver.Answer answer = receiver.post(notification(List.of(item)));
     if (answer.mayBlameTheBody() && !answer.isOwnFault()) {
       from.takeBackAside();
       startAfresh();
@@ -155,6 +158,10 @@ final class Webhook implements Runnable {
     } else {
       resumeAt = nanos.getAsLong() + answer.retryAfter().toNanos();
     }
+  }
+
+  private Notification notification(List<News> news) {
+    return Notification.of(news, receiver.takesValues(), backend.ledger().view().rules());
   }
 
   private void refused(int count, Receiver.Answer answer) {

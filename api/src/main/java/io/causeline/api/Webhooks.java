@@ -2,9 +2,13 @@ package io.causeline.api;
 
 import static java.util.stream.Collectors.toMap;
 
+import io.causeline.ledger.StoredWebhook;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,15 +18,20 @@ final class Webhooks implements AutoCloseable {
   /** The pause between calls, in which a flood gathers into one. */
   private static final long PAUSE_MILLIS = 1000;
 
-  private final List<Webhook> webhooks;
-  private final ScheduledExecutorService threads;
+  private record Running(Webhook webhook, ScheduledExecutorService thread) {}
+
+  private final Backend backend;
+  private final Collection<Receiver> configured;
+  private final List<Running> running = new ArrayList<>();
+  private final Map<StoredWebhook, Running> added = new HashMap<>();
+  private final ScheduledExecutorService follower = Executors.newSingleThreadScheduledExecutor();
+
+  /** Prometheus would take a count that falls for one that began again. */
+  private long givenUpByRemoved;
 
   Webhooks(List<URI> receivers, Backend backend) {
-    webhooks =
-        distinct(receivers).stream()
-            .map(receiver -> new Webhook(receiver, backend, System::nanoTime))
-            .toList();
-    threads = Executors.newScheduledThreadPool(webhooks.size());
+    this.backend = backend;
+    configured = distinct(receivers);
   }
 
   /** Two webhooks on one cursor would each move it past what the other has yet to post. */
@@ -33,22 +42,52 @@ final class Webhooks implements AutoCloseable {
         .values();
   }
 
-  void start() {
-    for (Webhook webhook : webhooks) {
-      var unused = threads.scheduleWithFixedDelay(webhook, 0, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+  synchronized void start() {
+    configured.forEach(this::run);
+    repeat(this::followLedger, follower);
+  }
+
+  /** Starts the webhooks that were added to the cluster, and stops those that were removed. */
+  private synchronized void followLedger() {
+    if (follower.isShutdown()) {
+      return;
     }
+    List<StoredWebhook> wanted = backend.ledger().view().webhooks();
+    for (var each : Map.copyOf(added).entrySet()) {
+      if (!wanted.contains(each.getKey())) {
+        each.getValue().thread().shutdownNow();
+        givenUpByRemoved += each.getValue().webhook().givenUp();
+        running.remove(added.remove(each.getKey()));
+      }
+    }
+    wanted.forEach(webhook -> added.computeIfAbsent(webhook, it -> run(new Receiver(it))));
   }
 
-  long failing() {
-    return webhooks.stream().filter(Webhook::isFailing).count();
+  private Running run(Receiver receiver) {
+    var one =
+        new Running(
+            new Webhook(receiver, backend, System::nanoTime),
+            Executors.newSingleThreadScheduledExecutor());
+    running.add(one);
+    repeat(one.webhook(), one.thread());
+    return one;
   }
 
-  long givenUp() {
-    return webhooks.stream().mapToLong(Webhook::givenUp).sum();
+  private static void repeat(Runnable task, ScheduledExecutorService thread) {
+    var unused = thread.scheduleWithFixedDelay(task, 0, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  synchronized long failing() {
+    return running.stream().filter(it -> it.webhook().isFailing()).count();
+  }
+
+  synchronized long givenUp() {
+    return givenUpByRemoved + running.stream().mapToLong(it -> it.webhook().givenUp()).sum();
   }
 
   @Override
-  public void close() {
-    threads.shutdownNow();
+  public synchronized void close() {
+    follower.shutdownNow();
+    running.forEach(it -> it.thread().shutdownNow());
   }
 }

@@ -58,12 +58,7 @@ final class WriteRoutes {
   void addTo(RoutesConfig routes) {
     routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
     routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
-    change(routes, "rules", Requests.ApplyRules.class, this::applyRules);
-    change(
-        routes,
-        "rules/clear",
-        Requests.Nothing.class,
-        (unused, to) -> to.applyRules("", List.of()).thenAccept(rules -> {}));
+    new SetRoutes(backend).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     change(routes, "nodes/gone", Requests.Named.class, (it, to) -> backend.nodeGone(it.name(), to));
@@ -94,12 +89,6 @@ final class WriteRoutes {
                   ? ledger.recoverWithout(lost, known)
                   : ledger.recoverWithout(lost, outage[0]));
         });
-  }
-
-  private CompletableFuture<RuleFile> applyRules(Requests.ApplyRules file, Changes to) {
-    return backend
-        .applyRules(file.name(), file.text(), to)
-        .thenApply(rules -> new RuleFile(rules.version(), rules.text()));
   }
 
   private CompletableFuture<?> setSwitch(Requests.SetSwitch request, Changes to) {
@@ -138,11 +127,20 @@ final class WriteRoutes {
     }
   }
 
-  private <T> void change(
+  /** Carries out a request whose path or query matters too. */
+  interface Request<T> {
+    CompletableFuture<?> carryOut(Context http, T body, Changes to);
+  }
+
+  <T> void change(
       RoutesConfig routes,
       String path,
       Class<T> type,
       BiFunction<T, Changes, CompletableFuture<?>> change) {
+    change(routes, path, type, (http, body, to) -> change.apply(body, to));
+  }
+
+  <T> void change(RoutesConfig routes, String path, Class<T> type, Request<T> request) {
     routes.post(
         "/api/v1/" + path,
         http -> {
@@ -154,7 +152,7 @@ final class WriteRoutes {
                   ? new Basis(ThreadLocalRandom.current().nextLong(), known, known)
                   : new Basis(named[0], named[1], named[2]);
           try {
-            answer(http, change.apply(body(http, type), ledger.changes(basis)));
+            answer(http, request.carryOut(http, body(http, type), ledger.changes(basis)));
           } catch (OvertakenException e) {
             // If the client named no basis, it may be only this monitor that is behind.
             throw new Refusal(named == null ? 503 : 409, String.valueOf(e.getMessage()));

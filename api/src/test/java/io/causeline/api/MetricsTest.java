@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.SetEdit;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
@@ -43,6 +45,22 @@ class MetricsTest {
   void stop() {
     server.close();
     monitor.close();
+  }
+
+  @Test
+  void showsARulesSetAndLabels() throws Exception {
+    var tags = new RuleTags("payments", Map.of("team", "a \"b\"", "le", "1"), true);
+    var rules = List.of(new RuleSet.Definition("paid", ""));
+    var others = monitor.ledger().view().rules().versionsBeside("payments");
+    monitor
+        .ledger()
+        .editSet(new SetEdit("payments", "x", rules, Map.of("paid", tags), others))
+        .get();
+
+    assertThat(scrape())
+        .contains(
+            "causeline_rule_info{le=\"1\",rule=\"paid\",set=\"payments\",shadow=\"true\","
+                + "team=\"a \\\"b\\\"\"} 1");
   }
 
   @Test

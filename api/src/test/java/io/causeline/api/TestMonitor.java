@@ -6,6 +6,7 @@ import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.SetEdit;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,8 +111,15 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes) {
-    return changes.applyRules(text, List.of());
+  public RuleSet applyRules(SetFile file, Changes changes) {
+    var others = ledger.view().rules().versionsBeside(file.set());
+    try {
+      return changes
+          .editSet(new SetEdit(file.set(), file.text(), List.of(), Map.of(), others))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   @Override

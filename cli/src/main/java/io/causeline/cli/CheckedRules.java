@@ -36,20 +36,17 @@ record CheckedRules(Path file, String text, RuleSet rules) {
     return CatalogCheck.checkAfterRun(file.toString(), text, catalog);
   }
 
-  /** Replaces the cluster's rule file, and says what this keeps and forgets. */
-  void install(ApiClient client) {
-    List<String> changes = RuleChanges.on(client, rules);
-    long version = client.applyRules(file.toString(), text).version();
-    Out.line("Installed " + file + " as version " + version);
-    changes.stream()
-        .filter(line -> !line.endsWith(RuleChanges.NEW))
-        .map(Text::safe)
-        .forEach(Out::line);
+  /** Replaces one set's rule file, and says what this keeps and forgets. */
+  void install(ApiClient client, String set, boolean restartOthers) throws RuleException {
+    List<String> changes = RuleChanges.on(client, set, file.toString(), text);
+    long version = client.sets().apply(set, file.toString(), text, restartOthers).version();
+    Out.line("Installed " + file + " as " + SetOption.version(set, version));
+    RuleChanges.print(changes);
   }
 
   /** Says what {@link #install} would keep and forget. */
-  void preview(ApiClient client) {
-    List<String> changes = RuleChanges.on(client, rules);
+  void preview(ApiClient client, String set) throws RuleException {
+    List<String> changes = RuleChanges.on(client, set, file.toString(), text);
     Out.line(
         changes.isEmpty()
             ? "Nothing was installed. " + file + " would change no rule"

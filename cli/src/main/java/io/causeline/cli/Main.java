@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       AgentFlagCommand.class,
       CatalogCommand.class,
       RulesCommand.class,
+      WebhooksCommand.class,
       GateCommand.class,
       ReportsCommand.class,
       GapsCommand.class,

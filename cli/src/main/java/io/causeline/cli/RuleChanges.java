@@ -1,12 +1,13 @@
 package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
+import io.causeline.api.SetFile;
 import io.causeline.api.Status;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
-import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import io.causeline.rules.RuleSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +20,46 @@ final class RuleChanges {
 
   private RuleChanges() {}
 
-  static List<String> on(ApiClient cluster, RuleSet next) {
+  /** For one set's new text. It throws if that cannot stand beside the other sets. */
+  static List<String> on(ApiClient cluster, String set, String fileName, String text)
+      throws RuleException {
     Map<String, Long> open =
         cluster.status().rules().stream()
             .collect(Collectors.toMap(Status.Rule::name, rule -> rule.counts().open()));
+    Map<String, String> texts = cluster.sets().texts();
+    RuleSets next = RuleSets.compile(texts, SetFile.checkedName(set), fileName, text);
     try {
-      return between(RuleCompiler.compile("", cluster.rules().text()), next, open);
+      RuleSets installed = RuleSets.compile(texts);
+      List<String> lines = between(installed.of(set), next.of(set), open);
+      addOtherSets(set, installed, next, lines);
+      return lines;
     } catch (RuleException ofAnotherRelease) {
       return List.of("This release cannot read the installed file, so every rule starts afresh");
+    }
+  }
+
+  /** Prints what was changed, which need not name the new rules. */
+  static void print(List<String> changes) {
+    changes.stream().filter(line -> !line.endsWith(NEW)).forEach(Out::line);
+  }
+
+  private static void addOtherSets(
+      String set, RuleSets installed, RuleSets next, List<String> lines) {
+    Map<String, List<String>> disturbed = installed.disturbedBy(set, next);
+    disturbed.forEach(
+        (other, rules) ->
+            lines.add(
+                "What is hashed changes for the set %s (%s)"
+                    .formatted(other, String.join(", ", rules))));
+    List<String> untouched =
+        installed.bySet().keySet().stream()
+            .filter(other -> !other.equals(set) && !disturbed.containsKey(other))
+            .map(
+                other ->
+                    other + " (" + Text.count(installed.of(other).rules().size(), "rule") + ")")
+            .toList();
+    if (!untouched.isEmpty()) {
+      lines.add("Untouched: " + String.join(", ", untouched));
     }
   }
 

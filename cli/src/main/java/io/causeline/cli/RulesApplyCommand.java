@@ -13,9 +13,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "apply", description = "Install a rule file in place of the cluster's present one.")
+@Command(
+    name = "apply",
+    description = "Install a rule file in place of one set's. Other sets stay.")
 final class RulesApplyCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
+  @Mixin SetOption set;
+  @Mixin SetOption.Restart restart;
   @Mixin ClasspathOption classpath;
 
   @Option(
@@ -39,9 +43,9 @@ final class RulesApplyCommand implements Callable<Integer> {
     ApiClient client = cluster.client();
     checkNames(rules, client.catalog());
     if (dryRun) {
-      rules.preview(client);
+      rules.preview(client, set.name);
     } else {
-      rules.install(client);
+      rules.install(client, set.name, restart.others);
     }
     return Exit.OK;
   }

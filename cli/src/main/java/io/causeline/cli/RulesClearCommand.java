@@ -1,18 +1,30 @@
 package io.causeline.cli;
 
+import io.causeline.api.ApiClient;
+import io.causeline.rules.RuleException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "clear", description = "Remove every rule. Their reports stay.")
+@Command(name = "clear", description = "Remove every rule of one set. Their reports stay.")
 final class RulesClearCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster;
+  @Mixin SetOption set;
+  @Mixin SetOption.Restart restart;
 
   @Override
-  public Integer call() throws IOException {
-    cluster.client().clearRules();
-    Out.line("Removed every rule; nothing is checked");
+  public Integer call() throws IOException, RuleException {
+    ApiClient client = cluster.client();
+    List<String> changes = RuleChanges.on(client, set.name, "", "");
+    client.sets().clear(set.name, restart.others);
+    if (client.sets().all().isEmpty()) {
+      Out.line("Removed every rule; nothing is checked");
+    } else {
+      Out.line("Removed every rule of the set " + set.name);
+      RuleChanges.print(changes);
+    }
     return Exit.OK;
   }
 }

@@ -11,6 +11,9 @@ import picocli.CommandLine.Command;
       RulesTestCommand.class,
       RulesApplyCommand.class,
       RulesShowCommand.class,
+      RulesListCommand.class,
+      RulesHistoryCommand.class,
+      RulesRevertCommand.class,
       RulesClearCommand.class,
     })
 final class RulesCommand {}

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.causeline.api.ApiClient;
 import io.causeline.api.ApiConfig;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.NamedSet;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.rules.RuleException;
 import java.io.IOException;
@@ -74,7 +75,7 @@ final class UpCommand implements Callable<Integer> {
       int started = staysPut ? cluster.start(List.of()) : cluster.startOnAnyPorts(List.of());
       ApiClient client = cluster.client();
       if (checked != null) {
-        checked.install(client);
+        checked.install(client, NamedSet.DEFAULT, false);
       }
       Out.line(
           Text.count(cluster.members(client).size(), "monitor")

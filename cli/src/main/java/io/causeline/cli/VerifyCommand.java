@@ -6,9 +6,9 @@ import io.causeline.api.Status;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
-import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import io.causeline.rules.RuleSets;
 import io.causeline.truth.Truth;
 import io.causeline.verifier.CannotVerify;
 import io.causeline.verifier.Claims;
@@ -81,7 +81,7 @@ final class VerifyCommand implements Callable<Integer> {
       fleet.collect(client, truth);
     }
     Truth logs = Truth.open(truth);
-    RuleSet rules = RuleCompiler.compile("the cluster's rules", client.rules().text());
+    RuleSet rules = RuleSets.compile(client.sets().texts()).all();
     if (rules.rules().isEmpty()) {
       throw Refusal.badInput("the cluster has no rules, so there is nothing to verify");
     }

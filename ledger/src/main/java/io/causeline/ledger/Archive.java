@@ -82,6 +82,9 @@ public interface Archive {
   /** The kinds, messages and fields that agents have seen. */
   List<Sighting> catalog();
 
+  /** A set's latest versions, oldest first. Only the version {@code textOf} has its text. */
+  List<SetVersion> versionsOf(String set, int textOf);
+
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}
 

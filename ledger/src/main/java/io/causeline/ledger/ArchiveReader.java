@@ -224,6 +224,11 @@ final class ArchiveReader implements Archive {
   }
 
   @Override
+  public List<SetVersion> versionsOf(String set, int textOf) {
+    return SetHistory.read(reading, set, textOf);
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return StoredCatalog.read(reading);
   }

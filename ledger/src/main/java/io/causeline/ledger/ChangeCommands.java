@@ -13,9 +13,19 @@ abstract class ChangeCommands implements Changes {
   abstract CompletableFuture<Done> change(String subject, Command command);
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
-    return change("rules", new Command.ApplyRules(text, rules))
+  public CompletableFuture<RuleSet> editSet(SetEdit edit) {
+    return change("set " + edit.set(), new Command.EditSet(edit))
         .thenApply(done -> done.view().rules());
+  }
+
+  @Override
+  public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
+    return make("webhook " + webhook.id(), new Command.AddWebhook(webhook));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeWebhook(String id) {
+    return make("webhook " + id, new Command.RemoveWebhook(id));
   }
 
   @Override

@@ -9,8 +9,18 @@ public interface Changes {
   /** How the message ends if a removal must be asked for again, once copies have been made. */
   String MUST_STAY = " must stay until the others have made the copies that are lacking";
 
-  /** Installs a rule file. Installing the current one again changes nothing. */
-  CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules);
+  /** Installs one set's file. Installing its current one again changes nothing. */
+  CompletableFuture<RuleSet> editSet(SetEdit edit);
+
+  /** The same in a cluster that has only the default set. */
+  default CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+    return editSet(SetEdit.ofOnlySet(text, rules));
+  }
+
+  /** It takes the place of any with the same id. */
+  CompletableFuture<Void> addWebhook(StoredWebhook webhook);
+
+  CompletableFuture<Void> removeWebhook(String id);
 
   /** Off opens a gap for the rule. On closes it, and installs the rule anew. */
   CompletableFuture<RuleSet> switchRule(String rule, boolean on);

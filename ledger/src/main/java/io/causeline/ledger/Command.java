@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RegisterNode.class),
   @JsonSubTypes.Type(Command.SetNodeStatus.class),
   @JsonSubTypes.Type(Command.ApplyRules.class),
+  @JsonSubTypes.Type(Command.EditSet.class),
+  @JsonSubTypes.Type(Command.AddWebhook.class),
+  @JsonSubTypes.Type(Command.RemoveWebhook.class),
   @JsonSubTypes.Type(Command.SwitchRule.class),
   @JsonSubTypes.Type(Command.SwitchNode.class),
   @JsonSubTypes.Type(Command.SwitchFleet.class),
@@ -86,7 +89,14 @@ sealed interface Command {
   /** As {@link ApplyRules}, but only while that text is the one installed. */
   record NameClauses(String text, List<RuleSet.Definition> rules) implements Command {}
 
+  /** What formats 1 to 5 have in place of {@link EditSet}. */
   record ApplyRules(String text, List<RuleSet.Definition> rules) implements Command {}
+
+  record EditSet(SetEdit edit) implements Command {}
+
+  record AddWebhook(StoredWebhook webhook) implements Command {}
+
+  record RemoveWebhook(String id) implements Command {}
 
   record SwitchRule(String rule, boolean on) implements Command {}
 

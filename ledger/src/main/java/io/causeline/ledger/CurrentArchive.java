@@ -86,6 +86,11 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
+  public List<SetVersion> versionsOf(String set, int textOf) {
+    return query(archive -> archive.versionsOf(set, textOf));
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return query(Archive::catalog);
   }

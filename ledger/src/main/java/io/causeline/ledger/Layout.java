@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Layout {
   static final String HEAD = "head";
   static final String RULES = "rules";
+  static final String WEBHOOKS = "webhooks";
   static final String RECENT_CHANGES = "recent-changes";
   static final String DELETION_ROUNDS = "deletion-rounds";
   static final String NODES = "node/";
@@ -129,6 +130,15 @@ final class Layout {
   }
 
   private Layout() {}
+
+  /** A set's {@link SetVersion}s, without their texts. */
+  static String setVersions(String set) {
+    return "set-versions/" + set;
+  }
+
+  static String setText(String set, int version) {
+    return prefix("set-text/", set) + version;
+  }
 
   static String report(String id) {
     return "report/" + id;

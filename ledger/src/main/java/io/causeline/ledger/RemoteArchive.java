@@ -28,7 +28,8 @@ final class RemoteArchive implements Archive {
     SUSPECTS,
     GROUPS,
     SUSPECT_GROUPS,
-    CATALOG
+    CATALOG,
+    VERSIONS
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -62,9 +63,10 @@ final class RemoteArchive implements Archive {
       @Nullable Page page,
       List<Group> groups,
       @Nullable String refusal,
-      List<Sighting> catalog) {
+      List<Sighting> catalog,
+      List<SetVersion> versions) {
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
-      this(items, page, groups, refusal, List.of());
+      this(items, page, groups, refusal, List.of(), List.of());
     }
   }
 
@@ -134,6 +136,11 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
+  public List<SetVersion> versionsOf(String set, int textOf) {
+    return ask(Kind.VERSIONS, set, textOf, 0, null).versions();
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return ask(Kind.CATALOG, null, 0, 0, null).catalog();
   }
@@ -169,7 +176,15 @@ final class RemoteArchive implements Archive {
                 : archive.suspects(search, asked.text(), asked.limit());
         yield new Answer(List.of(), page, List.of(), null);
       }
-      case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog());
+      case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog(), List.of());
+      case VERSIONS ->
+          new Answer(
+              List.of(),
+              null,
+              List.of(),
+              null,
+              List.of(),
+              archive.versionsOf(id, (int) asked.sequence()));
       case SUSPECT_GROUPS ->
           new Answer(
               List.of(), null, archive.suspectGroups(Objects.requireNonNull(asked.search())), null);

@@ -4,13 +4,16 @@ import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.report.InstalledClause;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rule file and its recent past. Each change gives a new book. */
+/** The installed rules and their recent past. Each change gives a new book. */
 record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int lastSerial) {
   static final RuleBook EMPTY = new RuleBook(RuleSet.NONE, List.of(), 0, 0);
 
@@ -19,11 +22,21 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
 
   private static final int KEEP_MAX = 64;
 
-  /** A rule that is switched off stays off, whatever its new text. */
-  RuleBook apply(String text, List<RuleSet.Definition> definitions, long now) {
+  /** Twice as many as there can be rules. */
+  private static final int TAGS_KEPT = 400;
+
+  /**
+   * A rule that is switched off stays off, whatever its new text.
+   *
+   * @param setVersion the set's version, if its text changes
+   */
+  RuleBook apply(SetEdit edit, int setVersion, long now) {
+    if (!edit.others().equals(current.versionsBeside(edit.set()))) {
+      throw new RefusedException(SetEdit.STALE);
+    }
     int serial = lastSerial;
     List<Installed> rules = new ArrayList<>();
-    for (RuleSet.Definition rule : definitions) {
+    for (RuleSet.Definition rule : edit.rules()) {
       Installed old = find(rule.name()).orElse(null);
       if (old != null && old.fingerprint().equals(rule.fingerprint())) {
         rules.add(restated(old, old.on(), old.clausesOf(rule.clauses())));
@@ -31,8 +44,34 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
         rules.add(edited(old, rule, ++serial, now));
       }
     }
-    boolean same = text.equals(current.text()) && rules.equals(current.rules());
-    return same ? this : next(text, rules, serial, now);
+    List<NamedSet> sets = setsAfter(edit, setVersion, now);
+    boolean same = sets.equals(current.sets()) && rules.equals(current.rules());
+    return same ? this : next(sets, rules, tagsAfter(edit), serial, now);
+  }
+
+  private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
+    if (edit.text().equals(current.textOf(edit.set()))) {
+      return current.sets();
+    }
+    return Stream.concat(
+            current.sets().stream().filter(set -> !set.name().equals(edit.set())),
+            Stream.of(new NamedSet(edit.set(), setVersion, now, edit.text())))
+        .filter(set -> !set.text().isEmpty())
+        .sorted(Comparator.comparing(NamedSet::name))
+        .toList();
+  }
+
+  /** Installed rules come last, so that those which were removed longest ago go first. */
+  private Map<String, RuleTags> tagsAfter(SetEdit edit) {
+    Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
+    for (RuleSet.Definition rule : edit.rules()) {
+      tags.remove(rule.name());
+      tags.put(rule.name(), edit.tags().getOrDefault(rule.name(), RuleTags.NONE));
+    }
+    while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
+      tags.remove(tags.keySet().iterator().next());
+    }
+    return Collections.unmodifiableMap(tags);
   }
 
   /** By rule, when its counts began. */
@@ -64,13 +103,18 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
                 true,
                 clauses)
             : restated(old, false, old.clauses()));
-    return next(current.text(), rules, on ? lastSerial + 1 : lastSerial, now);
+    return next(current.sets(), rules, current.tags(), on ? lastSerial + 1 : lastSerial, now);
   }
 
   RuleBook hashingWith(long keyPrint) {
     RuleSet set =
         new RuleSet(
-            current.version(), current.appliedAt(), current.text(), current.rules(), keyPrint);
+            current.version(),
+            current.appliedAt(),
+            current.sets(),
+            current.rules(),
+            keyPrint,
+            current.tags());
     return new RuleBook(set, earlier, lastVersion, lastSerial);
   }
 
@@ -127,14 +171,20 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
         old.name(), old.fingerprint(), old.serial(), old.since(), old.installedAt(), on, clauses);
   }
 
-  private RuleBook next(String text, List<Installed> rules, int serial, long now) {
+  private RuleBook next(
+      List<NamedSet> sets,
+      List<Installed> rules,
+      Map<String, RuleTags> tags,
+      int serial,
+      long now) {
     List<RuleSet> kept = new ArrayList<>(earlier);
     kept.add(current);
     while (kept.size() > KEEP_MAX
         || (kept.size() > 1 && kept.get(1).appliedAt() < now - KEEP_MICROS)) {
       kept.remove(0);
     }
-    RuleSet set = new RuleSet(lastVersion + 1, now, text, List.copyOf(rules), current.keyPrint());
+    RuleSet set =
+        new RuleSet(lastVersion + 1, now, sets, List.copyOf(rules), current.keyPrint(), tags);
     return new RuleBook(set, List.copyOf(kept), set.version(), serial);
   }
 }

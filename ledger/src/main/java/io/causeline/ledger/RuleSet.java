@@ -1,20 +1,92 @@
 package io.causeline.ledger;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.causeline.report.InstalledClause;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The installed rule file.
+ * The installed rules of all sets.
  *
  * @param version 0 before the first file; grows with each new file and each switch of a rule
  * @param appliedAt when this version was made, in microseconds of cluster time
- * @param rules in the file's order, with those that are switched off
+ * @param sets by name
+ * @param rules in the order of the sets and their files, with those that are switched off
  * @param keyPrint the fingerprint of the only key that agents may hash with; 0 until one has a key
+ * @param tags by rule. The latest removed rules are among them, since their reports and gaps may
+ *     have yet to be posted
  */
 public record RuleSet(
-    int version, long appliedAt, String text, List<Installed> rules, long keyPrint) {
+    int version,
+    long appliedAt,
+    List<NamedSet> sets,
+    List<Installed> rules,
+    long keyPrint,
+    Map<String, RuleTags> tags) {
   public static final RuleSet NONE = new RuleSet(0, 0, "", List.of(), 0);
+
+  /** With only the default set, or none if the text is empty. */
+  public RuleSet(int version, long appliedAt, String text, List<Installed> rules, long keyPrint) {
+    this(
+        version,
+        appliedAt,
+        text.isEmpty()
+            ? List.of()
+            : List.of(new NamedSet(NamedSet.DEFAULT, version, appliedAt, text)),
+        rules,
+        keyPrint,
+        Map.of());
+  }
+
+  /** Formats 1 to 5 have one {@code text} in place of sets and tags. */
+  @JsonCreator
+  static RuleSet stored(
+      @JsonProperty("version") int version,
+      @JsonProperty("appliedAt") long appliedAt,
+      @JsonProperty("text") @Nullable String text,
+      @JsonProperty("sets") List<NamedSet> sets,
+      @JsonProperty("rules") List<Installed> rules,
+      @JsonProperty("keyPrint") long keyPrint,
+      @JsonProperty("tags") Map<String, RuleTags> tags) {
+    return text != null
+        ? new RuleSet(version, appliedAt, text, rules, keyPrint)
+        : new RuleSet(version, appliedAt, sets, rules, keyPrint, tags);
+  }
+
+  public Optional<NamedSet> set(String name) {
+    return sets.stream().filter(set -> set.name().equals(name)).findAny();
+  }
+
+  /** Empty if there is no such set. */
+  public String textOf(String set) {
+    return set(set).map(NamedSet::text).orElse("");
+  }
+
+  /** By set. */
+  public Map<String, String> texts() {
+    return sets.stream().collect(Collectors.toMap(NamedSet::name, NamedSet::text));
+  }
+
+  /** As {@link SetEdit#others}. */
+  public Map<String, Integer> versionsBeside(String set) {
+    return sets.stream()
+        .filter(other -> !other.name().equals(set))
+        .collect(Collectors.toMap(NamedSet::name, NamedSet::version));
+  }
+
+  public RuleTags tagsOf(String rule) {
+    return tags.getOrDefault(rule, RuleTags.NONE);
+  }
+
+  /** The names of one set's rules. */
+  public List<String> rulesOf(String set) {
+    return rules.stream().map(Installed::name).filter(it -> tagsOf(it).set().equals(set)).toList();
+  }
 
   /**
    * A rule as compiled. A fingerprint changes when the meaning does.

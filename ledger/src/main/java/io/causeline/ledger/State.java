@@ -30,6 +30,7 @@ final class State {
   final Roster roster;
   Head head;
   RuleBook rules;
+  WebhookList webhooks;
 
   /**
    * Grows with each deleted report or gap, and by much with each deletion that an operator asks
@@ -40,6 +41,9 @@ final class State {
   State(Database.Reading stored) {
     head = readHead(stored);
     rules = Objects.requireNonNullElse(stored.get(Layout.RULES, RuleBook.class), RuleBook.EMPTY);
+    webhooks =
+        Objects.requireNonNullElse(
+            stored.get(Layout.WEBHOOKS, WebhookList.class), WebhookList.EMPTY);
     roster = new Roster(stored);
   }
 
@@ -180,11 +184,17 @@ final class State {
     } else if (command instanceof Command.DeclareGone gone) {
       roster.declareGone(gone.silent(), gone.since(), head, writing);
     } else if (command instanceof Command.NameClauses file) {
-      if (file.text().equals(rules.current().text())) {
-        install(rules.apply(file.text(), file.rules(), head.time), gaps, writing);
+      if (rules.current().texts().equals(Map.of(NamedSet.DEFAULT, file.text()))) {
+        edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
       }
     } else if (command instanceof Command.ApplyRules file) {
-      install(rules.apply(file.text(), file.rules(), head.time), gaps, writing);
+      edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
+    } else if (command instanceof Command.EditSet set) {
+      edit(set.edit(), gaps, writing);
+    } else if (command instanceof Command.AddWebhook add) {
+      keep(webhooks.with(add.webhook()), writing);
+    } else if (command instanceof Command.RemoveWebhook remove) {
+      keep(webhooks.without(remove.id()), writing);
     } else if (command instanceof Command.SwitchRule wish) {
       install(rules.switched(wish.rule(), wish.on(), head.time), gaps, writing);
     } else if (command instanceof Command.SwitchNode wish) {
@@ -198,7 +208,9 @@ final class State {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
       return new ReportWriter(head, writing, gaps).delete(doomed.ids());
     } else if (command instanceof Command.AdvanceCursor cursor) {
-      head.advance(cursor.consumer(), cursor.sequence());
+      if (!webhooks.isOfRemoved(cursor.consumer())) {
+        head.advance(cursor.consumer(), cursor.sequence());
+      }
     } else if (command instanceof Command.Flag flag && flag.through() == Ledger.UNTIL_CAUGHT_UP) {
       OverloadGap.open(flag.gaps(), this, writing);
     } else if (command instanceof Command.Flag flag) {
@@ -212,6 +224,32 @@ final class State {
       head.membership = head.membership.dismiss(dismiss.name());
     }
     return 0;
+  }
+
+  private void keep(WebhookList next, Database.Writing writing) {
+    Map<String, Long> cursors = new HashMap<>(head.cursors);
+    cursors.keySet().removeIf(next::isOfRemoved);
+    head.cursors = Map.copyOf(cursors);
+    Map<String, View.Missed> missed = new HashMap<>(head.missed);
+    missed.keySet().removeIf(next::isOfRemoved);
+    head.missed = Map.copyOf(missed);
+    writing.put(Layout.WEBHOOKS, next);
+    webhooks = next;
+  }
+
+  private void edit(SetEdit edit, GapWriter gaps, Database.Writing writing) {
+    String set = edit.set();
+    int version =
+        set.equals(NamedSet.DEFAULT)
+            ? rules.lastVersion() + 1
+            : SetHistory.nextVersion(writing, set);
+    RuleBook next = rules.apply(edit, version, head.time);
+    if (!edit.text().equals(rules.current().textOf(set))) {
+      List<String> names = next.current().rulesOf(set);
+      SetHistory.add(
+          writing, set, new SetVersion(version, Times.instant(head.time), names, edit.text()));
+    }
+    install(next, gaps, writing);
   }
 
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {

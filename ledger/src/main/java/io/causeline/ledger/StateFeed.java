@@ -145,7 +145,8 @@ final class StateFeed {
 
   private static String rulesVersion(Store.Summary state) {
     RuleSet rules = state.view().rules();
-    return rules.version() + " " + rules.appliedAt() + " " + rules.keyPrint();
+    String webhooks = Codec.digest(Codec.write(state.view().webhooks()));
+    return rules.version() + " " + rules.appliedAt() + " " + rules.keyPrint() + " " + webhooks;
   }
 
   private static Store.Summary with(

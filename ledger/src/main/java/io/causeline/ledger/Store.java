@@ -148,6 +148,7 @@ final class Store implements AutoCloseable {
             head.time,
             state.rules.current(),
             state.rules.earlier(),
+            state.webhooks.all(),
             state.roster.list(),
             state.roster.idByRun(),
             head.checkedThrough,

@@ -40,6 +40,7 @@ public record View(
     long rosterTime,
     RuleSet rules,
     List<RuleSet> earlierRules,
+    List<StoredWebhook> webhooks,
     List<NodeState> roster,
     Map<String, Integer> nodeByRun,
     List<Long> checkedThrough,

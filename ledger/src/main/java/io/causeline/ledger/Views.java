@@ -36,6 +36,7 @@ final class Views {
             RuleSet.NONE,
             List.of(),
             List.of(),
+            List.of(),
             Map.of(),
             Collections.nCopies(Keys.PARTITIONS, 0L),
             OpenSince.UNKNOWN,
@@ -95,7 +96,9 @@ final class Views {
     }
   }
 
-  /** A view with its rules, its roster, and its members and workers each from another. */
+  /**
+   * A view with its rules and webhooks, its roster, and its members and workers each from another.
+   */
   static View join(View state, View rules, View roster, View monitors, View.Health health) {
     return join(state, rules, roster.roster(), roster.nodeByRun(), monitors, health);
   }
@@ -112,6 +115,7 @@ final class Views {
         state.rosterTime(),
         rules.rules(),
         rules.earlierRules(),
+        rules.webhooks(),
         roster,
         nodeByRun,
         state.checkedThrough(),

@@ -30,7 +30,8 @@ class EarlierRulesTest {
       apply(ledger, "four");
 
       assertThat(ledger.view().earlierRules())
-          .extracting(RuleSet::version, RuleSet::text, set -> set.rules().size())
+          .extracting(
+              RuleSet::version, it -> it.textOf(NamedSet.DEFAULT), set -> set.rules().size())
           .endsWith(tuple(first, "", 0), tuple(first + 1, "two", 1), tuple(first + 2, "three", 1));
     }
   }

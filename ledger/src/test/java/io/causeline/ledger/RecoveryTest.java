@@ -99,7 +99,7 @@ class RecoveryTest {
   private static void assertWorksWithoutAVote(TestCluster cluster, int monitor) throws Exception {
     Ledger ledger = cluster.get(monitor);
     var rules = List.of(new RuleSet.Definition("even", "1"));
-    assertThat(ledger.applyRules("text", rules).get().text()).isEqualTo("text");
+    assertThat(ledger.applyRules("text", rules).get().textOf(NamedSet.DEFAULT)).isEqualTo("text");
     int node = ledger.registerNode("run", "node", 0, 0).get().id();
     ledger.submit(Samples.findings(List.of(), List.of(Samples.keyedGap("g", 0, 3)))).get();
     // Together they are longer than any text that the JSON parser takes.
@@ -108,7 +108,7 @@ class RecoveryTest {
     ledger.submit(Samples.findings(List.of(), List.of(Samples.gap("large", null, suspects)))).get();
     assertThatThrownBy(() -> ledger.switchRule("none", false).get())
         .hasMessageContaining("no rule");
-    assertThat(ledger.view().rules().text()).isEqualTo("text");
+    assertThat(ledger.view().rules().textOf(NamedSet.DEFAULT)).isEqualTo("text");
     assertThat(ledger.view().node(node)).isNotNull();
 
     List<Function<Archive, Object>> reads =

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.report.Findings;
 import io.causeline.report.NodeState;
@@ -71,7 +72,19 @@ class StoredFormatTest {
       assertThat(view.openSince()).isEqualTo(OpenSince.of("r1", 7, 6));
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
+      assertRulesAreTheDefaultSet(ledger);
     }
+  }
+
+  /** The first version is in the store, and the second only in the log. */
+  private static void assertRulesAreTheDefaultSet(Ledger ledger) {
+    RuleSet rules = ledger.view().rules();
+    assertThat(rules.texts()).isEqualTo(Map.of(NamedSet.DEFAULT, "rules 1"));
+    assertThat(rules.rulesOf(NamedSet.DEFAULT)).containsExactly("r1");
+    List<SetVersion> history = ledger.archive().versionsOf(NamedSet.DEFAULT, 2);
+    assertThat(history)
+        .extracting(SetVersion::version, SetVersion::rules, SetVersion::text)
+        .containsExactly(tuple(2, List.of("r0"), "rules 0"), tuple(3, List.of("r1"), null));
   }
 
   /** Release 0.1.0 stopped for good at report 1 of this folder, which only its log holds. */

@@ -2,6 +2,7 @@ package io.causeline.monitor;
 
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
+import io.causeline.api.SetFile;
 import io.causeline.api.Status;
 import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.Changes;
@@ -12,8 +13,6 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
-import io.causeline.rules.RuleCompiler;
-import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,11 +20,13 @@ import java.util.function.Supplier;
 /** What the HTTP API asks of its monitor. */
 final class MonitorBackend implements Backend {
   private final Ledger ledger;
+  private final SetEditor sets;
   private final ClusterClock clock;
   private final Supplier<Status> status;
 
   MonitorBackend(Ledger ledger, ClusterClock clock, Supplier<Status> status) {
     this.ledger = ledger;
+    sets = new SetEditor(ledger);
     this.clock = clock;
     this.status = status;
   }
@@ -41,47 +42,15 @@ final class MonitorBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String name, String text, Changes changes) {
-    try {
-      List<RuleSet.Definition> rules = definitions(name, text);
-      if (rules.isEmpty()) {
-        throw Refusal.badInput(name + " holds no rule; to remove all rules, use 'rules clear'");
-      }
-      return nameClauses().thenCompose(unused -> changes.applyRules(text, rules));
-    } catch (RuleException e) {
-      throw Refusal.badInput(String.valueOf(e.getMessage()));
-    }
+  public RuleSet applyRules(SetFile file, Changes changes) {
+    return sets.apply(file, changes);
   }
 
   @Override
   public CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes) {
     return on
-        ? nameClauses().thenCompose(unused -> changes.switchRule(name, true))
+        ? sets.nameClauses().thenCompose(unused -> changes.switchRule(name, true))
         : changes.switchRule(name, false);
-  }
-
-  /**
-   * Rules that release 0.1.0 stored name no clauses. An edit could not tell which it keeps, nor a
-   * switch when they begin again.
-   */
-  private CompletableFuture<Void> nameClauses() {
-    RuleSet stored = ledger().view().rules();
-    try {
-      return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
-          ? ledger().nameClauses(stored.text(), definitions("", stored.text()))
-          : CompletableFuture.completedFuture(null);
-    } catch (RuleException notBeingChecked) {
-      return CompletableFuture.completedFuture(null);
-    }
-  }
-
-  private static List<RuleSet.Definition> definitions(String name, String text)
-      throws RuleException {
-    return RuleCompiler.compile(name, text).rules().stream()
-        .map(
-            rule ->
-                new RuleSet.Definition(rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
-        .toList();
   }
 
   @Override

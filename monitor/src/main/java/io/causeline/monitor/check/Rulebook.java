@@ -11,9 +11,9 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
-import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
+import io.causeline.rules.RuleSets;
 import io.causeline.wire.CapturePlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +23,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
-/** The ledger's rule file in compiled form. Compiling is slow, so it has a thread of its own. */
+/**
+ * The ledger's sets of rules in compiled form. Compiling is slow, so it has a thread of its own.
+ */
 public final class Rulebook {
-  private static final String SOURCE = "the installed rules";
-
   private final Executor compiler;
   private final Counters counters;
   private final Queue<View> waiting = new ConcurrentLinkedQueue<>();
@@ -36,7 +36,7 @@ public final class Rulebook {
   // The rest is the compiler thread's.
   private final List<EndedRule> ended = new ArrayList<>();
   private io.causeline.ledger.RuleSet latest = io.causeline.ledger.RuleSet.NONE;
-  private String compiledText = "";
+  private Map<String, String> compiledTexts = Map.of();
   private RuleSet compiledFile = RuleSet.EMPTY;
 
   /**
@@ -98,7 +98,7 @@ public final class Rulebook {
   private void publish(View view) {
     var stored = view.rules();
     try {
-      RuleSet compiled = compile(stored.text());
+      RuleSet compiled = compile(stored.texts());
       Set<String> off =
           stored.rules().stream().filter(rule -> !rule.on()).map(Installed::name).collect(toSet());
       byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
@@ -112,10 +112,10 @@ public final class Rulebook {
   }
 
   /** A switch leaves the text as it was. */
-  private RuleSet compile(String text) throws RuleException {
-    if (!text.equals(compiledText)) {
-      compiledFile = RuleCompiler.compile(SOURCE, text);
-      compiledText = text;
+  private RuleSet compile(Map<String, String> texts) throws RuleException {
+    if (!texts.equals(compiledTexts)) {
+      compiledFile = RuleSets.compile(texts).all();
+      compiledTexts = texts;
     }
     return compiledFile;
   }
@@ -126,7 +126,7 @@ public final class Rulebook {
     Set<Integer> serials = goingOn.values().stream().map(Installed::serial).collect(toSet());
     List<Installed> changed =
         latest.rules().stream().filter(it -> it.on() && !serials.contains(it.serial())).toList();
-    Map<String, Rule> compiled = changed.isEmpty() ? Map.of() : rulesOf(latest.text());
+    Map<String, Rule> compiled = changed.isEmpty() ? Map.of() : rulesOf(latest.texts());
     List<EndedRule> parts = new ArrayList<>();
     for (Installed rule : changed) {
       Installed kept = goingOn.get(rule.name());
@@ -147,9 +147,9 @@ public final class Rulebook {
   /**
    * Empty for a file that only another release can read: any of its triggers may have been open.
    */
-  private Map<String, Rule> rulesOf(String text) {
+  private Map<String, Rule> rulesOf(Map<String, String> texts) {
     try {
-      return compile(text).rules().stream().collect(toMap(Rule::name, rule -> rule));
+      return compile(texts).rules().stream().collect(toMap(Rule::name, rule -> rule));
     } catch (RuleException e) {
       counters.bug(e);
       return Map.of();

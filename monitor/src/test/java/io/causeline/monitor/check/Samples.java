@@ -56,6 +56,7 @@ final class Samples {
         rosterTime,
         rules,
         earlier,
+        List.of(),
         roster,
         Map.of(),
         checkedThrough,

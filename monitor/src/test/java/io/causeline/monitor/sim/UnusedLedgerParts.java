@@ -8,6 +8,8 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -36,7 +38,17 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+  public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> removeWebhook(String id) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<RuleSet> editSet(SetEdit edit) {
     throw new UnsupportedOperationException();
   }
 

@@ -1,0 +1,27 @@
+package io.causeline.ledger;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A new text for one set. It was compiled with the other sets, so it holds only while they stay.
+ *
+ * @param text empty to remove the set
+ * @param rules those of all sets
+ * @param tags by rule; one that is left out has {@link RuleTags#NONE}
+ * @param others the version of each other set
+ */
+public record SetEdit(
+    String set,
+    String text,
+    List<RuleSet.Definition> rules,
+    Map<String, RuleTags> tags,
+    Map<String, Integer> others) {
+  /** The refusal of an edit that must be compiled again. */
+  public static final String STALE = "another set of rules was changed meanwhile; ask again";
+
+  /** For a cluster that has only the default set. */
+  static SetEdit ofOnlySet(String text, List<RuleSet.Definition> rules) {
+    return new SetEdit(NamedSet.DEFAULT, text, rules, Map.of(), Map.of());
+  }
+}

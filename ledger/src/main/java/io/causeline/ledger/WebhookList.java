@@ -1,0 +1,33 @@
+package io.causeline.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The webhooks that were added to the running cluster. Each change gives a new list. */
+record WebhookList(List<StoredWebhook> all) {
+  static final WebhookList EMPTY = new WebhookList(List.of());
+
+  /** Each has a thread, and cursors that are written with every entry. */
+  private static final int MOST = 50;
+
+  WebhookList with(StoredWebhook added) {
+    List<StoredWebhook> others = all.stream().filter(it -> !it.id().equals(added.id())).toList();
+    if (others.size() >= MOST) {
+      throw new RefusedException("at most " + MOST + " webhooks can be added");
+    }
+    return new WebhookList(Stream.concat(others.stream(), Stream.of(added)).toList());
+  }
+
+  WebhookList without(String id) {
+    List<StoredWebhook> others = all.stream().filter(it -> !it.id().equals(id)).toList();
+    if (others.size() == all.size()) {
+      throw new RefusedException("no webhook has the id " + id);
+    }
+    return new WebhookList(others);
+  }
+
+  boolean isOfRemoved(String cursor) {
+    return cursor.startsWith(StoredWebhook.CURSORS)
+        && all.stream().noneMatch(webhook -> cursor.startsWith(webhook.cursor()));
+  }
+}

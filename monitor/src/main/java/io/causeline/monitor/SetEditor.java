@@ -1,0 +1,120 @@
+package io.causeline.monitor;
+
+import io.causeline.api.Refusal;
+import io.causeline.api.SetFile;
+import io.causeline.ledger.Changes;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.NamedSet;
+import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.View;
+import io.causeline.rules.RuleException;
+import io.causeline.rules.RuleSets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+
+/**
+ * Compiles one set's new text with the other sets, and installs it. It blocks until that is done.
+ */
+final class SetEditor {
+  /** An attempt fails only if another set's edit has succeeded, and a cluster has 50 sets. */
+  private static final int ATTEMPTS = 50;
+
+  private final Ledger ledger;
+
+  SetEditor(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  RuleSet apply(SetFile file, Changes changes) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      // Only a view that is current can say what the file clashes with.
+      ledger.latestChange();
+      try {
+        nameClauses().join();
+        return changes.editSet(edit(file, ledger.view())).join();
+      } catch (RuleException e) {
+        throw Refusal.badInput(String.valueOf(e.getMessage()));
+      } catch (CompletionException e) {
+        RuntimeException cause = e.getCause() instanceof RuntimeException inner ? inner : e;
+        if (!SetEdit.STALE.equals(cause.getMessage())) {
+          throw cause;
+        }
+      }
+    }
+    throw Refusal.unavailable(SetEdit.STALE);
+  }
+
+  private static SetEdit edit(SetFile file, View view) throws RuleException {
+    RuleSet installed = view.rules();
+    RuleSets next = RuleSets.compile(installed.texts(), file.set(), file.name(), file.text());
+    if (!file.removes() && next.of(file.set()).rules().isEmpty()) {
+      throw Refusal.badInput(
+          file.name() + " holds no rule; to remove all rules, use 'rules clear'");
+    }
+    // Before the first node joins, no rule has anything to forget.
+    if (!file.restartOthers() && !(view.roster().isEmpty() && view.counts().isEmpty())) {
+      refuseToDisturb(file.set(), installed, next);
+    }
+    Map<String, RuleTags> tags = new HashMap<>();
+    next.bySet()
+        .forEach(
+            (set, its) ->
+                its.rules()
+                    .forEach(
+                        rule ->
+                            tags.put(
+                                rule.name(), new RuleTags(set, rule.labels(), rule.shadow()))));
+    return new SetEdit(
+        file.set(), file.text(), definitions(next), tags, installed.versionsBeside(file.set()));
+  }
+
+  private static void refuseToDisturb(String set, RuleSet installed, RuleSets next) {
+    Map<String, List<String>> disturbed;
+    try {
+      disturbed = RuleSets.compile(installed.texts()).disturbedBy(set, next);
+    } catch (RuleException notBeingChecked) {
+      return;
+    }
+    if (!disturbed.isEmpty()) {
+      String rules =
+          disturbed.entrySet().stream()
+              .map(it -> it.getKey() + " (" + String.join(", ", it.getValue()) + ")")
+              .collect(Collectors.joining(", "));
+      throw Refusal.badInput(
+          "this changes what is hashed, which binds every set, so rules of other sets would forget"
+              + " what they have seen, under a gap: "
+              + rules
+              + ". If their owners agree, add --restart-others, or restartOthers=true in the API");
+    }
+  }
+
+  /**
+   * Rules that release 0.1.0 stored name no clauses. An edit could not tell which it keeps, nor a
+   * switch when they begin again.
+   */
+  CompletableFuture<Void> nameClauses() {
+    RuleSet stored = ledger.view().rules();
+    try {
+      return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
+          ? ledger.nameClauses(
+              stored.textOf(NamedSet.DEFAULT), definitions(RuleSets.compile(stored.texts())))
+          : CompletableFuture.completedFuture(null);
+    } catch (RuleException notBeingChecked) {
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  private static List<RuleSet.Definition> definitions(RuleSets sets) {
+    return sets.all().rules().stream()
+        .map(
+            rule ->
+                new RuleSet.Definition(rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
+        .toList();
+  }
+}
