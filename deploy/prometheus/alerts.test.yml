@@ -15,6 +15,26 @@ tests:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
 
+  - name: a rule's labels reach its alert, and a shadow rule has no alert
+    interval: 15s
+    input_series:
+      - {series: 'causeline_rule_info{instance="a", rule="cleared", set="docks", shadow="false", team="docks", severity="ticket", runbook="https://wiki.example/cleared"}', values: "1x16"}
+      - {series: 'causeline_rule_info{instance="b", rule="cleared", set="docks", shadow="true"}', values: "1x16"}
+      - {series: 'causeline_ready{instance="a"}', values: "1x16"}
+      - {series: 'causeline_ready{instance="b"}', values: "0x16"}
+      - {series: 'causeline_reported_total{instance="a", rule="cleared", assumes="nothing"}', values: "0x8 1x8"}
+      - {series: 'causeline_rule_info{instance="a", rule="new", set="docks", shadow="true"}', values: "1x16"}
+      - {series: 'causeline_suspects_total{instance="a", rule="new"}', values: "0x8 1x8"}
+      - {series: 'causeline_rule_errors{instance="a", rule="new"}', values: "1x16"}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: cleared, set: docks, team: docks, severity: ticket, runbook: "https://wiki.example/cleared"}
+            exp_annotations: {summary: "Rule cleared was broken. See: causeline reports --rule cleared"}
+      - {eval_time: 3m, alertname: CauselineSuspect, exp_alerts: []}
+      - {eval_time: 3m, alertname: CauselineRuleError, exp_alerts: []}
+
   - name: silence from every monitor is not health
     interval: 15s
     input_series:

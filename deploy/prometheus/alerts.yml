@@ -7,30 +7,41 @@ groups:
       - record: causeline:out_of_touch
         expr: causeline_ready == 0 and on () causeline_ready == 1
 
+      # Alerts on a rule are joined with this, which adds its labels and leaves out shadow rules.
+      # Add your own labels' names. The second line is for a monitor that states no labels.
+      - record: causeline:alerting_rule
+        expr: |
+          (group by (rule, set, team, severity, runbook) (causeline_rule_info unless on (instance) causeline:out_of_touch)
+            or on (rule) group by (rule) ({__name__=~"causeline_.+", rule!=""}))
+            unless on (rule) (causeline_rule_info{shadow="true"} unless on (instance) causeline:out_of_touch)
+
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       - alert: CauselineViolation
         expr: |
-          max by (rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
+          (max by (rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
             or max by (rule) (causeline_reported_total{assumes="nothing"})
-              > (max by (rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="nothing"}))
-        labels: {severity: page}
+              > (max by (rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="nothing"})))
+            * on (rule) group_right () causeline:alerting_rule
+        labels: {severity: '{{ or $labels.severity "page" }}'}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
 
       - alert: CauselineAssumedViolation
         expr: |
-          max by (rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
+          (max by (rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
             or max by (rule) (causeline_reported_total{assumes="something"})
-              > (max by (rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="something"}))
+              > (max by (rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="something"})))
+            * on (rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken, if the report's assumptions are true. See: causeline reports --rule {{ $labels.rule }}"
 
       - alert: CauselineSuspect
         expr: |
-          max by (rule) (increase(causeline_suspects_total[5m])) > 0
+          (max by (rule) (increase(causeline_suspects_total[5m])) > 0
             or max by (rule) (causeline_suspects_total)
-              > (max by (rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (rule) (causeline_suspects_total))
+              > (max by (rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (rule) (causeline_suspects_total)))
+            * on (rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
@@ -60,10 +71,11 @@ groups:
       # Widen the hour for a rule whose trigger is rare.
       - alert: CauselineRuleIdle
         expr: |
-          (max by (rule) (causeline_rule_triggered unless on (instance) causeline:out_of_touch) == 0
+          ((max by (rule) (causeline_rule_triggered unless on (instance) causeline:out_of_touch) == 0
             or (max by (rule) (changes(causeline_triggers_total[1h]) unless on (instance) causeline:out_of_touch) == 0
               and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h))
-            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch)
+            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch))
+            * on (rule) group_right () causeline:alerting_rule
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -71,15 +83,18 @@ groups:
 
       - alert: CauselinePatternNeverMatched
         expr: |
-          max by (rule) (causeline_rule_unmatched_patterns unless on (instance) causeline:out_of_touch) > 0
+          (max by (rule) (causeline_rule_unmatched_patterns unless on (instance) causeline:out_of_touch) > 0
             and on (rule) (causeline_verdicts_total{verdict="violated"} > 0 unless on (instance) causeline:out_of_touch)
-            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch)
+            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch))
+            * on (rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"
 
       - alert: CauselineOldOpenMatch
-        expr: min by (rule) (causeline_oldest_open_match_seconds unless on (instance) causeline:out_of_touch) > 3600
+        expr: |
+          (min by (rule) (causeline_oldest_open_match_seconds unless on (instance) causeline:out_of_touch) > 3600)
+            * on (rule) group_right () causeline:alerting_rule
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -111,8 +126,9 @@ groups:
 
       - alert: CauselineManyUnchecked
         expr: |
-          max by (rule) (rate(causeline_verdicts_total{verdict="unchecked"}[5m]))
-            / max by (rule) (rate(causeline_triggers_total[5m])) > 0.01
+          (max by (rule) (rate(causeline_verdicts_total{verdict="unchecked"}[5m]))
+            / max by (rule) (rate(causeline_triggers_total[5m])) > 0.01)
+            * on (rule) group_right () causeline:alerting_rule
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -126,7 +142,9 @@ groups:
           summary: "A monitor is down. See: causeline status"
 
       - alert: CauselineRuleError
-        expr: max by (rule) (causeline_rule_errors unless on (instance) causeline:out_of_touch) > 0
+        expr: |
+          (max by (rule) (causeline_rule_errors unless on (instance) causeline:out_of_touch) > 0)
+            * on (rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} does not fit the running application. See: causeline status"
