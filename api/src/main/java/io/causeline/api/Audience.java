@@ -1,11 +1,9 @@
 package io.causeline.api;
 
-import java.util.List;
-import java.util.Objects;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
-import io.causeline.report.Gap;
-import io.causeline.report.Report;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -108,7 +108,9 @@ record Notification(
 
   private static List<Group> groups(
       Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues, RuleSet rules) {
-    return byKind.values().stream().map(it -> group(List.copyOf(it.values()), withValues, rules)).toList();
+    return byKind.values().stream()
+        .map(it -> group(List.copyOf(it.values()), withValues, rules))
+        .toList();
   }
 
   /** Stands in for something that the receiver will not take. */
