@@ -26,7 +26,7 @@
           <execution>
             <id>without-direct-access</id>
             <goals><goal>test</goal></goals>
-            <configuration><includes><include>DirectTest,FieldsTest,PayloadTest</include></includes><reportNameSuffix>indirect</reportNameSuffix></configuration>
+            <configuration><includes><include>ClassBitsTest,DirectTest,FieldsTest,PayloadTest</include></includes><reportNameSuffix>indirect</reportNameSuffix></configuration>
           </execution>
         </executions>
       </plugin>

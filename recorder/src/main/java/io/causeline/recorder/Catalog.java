@@ -49,6 +49,9 @@ final class Catalog {
   private final ClassTable<Reading> watched = new ClassTable<>();
   private final ClassTable<Reading> watchedTraffic = new ClassTable<>();
 
+  /** 0 for a class whose {@link UnrecordedEvents} no rule names, whatever the actor. */
+  final ClassBits mayNameUnrecorded = new ClassBits(256, this::countUnrecordedCaptures);
+
   /**
    * What decides a role. Its methods are written out because a record's own are linked at their
    * first call, which would hold up an application thread.
@@ -110,6 +113,10 @@ final class Catalog {
     watched.clear();
     watchedTraffic.clear();
     roles.values().forEach(RoleReader::forgetMessages);
+  }
+
+  private int countUnrecordedCaptures(Class<?> type) {
+    return UnrecordedEvents.countCaptures(plan, type);
   }
 
   void sighted(Role role, EventKind event, @Nullable Class<?> type) {

@@ -6,6 +6,7 @@ import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +19,37 @@ import org.jspecify.annotations.Nullable;
 public final class Direct {
   public static final boolean ON;
 
+  /** No class has this {@link #classWord}. Nor has any 0. */
+  public static final int NO_WORD = -1;
+
   static final Unsafe UNSAFE;
 
   private static final long TEXT_BYTES;
   private static final long BUFFER_ADDRESS;
+  private static final long THREAD_ID;
+  private static final boolean HAS_CLASS_WORDS;
+
+  /** Were it a constant, the compiler would call into the JVM for each read. */
+  @SuppressWarnings("FieldCanBeFinal")
+  private static long classWordAt = Long.BYTES;
 
   static {
     Unsafe unsafe = null;
     long textBytes = 0;
     long bufferAddress = 0;
+    long threadId = 0;
+    boolean classWords = false;
     boolean works;
     try {
       unsafe = Unsafe.getUnsafe();
       textBytes = unsafe.objectFieldOffset(String.class.getDeclaredField("value"));
       bufferAddress = unsafe.objectFieldOffset(Buffer.class.getDeclaredField("address"));
+      threadId = unsafe.objectFieldOffset(Thread.class.getDeclaredField("tid"));
+      // HotSpot's usual header has a mark of eight bytes, and then four that name the class.
+      classWords =
+          System.getProperty("java.vm.name", "").endsWith("64-Bit Server VM")
+              && unsafe.objectFieldOffset(Integer.class.getDeclaredField("value"))
+                  == classWordAt + Integer.BYTES;
       works =
           ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN
               && unsafe.getReference("ab", textBytes) instanceof byte[] bytes
@@ -43,9 +61,38 @@ public final class Direct {
     UNSAFE = unsafe;
     TEXT_BYTES = textBytes;
     BUFFER_ADDRESS = bufferAddress;
+    THREAD_ID = threadId;
+    HAS_CLASS_WORDS = works && classWords;
   }
 
   private Direct() {}
+
+  /**
+   * The word by which an object's header names its class, or {@link #NO_WORD} if this JVM has other
+   * headers. It tells classes apart only while they stay loaded.
+   */
+  @ForceInline
+  public static int classWord(Object instance) {
+    Objects.requireNonNull(instance);
+    return HAS_CLASS_WORDS ? UNSAFE.getInt(instance, classWordAt) : NO_WORD;
+  }
+
+  /** What to keep for comparing with {@link #classWord}. With no words, nothing equals it. */
+  public static int classWordToKeep(Object instance) {
+    return HAS_CLASS_WORDS ? classWord(instance) : 0;
+  }
+
+  /** The running thread's id, whatever its class overrides; or 0 if this is off. */
+  @ForceInline
+  public static long threadId() {
+    return ON ? UNSAFE.getLong(Thread.currentThread(), THREAD_ID) : 0;
+  }
+
+  /** The offset must be the {@link StoredField#referenceOffset} of a field that the owner has. */
+  @ForceInline
+  public static @Nullable Object referenceAt(Object owner, int offset) {
+    return UNSAFE.getReference(owner, offset);
+  }
 
   /** The text's own array, if that has one byte for each character. It must not be changed. */
   static byte @Nullable [] latinBytesOf(String text) {

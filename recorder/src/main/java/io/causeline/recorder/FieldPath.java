@@ -40,7 +40,7 @@ final class FieldPath {
 
   @ForceInline
   void read(Object message, Payload into) {
-    if (number != null && number.isDeclaredIn(message.getClass())) {
+    if (number != null) {
       into.putWhole(number.wholeIn(message));
     } else {
       readAny(message, into);

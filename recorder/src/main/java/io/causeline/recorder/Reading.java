@@ -21,6 +21,13 @@ final class Reading {
   /** Set by a {@link ShortStep}, on any thread. */
   boolean takesShortPath;
 
+  /**
+   * The class of its messages, and that class's word, once a {@link RoleReader} finds it by that.
+   */
+  @Nullable Class<?> type;
+
+  int classWord;
+
   private final boolean watched;
   private final @Nullable Shape shape;
   private final FieldPath[] fields;

@@ -213,9 +213,10 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  /** Whether {@link #omit} would record anything. */
-  public boolean watchesOmitted(ActorState actor, EventKind event, Class<?> type) {
-    return scribe.watchesOmitted(framework, actor, event, type);
+  /** False if {@link #omit} would record nothing for this message's class, whatever the event. */
+  public boolean mayWatchOmitted(Object message) {
+    Recording current = scribe.recording();
+    return current != null && current.catalog().mayNameUnrecorded.of(message) != 0;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
 final class RoleReader {
+  private static final int PLACES = 256;
+
   final Catalog catalog;
   final Role role;
   final IdForm idForm;
@@ -36,6 +39,12 @@ final class RoleReader {
   private final ClassTable<Reading> unhandled = new ClassTable<>();
   private final ClassTable<Reading> failures = new ClassTable<>();
   private final ClassTable<Boolean> namedReceives = new ClassTable<>();
+
+  /**
+   * Some of the sends, at even places, and of the receives, by {@linkplain #placeOf class word}.
+   */
+  private final @Nullable Reading[] byWord = new Reading[PLACES];
+
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
   private final @Nullable Reading[] marked = new Reading[2 * Mark.values().length];
   private final Reading spawned;
@@ -66,27 +75,57 @@ final class RoleReader {
   void forgetMessages() {
     List.of(sends, receives, deadLetters, persisted, unhandled, namedReceives)
         .forEach(ClassTable::clear);
+    Arrays.fill(byWord, null);
   }
 
   @ForceInline
   Reading send(Object message) {
-    return lookUp(sends, EventKind.SEND, message);
+    Reading known =
+        message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : knownSend(message);
+    return known != null ? known : lookUpAndPlace(sends, EventKind.SEND, message);
   }
 
   @ForceInline
   Reading receive(Object message) {
-    return lookUp(receives, EventKind.RECEIVE, message);
+    Reading known =
+        message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : knownReceive(message);
+    return known != null ? known : lookUpAndPlace(receives, EventKind.RECEIVE, message);
   }
 
-  /** Null for a class that it has yet to learn, and for a built-in message. */
+  /** Null for a built-in message, and for a class that is not found at once. */
   @ForceInline
   @Nullable Reading knownSend(Object message) {
-    return sends.get(message.getClass());
+    return known(message, true);
   }
 
   @ForceInline
   @Nullable Reading knownReceive(Object message) {
-    return receives.get(message.getClass());
+    return known(message, false);
+  }
+
+  @ForceInline
+  private @Nullable Reading known(Object message, boolean sent) {
+    int word = Direct.classWord(message);
+    Reading reading = byWord[placeOf(word, sent)];
+    return reading != null && reading.classWord == word ? reading : null;
+  }
+
+  @ForceInline
+  private static int placeOf(int word, boolean sent) {
+    return (ClassBits.spread(word) & (PLACES - 2)) + (sent ? 0 : 1);
+  }
+
+  @DontInline
+  private Reading lookUpAndPlace(ClassTable<Reading> table, EventKind event, Object message) {
+    Reading reading = lookUp(table, event, message);
+    int word = Direct.classWordToKeep(message);
+    int at = placeOf(word, event == EventKind.SEND);
+    if (byWord[at] == null && !(message instanceof Marked)) {
+      reading.type = message.getClass();
+      reading.classWord = word;
+      byWord[at] = reading;
+    }
+    return reading;
   }
 
   /** Whether a rule names this receive. Unlike {@link #receive}, it does not count as seen. */

@@ -171,7 +171,9 @@ public abstract class ShortStep {
     if (reading.callsMethod) {
       return null;
     }
-    reading.takesShortPath = true;
+    if (!reading.takesShortPath) {
+      reading.takesShortPath = true;
+    }
     return reading;
   }
 

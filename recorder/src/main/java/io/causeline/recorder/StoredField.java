@@ -16,6 +16,9 @@ public final class StoredField {
   @Stable private final boolean isLong;
   @Stable private final boolean isInt;
 
+  /** The declaring class's {@linkplain Direct#classWord word}, once an object has shown it. */
+  private int word;
+
   public StoredField(Field field) {
     this.field = field;
     declaring = field.getDeclaringClass();
@@ -31,11 +34,12 @@ public final class StoredField {
     return isReference || isWhole();
   }
 
-  boolean isDeclaredIn(Class<?> type) {
-    return type == declaring;
+  /** For {@link Direct#referenceAt}; 0 if the field cannot be read so. */
+  public int referenceOffset() {
+    return isReference ? (int) offset : 0;
   }
 
-  boolean isWhole() {
+  public boolean isWhole() {
     return isLong || isInt;
   }
 
@@ -47,7 +51,7 @@ public final class StoredField {
 
   /** Call it only if the field {@link #isWhole}. */
   @ForceInline
-  long wholeIn(Object owner) {
+  public long wholeIn(Object owner) {
     Object checked = checked(owner);
     return isLong ? Direct.UNSAFE.getLong(checked, offset) : Direct.UNSAFE.getInt(checked, offset);
   }
@@ -55,11 +59,15 @@ public final class StoredField {
   /** Nothing is ever read from an object that lacks the field, or from null. */
   @ForceInline
   private Object checked(Object owner) {
-    return isDeclaredIn(owner.getClass()) ? owner : ofSubclass(owner);
+    return Direct.classWord(owner) == word ? owner : cast(owner);
   }
 
   @DontInline
-  private Object ofSubclass(Object owner) {
+  private Object cast(Object owner) {
+    int own = Direct.classWordToKeep(owner);
+    if (own != word && owner.getClass() == declaring) {
+      word = own;
+    }
     return declaring.cast(owner);
   }
 

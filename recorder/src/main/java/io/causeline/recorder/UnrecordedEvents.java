@@ -8,6 +8,7 @@ import io.causeline.wire.TypeNames;
 import io.causeline.wire.Unrecorded;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Unrecorded} events of one role that a rule names all the same. Each leaves a record in
@@ -38,14 +39,7 @@ final class UnrecordedEvents {
     if (why == null) {
       return role.bare;
     }
-    // Every marker of the framework's is in that group, though applications' messages have them.
-    List<String> names =
-        why == Unrecorded.FRAMEWORKS_LETTER
-            ? List.of(type.getName())
-            : Supertypes.of(type).stream()
-                .filter(ancestor -> why.has(Supertypes.namesOf(ancestor)))
-                .map(Class::getName)
-                .toList();
+    List<String> names = namesOf(type, why);
     List<String> types =
         role.captures(event, null, role.kindOpen).stream()
             .filter(capture -> names(capture, type, names))
@@ -56,6 +50,34 @@ final class UnrecordedEvents {
     return types.isEmpty()
         ? role.bare
         : Reading.withoutFields(role.catalog.readerOf(standIn), true, shape.standingFor(event));
+  }
+
+  /** How many of the plan's captures may name such an event of this class, for some role. */
+  static int countCaptures(CapturePlan plan, Class<?> type) {
+    List<String> ancestry = Supertypes.namesOf(type);
+    int count = 0;
+    for (EventKind event : EventKind.values()) {
+      Unrecorded why = Unrecorded.of(event, ancestry);
+      List<String> names = why == null ? List.of() : namesOf(type, why);
+      for (CapturePlan.Capture capture : plan.captures()) {
+        count += capture.event() == event && isAmong(capture.type(), names) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  private static List<String> namesOf(Class<?> type, Unrecorded why) {
+    // Every marker of the framework's is in that group, though applications' messages have them.
+    return why == Unrecorded.FRAMEWORKS_LETTER
+        ? List.of(type.getName())
+        : Supertypes.of(type).stream()
+            .filter(ancestor -> why.has(Supertypes.namesOf(ancestor)))
+            .map(Class::getName)
+            .toList();
+  }
+
+  private static boolean isAmong(@Nullable String written, List<String> names) {
+    return written != null && names.stream().anyMatch(name -> TypeNames.matches(written, name));
   }
 
   /** A simple name with other fields may mean another service's class. The monitors can tell. */
@@ -74,7 +96,7 @@ final class UnrecordedEvents {
     // A typed actor's signal of that name is recorded as the classic message.
     return written != null
         && !written.equals("Terminated")
-        && names.stream().anyMatch(name -> TypeNames.matches(written, name))
+        && isAmong(written, names)
         && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
   }
 }

@@ -15,7 +15,7 @@ public final class SignalHooks {
     @OnMethodEnter
     public static void enter(@Argument(2) @Nullable Object signal) {
       if (signal != null) {
-        Omissions.told(signal.getClass());
+        Omissions.told(signal);
       }
     }
   }

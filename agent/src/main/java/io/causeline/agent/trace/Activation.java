@@ -376,7 +376,7 @@ public final class Activation {
   @DontInline
   private void beginInternal(Object actorCell, Object message) {
     enterForMessage();
-    Omissions.told(message.getClass());
+    Omissions.told(message);
     LateWrites.arrive(message);
     JournalPlace journal = cell().journal;
     if (journal != null && owed == Owed.NOTHING && journal.read(message)) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import java.lang.reflect.Field;
@@ -55,6 +56,13 @@ public final class Authors {
 
   private static final ClassFacts<Layer> LAYERS = ClassFacts.from(Authors::layerOf);
 
+  // What a class alone shows of who wrote its objects.
+  private static final int NOBODYS = 0;
+  private static final int APPLICATIONS = 1;
+  private static final int FRAMEWORKS = 2;
+  private static final int DEPENDS_ON_CONTENT = 3;
+  private static final ClassBits AUTHORSHIP = ClassFacts.bits(Authors::authorshipOf);
+
   private static final ClassFacts<Class<?>> NAMED = ClassFacts.from(Authors::findNamed);
 
   private Authors() {}
@@ -72,13 +80,27 @@ public final class Authors {
 
   /** Whether running this function runs any of the application's code. */
   static boolean isApplication(Object function) {
-    Class<?> author = of(function);
+    int known = AUTHORSHIP.of(function);
+    return known == DEPENDS_ON_CONTENT ? isApplications(of(function)) : known == APPLICATIONS;
+  }
+
+  private static boolean isApplications(@Nullable Class<?> author) {
     return author != null && !Framework.owns(author);
+  }
+
+  private static int authorshipOf(Class<?> type) {
+    Layer layer = LAYERS.get(type);
+    if (!layer.inner().isEmpty()) {
+      return DEPENDS_ON_CONTENT;
+    }
+    return layer.author() == null
+        ? NOBODYS
+        : isApplications(layer.author()) ? APPLICATIONS : FRAMEWORKS;
   }
 
   @DontInline
   private static @Nullable Object search(@Nullable Object code, int depthLeft) {
-    if (code == null || depthLeft == 0) {
+    if (code == null || depthLeft == 0 || AUTHORSHIP.of(code) == NOBODYS) {
       return null;
     }
     Layer layer = LAYERS.get(code.getClass());

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.jit.DontInline;
@@ -7,6 +8,7 @@ import io.causeline.recorder.jit.Stable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * Something that is worked out once for each class. A {@link ClassValue} would do, but its look-up
@@ -14,6 +16,8 @@ import java.util.function.Function;
  */
 public final class ClassFacts<V> {
   private static final List<ClassFacts<?>> ALL = new CopyOnWriteArrayList<>();
+
+  private static final List<ClassBits> ALL_BITS = new CopyOnWriteArrayList<>();
 
   @Stable private final ClassTable<V> known = new ClassTable<>();
   private final Function<Class<?>, V> workOut;
@@ -28,9 +32,18 @@ public final class ClassFacts<V> {
     return facts;
   }
 
+  /** For a fact that fits a number, and that is needed for most messages. */
+  static ClassBits bits(ToIntFunction<Class<?>> workOut) {
+    ClassBits bits = new ClassBits(2048, type -> Privileged.get(() -> workOut.applyAsInt(type)));
+    ALL_BITS.add(bits);
+    return bits;
+  }
+
   /** Lets go of every class, so that an application that was deployed earlier can be unloaded. */
   public static void forgetAll() {
     ALL.forEach(facts -> facts.known.clear());
+    ALL_BITS.forEach(ClassBits::clear);
+    Reflect.forget();
   }
 
   V get(Class<?> type) {

@@ -115,16 +115,22 @@ public final class Continuation {
       mode = hasPast && !addsNothing ? Mode.STRAND : Mode.FRAMEWORK;
     }
     frame.push(mode, frame.payload == null ? Relays.NOTHING : Relays.SAME);
+    if (mode == Mode.STRAND) {
+      takeOrOweReplies();
+    }
+    return frame;
+  }
+
+  private void takeOrOweReplies() {
     // The application's own function receives the reply now, however long it takes to send.
-    if (function != null && !Framework.owns(function.getClass())) {
+    if (function != null && Messages.isApplications(function)) {
       takeReplies();
     }
     // Any other may only pass it on, which is no receive, or may call the application with it.
-    if (!open && mode == Mode.STRAND && function != NOT_APPLIED && mayReceiveNamedReply()) {
+    if (!open && function != NOT_APPLIED && mayReceiveNamedReply()) {
       Debt.incurReply();
       owesReply = true;
     }
-    return frame;
   }
 
   private boolean mayReceiveNamedReply() {
@@ -193,7 +199,7 @@ public final class Continuation {
             && !open
             && !frame.isOnOwnStrand()
             && function != null
-            && (Framework.owns(function.getClass()) || isScalas());
+            && (!Messages.isApplications(function) || isScalas());
     if (same) {
       notePassedOn();
     }
@@ -291,7 +297,7 @@ public final class Continuation {
       return new Completion(input.record, input.tick, 0, null, input.thread, input.also);
     } else if (!frame.hasPast() && input.reply == null && input.also == null) {
       return input;
-    } else if (!isApplications() && Messages.valueOf(argument) == Messages.valueOf(result)) {
+    } else if (Messages.valueOf(argument) == Messages.valueOf(result) && !isApplications()) {
       notePassedOn();
       SetUp from = setUp();
       // Others may wait for a promise, who do not come after whoever handed it a future.

@@ -14,7 +14,9 @@ public final class Discards {
   /** A pool holds its queue, so a strong reference would keep both alive. */
   private static final IdentityTable<WeakReference<Object>> POOLS = new IdentityTable<>();
 
-  private static final ThreadLocal<Discards> OWN = ThreadLocal.withInitial(Discards::new);
+  /** The latest task that an iterator has given to the thread. */
+  private static final ThreadLocal<WeakReference<@Nullable Object>> ITERATED =
+      ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
   private static final ClassFacts<Boolean> HAS_EQUALS =
       ClassFacts.from(
@@ -26,12 +28,6 @@ public final class Discards {
 
   private static final Object[] THAT_VERY_TASK = {};
 
-  /** How many of the thread's calls account for whatever is removed inside them. */
-  private int accounting;
-
-  /** The latest task that an iterator has given to the thread. */
-  private WeakReference<@Nullable Object> iterated = new WeakReference<>(null);
-
   private Discards() {}
 
   public static void register(Object pool, Object queue) {
@@ -40,11 +36,11 @@ public final class Discards {
 
   /** Begins or ends a call that accounts for what it removes, as the pool's own do. */
   public static void account(boolean begins) {
-    OWN.get().accounting += begins ? 1 : -1;
+    Frames.withLane().accounting += begins ? 1 : -1;
   }
 
   public static void removed(Object queue, @Nullable Object element) {
-    if (element instanceof Runnable && OWN.get().accounting == 0) {
+    if (element instanceof Runnable && Frames.withLane().accounting == 0) {
       Object pool = poolOf(queue);
       if (pool != null) {
         Tasks.discard(pool, element);
@@ -54,12 +50,12 @@ public final class Discards {
 
   public static void iterated(@Nullable Object element) {
     if (element instanceof Runnable) {
-      OWN.get().iterated = new WeakReference<>(element);
+      ITERATED.set(new WeakReference<>(element));
     }
   }
 
   public static void removedByIterator(Object queue) {
-    removed(queue, OWN.get().iterated.get());
+    removed(queue, ITERATED.get().get());
   }
 
   /** Begins a removal of the task that equals this one. Null unless it needs {@link #endOne}. */
@@ -82,7 +78,7 @@ public final class Discards {
 
   /** Begins a removal of any number. Returns what the queue holds, if it is a pool's. */
   public static Object @Nullable [] beginSeveral(Collection<?> queue) {
-    if (poolOf(queue) == null || OWN.get().accounting > 0) {
+    if (poolOf(queue) == null || Frames.withLane().accounting > 0) {
       return null;
     }
     Object[] before = queue.toArray();

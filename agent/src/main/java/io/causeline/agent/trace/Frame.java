@@ -297,7 +297,7 @@ public final class Frame extends Slot {
     } else {
       Slot sent = stack.scratch;
       stamp(message, sent);
-      Stamps.copy(sent, out);
+      out.causelineCarry(sent.record, sent.tick, sent.payload);
       sent.payload = null;
     }
   }
@@ -322,8 +322,8 @@ public final class Frame extends Slot {
     } else if (kind == Kind.LOG) {
       Omissions.published(message);
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
-    } else if (kind == Kind.INTERNAL && message instanceof Carrier signal) {
-      Stamps.copy(signal, out);
+    } else if (kind == Kind.INTERNAL && Messages.isCarrier(message)) {
+      Stamps.copy((Carrier) message, out);
     } else if ((kind == Kind.ADAPTER || kind == Kind.TIMER) && relays == Relays.ANY) {
       Stamps.copy(this, out);
     } else if (kind == Kind.TERMINATED && payload == BuiltIn.DEATH_NOTICE) {
@@ -439,7 +439,7 @@ public final class Frame extends Slot {
       content = Messages.unwrap(timed);
     }
     boolean adapted = kind == Kind.ADAPTER;
-    boolean applications = Messages.kindOf(content) == Kind.APPLICATION;
+    boolean applications = Messages.isApplications(content);
     if (adapted && !passesOn(content, true) && !Messages.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.
       send(BuiltIn.COMPLETION, applications, true, out);

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.Stamp;
@@ -18,11 +19,20 @@ import org.jspecify.annotations.Nullable;
 public final class Frames extends Lane {
   private static final ThreadLocal<@Nullable Frames> CURRENT = new ThreadLocal<>();
 
+  /** The quickest way to a thread's stack. Of threads that share a place, the first has it. */
+  private static final @Nullable Frames[] BY_THREAD = new Frames[4096];
+
   private static final int TURNS_AT_ONCE = 1 << 16;
   private static final AtomicLong TURNS = new AtomicLong();
   private static final int USES_WHILE_YOUNG = 1024;
   private static final int TRY_AGAIN_AFTER = 60;
   private static final int TAKEN_KEPT = 16;
+
+  private final long threadId = Direct.threadId();
+  final boolean ofWorker = Thread.currentThread() instanceof ForkJoinWorkerThread;
+
+  /** How many of the thread's calls account for what leaves a queue; see {@link Discards}. */
+  int accounting;
 
   private Frame[] frames = {new Frame(this, 0)};
 
@@ -57,39 +67,56 @@ public final class Frames extends Lane {
   /** The thread's stack, without those frames that its lane stands for. */
   @ForceInline
   static Frames withLane() {
-    Frames own = ofWorker();
+    Frames own = listed();
     return own != null ? own : find();
   }
 
-  /** The same, if a pool's worker holds it; otherwise null. */
+  /** The same, if it is in {@link #BY_THREAD}; otherwise null. */
   @ForceInline
-  static @Nullable Frames ofWorker() {
-    // With instanceof, the compiler would bet on the one class of thread that it has seen.
-    Thread thread = Thread.currentThread();
-    Object held =
-        ForkJoinWorkerThread.class.isInstance(thread)
-                && ForkJoinWorkerThread.class.cast(thread) instanceof Holder worker
-            ? worker.causelineHeld()
-            : null;
-    return (Frames) held;
+  static @Nullable Frames listed() {
+    long id = Direct.threadId();
+    Frames found = BY_THREAD[placeOf(id)];
+    return found != null && found.threadId == id ? found : null;
+  }
+
+  @ForceInline
+  private static int placeOf(long threadId) {
+    return (int) threadId & (BY_THREAD.length - 1);
   }
 
   @DontInline
   private static Frames find() {
-    Frames own = CURRENT.get();
-    return own == null ? begin(Thread.currentThread()) : own;
+    Thread thread = Thread.currentThread();
+    // The common pool clears its workers' thread-locals.
+    Holder worker =
+        thread instanceof ForkJoinWorkerThread && thread instanceof Holder it ? it : null;
+    Frames own = worker == null ? CURRENT.get() : (Frames) worker.causelineHeld();
+    return own == null ? begin(thread, worker) : own;
   }
 
   @DontInline
-  private static Frames begin(Thread thread) {
+  private static Frames begin(Thread thread, @Nullable Holder worker) {
     Frames own = new Frames();
-    if (thread instanceof ForkJoinWorkerThread && thread instanceof Holder worker) {
+    // Nothing says when a virtual thread ends.
+    if (Direct.ON
+        && BY_THREAD[placeOf(own.threadId)] == null
+        && !thread.getClass().getName().endsWith("VirtualThread")) {
+      BY_THREAD[placeOf(own.threadId)] = own;
+    }
+    if (worker != null) {
       worker.causelineHold(own);
     } else {
       CURRENT.set(own);
       Threads.begin();
     }
     return own;
+  }
+
+  /** Lets go of the stack of the running thread, which is ending. */
+  static void unlist() {
+    if (listed() != null) {
+      BY_THREAD[placeOf(Direct.threadId())] = null;
+    }
   }
 
   /** What the thread is doing now. */

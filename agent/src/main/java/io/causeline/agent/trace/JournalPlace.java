@@ -12,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * after the write that it read, and tell one journal from another.
  */
 final class JournalPlace {
-  /** Some of the writes that this JVM has had confirmed, for recoveries that name no writer. */
-  private static final @Nullable Written[] WRITTEN = new Written[1 << 14];
-
-  private record Written(long store, JournalState state) {}
-
   /** A snapshot names no writer, so the time that its store gave it stands for one. */
   private record Snapshot(long number, JournalState state, long savedAt) {}
 
@@ -177,7 +172,7 @@ final class JournalPlace {
 
   void confirm() {
     JournalState state = state();
-    WRITTEN[slotOf(state.state())] = new Written(store, state);
+    ConfirmedWrites.add(store, state.state(), state.writer());
   }
 
   /** Records a mark of where it is, unless the journal has nothing of it. */
@@ -205,18 +200,11 @@ final class JournalPlace {
 
   private JournalState state() {
     long state = stateAt(number);
-    Written known = writer == 0 ? WRITTEN[slotOf(state)] : null;
-    return known != null && known.store == store && known.state.state() == state
-        ? known.state
-        : new JournalState(state, writer);
-  }
-
-  private int slotOf(long state) {
-    return (int) Keys.combine(store, state) & (WRITTEN.length - 1);
+    return new JournalState(state, writer != 0 ? writer : ConfirmedWrites.writerOf(store, state));
   }
 
   static long numberOf(Object eventOrSnapshot) {
-    return (Long) Reflect.call(eventOrSnapshot, "sequenceNr");
+    return Reflect.callLong(eventOrSnapshot, "sequenceNr");
   }
 
   @SuppressWarnings("ReferenceEquality") // An actor gives one string to all that it writes.

@@ -11,7 +11,6 @@ import io.causeline.recorder.Privileged;
 import io.causeline.recorder.ShortStep;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
-import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +191,7 @@ public abstract class Lane extends ShortStep {
     Object payload = Messages.outOfPlainWrapper(message);
     Object way = wayToSend(actor, payload);
     if (way == null
-        || (payload != message && namesWrapper(actor, message))
+        || (payload != message && mayNameWrapper(message))
         || !settles()
         || !send(Node.recorder(), actor, payload, way)) {
       return null;
@@ -203,8 +202,8 @@ public abstract class Lane extends ShortStep {
   }
 
   @DontInline
-  private static boolean namesWrapper(Cell actor, Object wrapper) {
-    return Node.recorder().watchesOmitted(actor, EventKind.SEND, wrapper.getClass());
+  private static boolean mayNameWrapper(Object wrapper) {
+    return Node.recorder().mayWatchOmitted(wrapper);
   }
 
   /** Sends a message to another node, and starts on its transport. */

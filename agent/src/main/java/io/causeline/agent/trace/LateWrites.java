@@ -60,7 +60,7 @@ public final class LateWrites {
 
   /** Records the write if this message, which nobody waits for, confirms one that was left. */
   static void arrive(Object message) {
-    if (LEFT.isEmpty() || !Notes.isConfirmation(message)) {
+    if (LEFT.isEmpty() || !Messages.isConfirmation(message)) {
       return;
     }
     Object event = Reflect.call(message, "persistent", "payload");

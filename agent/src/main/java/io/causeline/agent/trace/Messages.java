@@ -1,6 +1,8 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.Direct;
 import io.causeline.recorder.StoredField;
 import io.causeline.recorder.Supertypes;
 import io.causeline.recorder.jit.DontInline;
@@ -8,6 +10,7 @@ import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.TypeNames;
 import io.causeline.wire.Unrecorded;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Messages {
   /** The ways in which a message is treated. */
   public enum Kind {
-    /** Any class that is not the framework's. */
+    /** Any class that is not the framework's. It must come first. */
     APPLICATION,
     /** The framework's, and a step like any other when an application actor handles it. */
     FRAMEWORK,
@@ -59,70 +62,114 @@ public final class Messages {
   private static final List<String> CONTENT_FIELDS =
       List.of("message", "msg", "_message", "event", "status", "c", "value");
 
-  /**
-   * @param wraps whether the content stands for the message
-   * @param plainWrapper whether it is transport and nothing else, as a sharding envelope is
-   * @param holdsTry whether the content may be a future's result
-   */
-  private record Type(
-      Kind kind,
-      @Nullable StoredField content,
-      boolean wraps,
-      boolean plainWrapper,
-      boolean carrier,
-      boolean holdsTry,
-      boolean request,
-      boolean socketTraffic,
-      boolean common,
-      boolean plumbing) {}
+  // A class's facts are its kind, these flags, and the offset of its content's field.
+  private static final int KIND_MASK = 15;
 
-  private static final ClassFacts<Type> TYPES = ClassFacts.from(Messages::typeOf);
+  /** It has a field with a content. */
+  private static final int HOLDS = 1 << 4;
+
+  /** The content stands for the message. */
+  private static final int WRAPS = 1 << 5;
+
+  /** It is transport and nothing else, as a sharding envelope is. */
+  private static final int PLAIN_WRAPPER = 1 << 6;
+
+  /** The content may be a future's result. */
+  private static final int HOLDS_TRY = 1 << 7;
+
+  private static final int CARRIER = 1 << 8;
+  private static final int REQUEST = 1 << 9;
+  private static final int SOCKET_TRAFFIC = 1 << 10;
+  private static final int COMMON = 1 << 11;
+  private static final int PLUMBING = 1 << 12;
+  private static final int OTHER_SPELLING = 1 << 13;
+  private static final int SUCCESS = 1 << 14;
+  private static final int FAILURE = 1 << 15;
+  private static final int SOME = 1 << 16;
+  private static final int LIST_CELL = 1 << 17;
+  private static final int CONFIRMATION = 1 << 18;
+  private static final int FAILED_WRITE = 1 << 19;
+  private static final int JOURNAL_RESPONSE = 1 << 20;
+  private static final int UPSERTED = 1 << 21;
+  private static final int OFFSET_SHIFT = 24;
+
+  private static final Map<String, Integer> FLAGS_BY_NAME =
+      Map.of(
+          "scala.util.Success", SUCCESS,
+          "scala.util.Failure", FAILURE,
+          "scala.Some", SOME,
+          "scala.collection.immutable.$colon$colon", LIST_CELL,
+          "persistence.JournalProtocol$WriteMessageSuccess", CONFIRMATION,
+          "persistence.JournalProtocol$WriteMessageRejected", FAILED_WRITE,
+          "persistence.JournalProtocol$WriteMessageFailure", FAILED_WRITE);
+
+  private static final Kind[] KINDS = Arrays.copyOf(Kind.values(), KIND_MASK + 1);
+  private static final ClassBits FACTS = ClassFacts.bits(Messages::factsOf);
+
+  /** For a content that has no offset. */
+  private static final ClassFacts<StoredField> CONTENTS =
+      ClassFacts.from(type -> new StoredField(Objects.requireNonNull(contentField(type))));
 
   private Messages() {}
 
   @ForceInline
   public static Kind kindOf(Object message) {
-    return TYPES.get(message.getClass()).kind();
+    return KINDS[FACTS.of(message) & KIND_MASK];
+  }
+
+  /** Whether the object's class is not the framework's. */
+  @ForceInline
+  static boolean isApplications(Object message) {
+    return isApplications(FACTS.of(message));
+  }
+
+  @ForceInline
+  private static boolean isApplications(int facts) {
+    return (facts & KIND_MASK) == 0;
+  }
+
+  @ForceInline
+  private static boolean has(Object message, int flags) {
+    return (FACTS.of(message) & flags) != 0;
   }
 
   /** The message if it is the application's, or else that of a plain wrapper; otherwise null. */
   @DontInline
   static @Nullable Object applicationsIn(Object message) {
-    Type type = TYPES.get(message.getClass());
-    if (!type.plainWrapper()) {
-      return type.kind() == Kind.APPLICATION ? message : null;
+    int facts = FACTS.of(message);
+    if ((facts & PLAIN_WRAPPER) == 0) {
+      return isApplications(facts) ? message : null;
     }
-    Object content = Objects.requireNonNull(type.content()).in(message);
-    return content != null && kindOf(content) == Kind.APPLICATION ? content : null;
+    Object content = contentOf(message, facts);
+    return content != null && isApplications(content) ? content : null;
   }
 
   /** What a plain wrapper holds, or else the message itself. */
   @ForceInline
   static Object outOfPlainWrapper(Object message) {
-    Type type = TYPES.get(message.getClass());
-    Object content =
-        type.plainWrapper() ? Objects.requireNonNull(type.content()).in(message) : null;
+    int facts = FACTS.of(message);
+    Object content = (facts & PLAIN_WRAPPER) != 0 ? contentOf(message, facts) : null;
     return content == null ? message : content;
   }
 
   /** As {@code instanceof}, which searches all of a class's interfaces before it says no. */
   public static boolean isCarrier(@Nullable Object message) {
-    return message != null && TYPES.get(message.getClass()).carrier();
+    return message != null && has(message, CARRIER);
   }
 
   /** The message that the application sent. A failed {@code StatusReply} stands for itself. */
   public static Object unwrap(Object message) {
-    Type type = TYPES.get(message.getClass());
-    return type.wraps() ? unwrap(message, type) : message;
+    int facts = FACTS.of(message);
+    return (facts & WRAPS) != 0 ? unwrap(message, facts) : message;
   }
 
   @DontInline
-  private static Object unwrap(Object message, Type type) {
-    Object content = Objects.requireNonNull(type.content()).in(message);
+  private static Object unwrap(Object message, int facts) {
+    Object content = contentOf(message, facts);
     if (content == null) {
       return message;
     }
-    if (type.holdsTry() && isTry(content)) {
+    if ((facts & HOLDS_TRY) != 0 && isTry(content)) {
       Object value = valueOf(content);
       return value == null || value == content ? message : value;
     }
@@ -134,24 +181,36 @@ public final class Messages {
     if (result == null) {
       return null;
     }
-    Object value = isSuccess(result.getClass()) ? contentOf(result) : result;
+    Object value = has(result, SUCCESS) ? contentOf(result) : result;
     return value == null ? null : unwrap(value);
   }
 
   /** What is directly inside a wrapper or a notice of non-delivery. */
   public static @Nullable Object contentOf(Object message) {
-    StoredField content = TYPES.get(message.getClass()).content();
-    return content == null ? null : content.in(message);
+    int facts = FACTS.of(message);
+    return (facts & HOLDS) == 0 ? null : contentOf(message, facts);
+  }
+
+  @ForceInline
+  private static @Nullable Object contentOf(Object message, int facts) {
+    int offset = facts >>> OFFSET_SHIFT;
+    return offset != 0
+        ? Direct.referenceAt(message, offset)
+        : CONTENTS.get(message.getClass()).in(message);
   }
 
   /** What to record as sent. No pattern matches the framework's own traffic, not even Object. */
   static Object asRecorded(Object message) {
-    return TYPES.get(message.getClass()).plumbing() ? BuiltIn.REQUEST : message;
+    return has(message, PLUMBING) ? BuiltIn.REQUEST : message;
   }
 
   /** Whether this is one of the framework's classes that applications send as their own. */
   static boolean isCommon(Object message) {
-    return TYPES.get(message.getClass()).common();
+    return has(message, COMMON);
+  }
+
+  static boolean hasOtherSpelling(Object message) {
+    return has(message, OTHER_SPELLING);
   }
 
   static boolean isPillOrKill(Object message) {
@@ -160,25 +219,30 @@ public final class Messages {
 
   /** Whether one of the framework's services answers this at once. */
   static boolean isRequest(Object message) {
-    return TYPES.get(message.getClass()).request();
+    return has(message, REQUEST);
   }
 
   /** Whether this is the kind of thing that a TCP connection tells its stream. */
   public static boolean isSocketTraffic(Object message) {
-    return TYPES.get(message.getClass()).socketTraffic();
+    return has(message, SOCKET_TRAFFIC);
   }
 
   /** Whether this is a Scala future's result. */
   public static boolean isTry(@Nullable Object value) {
-    return value != null && (isSuccess(value.getClass()) || isFailure(value));
+    return value != null && has(value, SUCCESS | FAILURE);
   }
 
   public static boolean isSome(Object option) {
-    return option.getClass().getName().equals("scala.Some");
+    return has(option, SOME);
+  }
+
+  /** Whether this is a Scala list that is not empty. */
+  static boolean isListCell(Object collection) {
+    return has(collection, LIST_CELL);
   }
 
   public static boolean isFailure(Object value) {
-    return value.getClass().getName().equals("scala.util.Failure");
+    return has(value, FAILURE);
   }
 
   /** Whether the application declared the message's class, so that a rule could well name it. */
@@ -190,9 +254,22 @@ public final class Messages {
 
   /** Whether a journal says by this that it has not made a write. */
   static boolean isFailedWrite(Object message) {
-    String name = Framework.nameOf(message.getClass());
-    return name.equals("persistence.JournalProtocol$WriteMessageRejected")
-        || name.equals("persistence.JournalProtocol$WriteMessageFailure");
+    return has(message, FAILED_WRITE);
+  }
+
+  /** Whether a journal says by this that it has written an event. */
+  static boolean isConfirmation(Object message) {
+    return has(message, CONFIRMATION);
+  }
+
+  /** Whether this holds a journal's reply to a typed actor. */
+  static boolean isJournalResponse(Object message) {
+    return has(message, JOURNAL_RESPONSE);
+  }
+
+  /** Whether this says that a durable state is stored. */
+  static boolean isUpserted(Object message) {
+    return has(message, UPSERTED);
   }
 
   /** Whether this tells a parent of a failure, or a child of what its parent has decided. */
@@ -208,10 +285,6 @@ public final class Messages {
   static boolean isRedelivery(Object message) {
     return Framework.nameOf(message.getClass())
         .equals("persistence.AtLeastOnceDelivery$Internal$RedeliveryTick$");
-  }
-
-  private static boolean isSuccess(Class<?> type) {
-    return type.getName().equals("scala.util.Success");
   }
 
   private static Kind classify(Class<?> type, List<String> ancestry) {
@@ -248,28 +321,43 @@ public final class Messages {
     return null;
   }
 
-  private static Type typeOf(Class<?> type) {
+  @SuppressWarnings("EnumOrdinal")
+  private static int factsOf(Class<?> type) {
     List<String> ancestry = Supertypes.namesOf(type);
+    String name = Framework.nameOf(type);
     Kind kind = classify(type, ancestry);
+    boolean common =
+        !TypeNames.belowRoot(type.getName()).isEmpty()
+            && !Unrecorded.FRAMEWORKS_LETTER.has(ancestry);
+    int facts =
+        kind.ordinal() | FLAGS_BY_NAME.getOrDefault(name.isEmpty() ? type.getName() : name, 0);
+    facts |= Carrier.class.isAssignableFrom(type) ? CARRIER : 0;
+    facts |=
+        Conduct.isRequest(type)
+            ? REQUEST
+            : Framework.startsWithAny(name, SOCKET) ? SOCKET_TRAFFIC : 0;
+    facts |= common ? COMMON : 0;
+    facts |= Unrecorded.OWN_TRAFFIC.has(ancestry) ? PLUMBING : 0;
+    facts |= Omissions.hasOtherSpelling(type) ? OTHER_SPELLING : 0;
+    facts |= name.endsWith("InternalProtocol$JournalResponse") ? JOURNAL_RESPONSE : 0;
+    facts |= name.endsWith("InternalProtocol$UpsertSuccess$") ? UPSERTED : 0;
     boolean holds =
         switch (kind) {
           case WRAPPER, ADAPTER, SELECTION, TIMER, UNDELIVERED -> true;
-          default -> isSuccess(type);
+          default -> (facts & SUCCESS) != 0;
         };
     Field content = holds ? contentField(type) : null;
-    boolean holdsTry =
-        kind == Kind.ADAPTER || (content != null && content.getName().equals("status"));
-    return new Type(
-        kind,
-        content == null ? null : new StoredField(content),
-        content != null && kind != Kind.APPLICATION && kind != Kind.UNDELIVERED,
-        content != null && kind == Kind.WRAPPER && !holdsTry && !Omissions.hasOtherSpelling(type),
-        Carrier.class.isAssignableFrom(type),
-        holdsTry,
-        Conduct.isRequest(type),
-        Framework.startsWithAny(Framework.nameOf(type), SOCKET) && !Conduct.isRequest(type),
-        !TypeNames.belowRoot(type.getName()).isEmpty()
-            && !Unrecorded.FRAMEWORKS_LETTER.has(ancestry),
-        Unrecorded.OWN_TRAFFIC.has(ancestry));
+    return content == null ? facts : withContent(facts, kind, content);
+  }
+
+  private static int withContent(int facts, Kind kind, Field content) {
+    boolean holdsTry = kind == Kind.ADAPTER || content.getName().equals("status");
+    int offset = new StoredField(content).referenceOffset();
+    return facts
+        | HOLDS
+        | (holdsTry ? HOLDS_TRY : 0)
+        | (kind != Kind.APPLICATION && kind != Kind.UNDELIVERED ? WRAPS : 0)
+        | (kind == Kind.WRAPPER && !holdsTry && (facts & OTHER_SPELLING) == 0 ? PLAIN_WRAPPER : 0)
+        | (offset >>> (Integer.SIZE - OFFSET_SHIFT) == 0 ? offset << OFFSET_SHIFT : 0);
   }
 }

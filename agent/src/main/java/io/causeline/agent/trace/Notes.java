@@ -7,14 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records what an actor has persisted, and what it has left unhandled. */
 public final class Notes {
-  private static final ClassFacts<Boolean> RESPONSES = named("InternalProtocol$JournalResponse");
-  private static final ClassFacts<Boolean> UPSERTS = named("InternalProtocol$UpsertSuccess$");
-
   private Notes() {}
-
-  private static ClassFacts<Boolean> named(String ending) {
-    return ClassFacts.from(type -> Framework.nameOf(type).endsWith(ending));
-  }
 
   /**
    * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
@@ -44,13 +37,13 @@ public final class Notes {
     if (cell == null || written == null) {
       return;
     }
-    if (RESPONSES.get(message.getClass())) {
+    if (Messages.isJournalResponse(message)) {
       Object reply = Reflect.call(message, "msg");
-      if (!isConfirmation(reply)) {
+      if (!Messages.isConfirmation(reply)) {
         cell.writing = Messages.isFailedWrite(reply) ? null : written;
         return;
       }
-    } else if (!UPSERTS.get(message.getClass())) {
+    } else if (!Messages.isUpserted(message)) {
       return;
     }
     cell.writing = null;
@@ -75,7 +68,7 @@ public final class Notes {
   /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
   public static void callingBack() {
     Frame frame = Frames.current().top();
-    if (frame.payload != null && isConfirmation(frame.payload)) {
+    if (frame.payload != null && Messages.isConfirmation(frame.payload)) {
       Object event = Reflect.call(frame.payload, "persistent");
       persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event));
     }
@@ -97,11 +90,6 @@ public final class Notes {
     }
   }
 
-  static boolean isConfirmation(Object reply) {
-    return Framework.nameOf(reply.getClass())
-        .equals("persistence.JournalProtocol$WriteMessageSuccess");
-  }
-
   private static void persisted(Frame frame, Object event, long number) {
     note(frame, EventKind.PERSIST, event);
     if (frame.cell != null && frame.cell.journal != null) {
@@ -117,7 +105,9 @@ public final class Notes {
   }
 
   static Object untagged(Object event) {
-    boolean tagged = Framework.nameOf(event.getClass()).equals("persistence.journal.Tagged");
+    boolean tagged =
+        !Messages.isApplications(event)
+            && Framework.nameOf(event.getClass()).equals("persistence.journal.Tagged");
     return tagged ? Reflect.call(event, "payload") : event;
   }
 }

@@ -30,7 +30,8 @@ public final class Omissions {
         return;
       }
       noteLayer(frame, event, layer);
-      Class<?> spelled = SPELLED.get(layer.getClass()).orElse(null);
+      Class<?> spelled =
+          Messages.hasOtherSpelling(layer) ? SPELLED.get(layer.getClass()).orElse(null) : null;
       if (spelled != null) {
         Object content = Messages.contentOf(layer);
         Class<?> type =
@@ -45,7 +46,9 @@ public final class Omissions {
   /** The same for that one object, by its own class's name. */
   @DontInline
   static void noteLayer(Frame frame, EventKind event, Object layer) {
-    Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+    if (Node.recorder().mayWatchOmitted(layer)) {
+      Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+    }
   }
 
   static boolean hasOtherSpelling(Class<?> type) {
@@ -82,9 +85,10 @@ public final class Omissions {
   }
 
   /** Notes that the running actor is told something that is no step, and that no actor has sent. */
-  public static void told(Class<?> type) {
+  public static void told(Object message) {
     Frame frame = Frames.current().top();
-    if (frame.activation() != null) {
+    if (frame.activation() != null && Node.recorder().mayWatchOmitted(message)) {
+      Class<?> type = message.getClass();
       Node.recorder().omit(frame.context, null, EventKind.SEND, type);
       Node.recorder().omit(frame.context, frame.cell, EventKind.RECEIVE, type);
     }

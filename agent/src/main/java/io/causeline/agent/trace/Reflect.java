@@ -1,19 +1,27 @@
 package io.causeline.agent.trace;
 
+import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.Direct;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.StoredField;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the framework's objects by name, since the hooks are compiled against no version of it. */
 public final class Reflect {
   private static final ClassFacts<Getters> GETTERS = ClassFacts.from(type -> new Getters());
+
+  /** Most getters, by their class's word and their name. */
+  private static final @Nullable Getter[] BY_WORD = new Getter[4096];
 
   /** Those of one class that have been called. A race may lose one, which is then found again. */
   private static final class Getters {
@@ -21,10 +29,18 @@ public final class Reflect {
   }
 
   /**
+   * @param type kept loaded, so that its word stays its own
    * @param field the one that the method only returns, or null
+   * @param offset that field's {@link StoredField#referenceOffset}, or 0
    */
   private record Getter(
-      String name, Method method, @Nullable StoredField field, @Nullable Getter earlier) {}
+      Class<?> type,
+      int classWord,
+      String name,
+      Method method,
+      @Nullable StoredField field,
+      int offset,
+      @Nullable Getter earlier) {}
 
   private Reflect() {}
 
@@ -41,15 +57,47 @@ public final class Reflect {
     return Objects.requireNonNull(callNullable(target, getter), getter);
   }
 
-  @DontInline
-  @SuppressWarnings("ReferenceEquality") // Names are nearly always literals.
+  public static Object call(Object target, String first, String second) {
+    return call(call(target, first), second);
+  }
+
+  @ForceInline
   public static @Nullable Object callNullable(Object target, String name) {
-    Getter getter = GETTERS.get(target.getClass()).latest;
-    while (getter != null && getter.name != name) {
-      getter = getter.earlier;
-    }
-    getter = getter != null ? getter : learn(target.getClass(), name);
-    return getter.field != null ? getter.field.in(target) : invoke(getter.method, target);
+    return callAt(target, name, codeOf(name));
+  }
+
+  @DontInline
+  private static @Nullable Object callAt(Object target, String name, int code) {
+    Getter getter = getterOf(target, name, code);
+    return getter.offset != 0
+        ? Direct.referenceAt(target, getter.offset)
+        : getter.field != null ? getter.field.in(target) : invoke(getter.method, target);
+  }
+
+  static long callLong(Object target, String name) {
+    StoredField field = getterOf(target, name, codeOf(name)).field;
+    return field != null && field.isWhole() ? field.wholeIn(target) : (Long) call(target, name);
+  }
+
+  /** A hash that the compiler works out, for a literal. */
+  @ForceInline
+  private static int codeOf(String name) {
+    return 31 * name.length() + name.charAt(0);
+  }
+
+  @ForceInline
+  @SuppressWarnings("ReferenceEquality") // Names are nearly always literals.
+  private static Getter getterOf(Object target, String name, int code) {
+    int word = Direct.classWord(target);
+    int place = (ClassBits.spread(word) + code) & (BY_WORD.length - 1);
+    Getter getter = BY_WORD[place];
+    return getter != null && getter.classWord == word && getter.name == name
+        ? getter
+        : learn(target, name, place);
+  }
+
+  static void forget() {
+    Arrays.fill(BY_WORD, null);
   }
 
   @DontInline
@@ -62,16 +110,25 @@ public final class Reflect {
   }
 
   @DontInline
-  private static Getter learn(Class<?> type, String name) {
+  private static Getter learn(Object target, String name, int place) {
+    Class<?> type = target.getClass();
     Getters known = GETTERS.get(type);
-    for (Getter getter = known.latest; getter != null; getter = getter.earlier) {
-      if (getter.name.equals(name)) {
-        return getter;
-      }
+    Getter getter = known.latest;
+    while (getter != null && !getter.name.equals(name)) {
+      getter = getter.earlier;
     }
-    Method method = Privileged.get(() -> find(type, name));
-    var getter = new Getter(name, method, Privileged.get(() -> fieldOf(method)), known.latest);
-    known.latest = getter;
+    if (getter == null) {
+      Method method = Privileged.get(() -> find(type, name));
+      StoredField field = Privileged.get(() -> fieldOf(method));
+      int offset = field == null ? 0 : field.referenceOffset();
+      getter =
+          new Getter(
+              type, Direct.classWordToKeep(target), name, method, field, offset, known.latest);
+      known.latest = getter;
+    }
+    if (BY_WORD[place] == null) {
+      BY_WORD[place] = getter;
+    }
     return getter;
   }
 
@@ -81,9 +138,13 @@ public final class Reflect {
   private static @Nullable StoredField fieldOf(Method getter) {
     Class<?> owner = getter.getDeclaringClass();
     try {
-      Field field = Framework.owns(owner) ? owner.getDeclaredField(getter.getName()) : null;
+      // A list's tail is not final, but never changes once the list is built.
+      boolean scalas =
+          Set.of("scala.Some", "scala.collection.immutable.$colon$colon").contains(owner.getName());
+      Field field =
+          scalas || Framework.owns(owner) ? owner.getDeclaredField(getter.getName()) : null;
       return field != null
-              && Modifier.isFinal(field.getModifiers())
+              && (scalas || Modifier.isFinal(field.getModifiers()))
               && field.getType() == getter.getReturnType()
               && field.trySetAccessible()
           ? new StoredField(field)
@@ -104,6 +165,9 @@ public final class Reflect {
 
   /** The elements of a Scala collection. */
   static List<Object> elements(Object collection) {
+    if (Messages.isListCell(collection) && !Messages.isListCell(call(collection, "next"))) {
+      return List.of(call(collection, "head"));
+    }
     List<Object> elements = new ArrayList<>();
     for (Object rest = call(collection, "iterator"); (Boolean) call(rest, "hasNext"); ) {
       elements.add(call(rest, "next"));
@@ -113,7 +177,7 @@ public final class Reflect {
 
   /** What a Scala option holds, or null. */
   public static @Nullable Object orNull(Object option) {
-    return (Boolean) call(option, "isEmpty") ? null : call(option, "get");
+    return Messages.isSome(option) ? call(option, "value") : null;
   }
 
   static @Nullable Object read(Field field, Object target) {

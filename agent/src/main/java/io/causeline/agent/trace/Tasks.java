@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
@@ -49,7 +50,10 @@ public final class Tasks {
     FRAMEWORK
   }
 
-  private static final ClassFacts<Origin> ORIGINS = ClassFacts.from(Tasks::originOf);
+  private static final Origin[] ORIGINS = Origin.values();
+
+  @SuppressWarnings("EnumOrdinal")
+  private static final ClassBits ORIGIN_NUMBERS = ClassFacts.bits(type -> originOf(type).ordinal());
 
   private Tasks() {}
 
@@ -130,7 +134,7 @@ public final class Tasks {
 
   @DontInline
   private static void forkAnew(Object task) {
-    Origin origin = ORIGINS.get(task.getClass());
+    Origin origin = originOfTask(task);
     if (origin == Origin.LIBRARY && task instanceof Noted noted) {
       noted.causelineMadeBy(BY_A_LIBRARY);
     } else if (isApplications(
@@ -149,8 +153,11 @@ public final class Tasks {
    */
   @DontInline
   public static @Nullable Object beginForked(ForkJoinTask<?> task) {
-    Frames stack = Frames.ofWorker();
-    return stack != null && Outcomes.get(task) == null && stack.beginOutermostTask()
+    Frames stack = Frames.listed();
+    return stack != null
+            && stack.ofWorker
+            && Outcomes.get(task) == null
+            && stack.beginOutermostTask()
         ? stack
         : beginAnyForked(task);
   }
@@ -221,19 +228,23 @@ public final class Tasks {
 
   /** Whether the task is of a class that the application may look for, and no wrapper. */
   static boolean isApplicationsOwn(Object task) {
-    return ORIGINS.get(task.getClass()) == Origin.APPLICATION && !Firing.isDisguised(task);
+    return originOfTask(task) == Origin.APPLICATION && !Firing.isDisguised(task);
   }
 
   /** Whether this class is neither the platform's, the framework's, nor a known library's. */
   static boolean isApplicationsCode(Class<?> type) {
-    return ORIGINS.get(type) == Origin.APPLICATION && !Framework.isPlatform(type.getName());
+    return originOf(type) == Origin.APPLICATION && !Framework.isPlatform(type.getName());
   }
 
   private static boolean isApplications(Object task) {
-    Origin origin = ORIGINS.get(task.getClass());
+    Origin origin = originOfTask(task);
     return origin == Origin.APPLICATION
         || origin == Origin.ADAPTER
         || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
+  }
+
+  private static Origin originOfTask(Object task) {
+    return ORIGINS[ORIGIN_NUMBERS.of(task)];
   }
 
   private static Origin originOf(Class<?> type) {

@@ -48,7 +48,11 @@ public final class Threads {
 
   /** Notes the end of the running thread, for whoever joins it. */
   public static void end() {
-    Tasks.complete(Thread.currentThread(), null);
+    try {
+      Tasks.complete(Thread.currentThread(), null);
+    } finally {
+      Frames.unlist();
+    }
   }
 
   /** A pool's thread is no task of whoever happened to need it first, whatever its class is. */
