@@ -2,12 +2,16 @@ package io.causeline.bench.agent;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** An application's JVM, pinned to cores. It reports on standard output, a line at a time. */
 final class Jvm implements AutoCloseable {
@@ -32,15 +36,31 @@ final class Jvm implements AutoCloseable {
         .execute(process::destroyForcibly);
   }
 
-  /** A run of neighbouring cores. */
+  /** A run of neighbours among the cores that this process was started on. */
   record Cores(int first, int count) {
+    private static final List<String> ALLOWED = allowed();
+
+    private static List<String> allowed() {
+      try {
+        String status = Files.readString(Path.of("/proc/self/status"));
+        String hex = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
+        BigInteger mask = new BigInteger(hex, 16);
+        return IntStream.range(0, mask.bitLength())
+            .filter(mask::testBit)
+            .mapToObj(String::valueOf)
+            .toList();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
     Cores half(int which) {
       return new Cores(first + which * count / 2, count / 2);
     }
 
     @Override
     public String toString() {
-      return first + "-" + (first + count - 1);
+      return String.join(",", ALLOWED.subList(first, first + count));
     }
   }
 
