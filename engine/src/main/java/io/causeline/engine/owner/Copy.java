@@ -56,6 +56,9 @@ final class Copy {
   /** The frontier at which the pass last went without some. */
   long lastLackAt;
 
+  /** The end of the last slice that lacked a node. Checkpoints leave it out. */
+  long lastHoleAt;
+
   private boolean saved;
 
   Copy(Stash snapshot, long slice) {
@@ -78,6 +81,7 @@ final class Copy {
       gaveWay |= later.gaveWay;
       holes.putAll(later.holes);
       lastLackAt = Math.max(lastLackAt, later.lastLackAt);
+      lastHoleAt = Math.max(lastHoleAt, later.lastHoleAt);
       gaps.addAll(later.gaps);
     }
     return this;

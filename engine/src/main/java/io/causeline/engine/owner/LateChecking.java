@@ -136,6 +136,7 @@ final class LateChecking {
     NodeState state = roster.get(node);
     if (copy != null && state != null) {
       copy.lastLackAt = until;
+      copy.lastHoleAt = until;
       copy.nodes.add(node);
       Copy.Hole known = copy.holes.get(node);
       long first = known == null ? partition.pass.nextSlice : known.firstSlice();
@@ -236,7 +237,8 @@ final class LateChecking {
     Copy copy = partition.copy;
     if (copy != null && copy.awaited.removeIf(isOver)) {
       stop(partition);
-      copy.lastLackAt = Math.max(copy.lastLackAt, partition.pass.moment.frontier());
+      copy.lastHoleAt = Math.max(copy.lastHoleAt, partition.pass.moment.frontier());
+      copy.lastLackAt = Math.max(copy.lastLackAt, copy.lastHoleAt);
     }
   }
 
@@ -265,7 +267,7 @@ final class LateChecking {
         node ->
             copy != null && copy.silent.contains(node) && hasStatus(node, NodeState.Status.LIVE);
     boolean returned = copy != null && hasJustReturned(copy, frontier);
-    partition.pass.silenceEndedAt = copy != null && returned ? copy.lastLackAt : 0;
+    partition.pass.silenceEndedAt = copy != null && returned ? copy.lastHoleAt : 0;
     partition.pass.isBehind = returned && present - partition.pass.judgedThrough() > CALM_MICROS;
     Chunks memory = partition.pass.rows.arena().memory();
     if (copy == null) {
@@ -333,7 +335,7 @@ final class LateChecking {
 
   private boolean hasJustReturned(Copy copy, long frontier) {
     return config.skipsWhenLate
-        && frontier < copy.lastLackAt + Timing.NODE_SILENT
+        && frontier < copy.lastHoleAt + Timing.NODE_SILENT
         && copy.silent.intStream().anyMatch(node -> hasStatus(node, NodeState.Status.LIVE))
         && copy.silent
             .intStream()

@@ -115,16 +115,19 @@ final class Pacing {
     flood.review(all, now, done, inLedger == 0 ? now : allStored);
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
-    checkedLateAt =
-        hasTimeToSpare && all.stream().anyMatch(each -> each.latePass != null)
-            ? now
-            : checkedLateAt;
+    checkedLateAt = all.stream().anyMatch(this::isCheckingLate) ? now : checkedLateAt;
     // No clause is to blame for waiting until slices are linked, or for a delay by late checking.
     boolean blamesClauses = judgingIsSlow && now - checkedLateAt > Timing.AGENT_RESENDS;
     limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;
     reviewSpareTime(all, now, present - allStored);
+  }
+
+  /** A late pass that is paused still finishes the searches that it has begun. */
+  private boolean isCheckingLate(Partition partition) {
+    Pass late = partition.latePass;
+    return late != null && (hasTimeToSpare || late.waitingKeys() > FEW_LONG_SEARCHES);
   }
 
   /** Call it after each turn. */
