@@ -13,8 +13,6 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
-import io.causeline.report.Report;
-import io.causeline.report.Times;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Values;
@@ -230,9 +228,8 @@ public final class GapBook {
   /** Whether any violation of a trigger was settled by {@code covered}, and so has been told. */
   public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
     // A match that has long been under a gap is still to be shown when it closes as a suspect.
-    Report suspect = trigger.suspect();
-    if (suspect != null) {
-      return Times.micros(suspect.settledAt()) + SECOND < covered;
+    if (trigger.suspect() != null) {
+      return trigger.judgedThrough() < covered - SECOND;
     }
     // A clause that has been removed may have reached further than its rule now does.
     if (trigger.clock() > covered || trigger.doubt() == Doubt.REMOVED) {

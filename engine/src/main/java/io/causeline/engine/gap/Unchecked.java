@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key null where the trigger's values are unknown or say nothing
  * @param culprit the loss that is likely to be the reason, if one is
+ * @param judgedThrough a pass that has vouched for a later time has shown this suspect already
  */
 public record Unchecked(
     String rule,
@@ -20,4 +21,5 @@ public record Unchecked(
     int partition,
     @Nullable Map<String, Object> key,
     @Nullable Report suspect,
-    @Nullable Loss culprit) {}
+    @Nullable Loss culprit,
+    long judgedThrough) {}

@@ -59,9 +59,18 @@ final class Beginnings {
     }
   }
 
-  /** Whether the sequence so far leads to an event, and if it surely does, by which cells. */
+  /**
+   * Whether the sequence so far leads to an event, and by which cells. If that is unknown, they are
+   * events that surely fit their patterns, or none.
+   */
   record Way(Answer answer, List<Integer> cells) {
     static final Way EMPTY = new Way(Answer.YES, List.of());
+
+    private List<Integer> andThen(int cell) {
+      List<Integer> longer = new ArrayList<>(cells);
+      longer.add(cell);
+      return longer;
+    }
   }
 
   Beginnings(Key key, Orders orders, Trial trigger) {
@@ -120,6 +129,7 @@ final class Beginnings {
       return Way.EMPTY;
     }
     Answer best = Answer.NO;
+    List<Integer> likely = List.of();
     work += group.links.size() / 8;
     for (Link link : group.links) {
       if (isOverBudget() || !mayPrecede(row.clock(link.cell), later)) {
@@ -133,9 +143,12 @@ final class Beginnings {
         }
         answer = answer.and(link.way.answer);
         if (answer == Answer.YES) {
-          List<Integer> cells = new ArrayList<>(link.way.cells);
-          cells.add(link.cell);
-          return new Way(answer, cells);
+          return new Way(answer, link.way.andThen(link.cell));
+        } else if (likely.isEmpty()
+            && answer == Answer.UNKNOWN
+            && link.matches == Answer.YES
+            && (link.after == null || !link.way.cells.isEmpty())) {
+          likely = link.way.andThen(link.cell);
         }
         best = best.or(answer);
         if (answer == Answer.UNKNOWN) {
@@ -143,7 +156,7 @@ final class Beginnings {
         }
       }
     }
-    return new Way(best, List.of());
+    return new Way(best, likely);
   }
 
   private boolean mayPrecede(long clock, int later) {

@@ -191,6 +191,7 @@ final class Evidence {
     lack = Doubt.EVIDENCE;
     graph.takeUndecidedInChain();
     List<LongArrayList> paths = forbiddenPaths(trial, ruling);
+    boolean lacksPath = ruling.isPresumed && paths.removeIf(LongArrayList::isEmpty);
     List<LongArrayList> sequence = ways.ofSequence(trial);
     flow = new Flow(check.rule, trial.bindings);
     flow.needs(trial.record);
@@ -224,13 +225,15 @@ final class Evidence {
       chain.addPath(path);
     }
     paths.forEach(chain::addPath);
+    chain.require(!lacksPath);
     if (way != null) {
       chain.addPath(way.path());
       chain.addSteps(way.steps(), way.stepsAreInOrder());
       chain.require(way.whole());
     }
     chain.addRecipients(trial.record);
-    boolean violated = ruling.verdict == Ruling.Verdict.VIOLATED || clause.negated();
+    boolean violated =
+        ruling.verdict == Ruling.Verdict.VIOLATED || (clause.negated() && !ruling.isPresumed);
     Standings standings = new Standings(clause, trigger, violated, trial.skew);
     List<Event> matched = addMatches(chain, triggersCauses, trial, matches, standings);
     if (clause.needsMatch()) {

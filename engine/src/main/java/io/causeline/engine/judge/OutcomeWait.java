@@ -102,6 +102,11 @@ final class OutcomeWait {
     looksAgain = true;
   }
 
+  /** Whether the trigger at hand has met a record whose outcome is still to come. */
+  boolean mayDecide() {
+    return looksAgain;
+  }
+
   /** Takes a doubt of the trigger, and returns whether its gap can wait for an outcome. */
   boolean putsOff(Doubt doubt) {
     isInDoubt = true;

@@ -43,6 +43,9 @@ final class RelationCounter {
 
   private @Nullable Object[] countedWith = Trial.NO_VALUES;
 
+  /** The values with which the event at hand fits the pattern and may count, or null. */
+  private @Nullable Object @Nullable [] mayCountWith;
+
   /** How many events have been looked at. */
   long work;
 
@@ -145,6 +148,7 @@ final class RelationCounter {
       int possibleBefore = possibleValues.size();
       related = Answer.NO;
       surelyMatches = false;
+      mayCountWith = null;
       Answer answer = counts(trial, use, ruling);
       if (related == Answer.UNKNOWN && answer == Answer.NO) {
         ruling.mayBeRelated.add(row.cellOf(use));
@@ -160,6 +164,15 @@ final class RelationCounter {
         }
       }
       possible += answer == Answer.NO ? 0 : 1;
+      if (answer == Answer.UNKNOWN
+          && clause.negated()
+          && mayCountWith != null
+          && (!distinct || possibleValues.size() > possibleBefore)) {
+        ruling.possible.add(row.cellOf(use));
+        ruling.possibleWith.add(mayCountWith);
+      } else if (answer == Answer.NO && clause.relation() == Relation.CONCURRENT_WITH) {
+        ruling.notConcurrent.add(row.cellOf(use));
+      }
       if (answer == Answer.YES && (!distinct || sureValues.size() > valuesBefore)) {
         ruling.counted.add(row.cellOf(use));
         ruling.countedWith.add(countedWith);
@@ -238,6 +251,7 @@ final class RelationCounter {
       countedWith = Trial.NO_VALUES;
       Answer matches = key.matches(trial.check, use, trial.bindings);
       surelyMatches = matches == Answer.YES;
+      mayCountWith = surelyMatches ? Trial.NO_VALUES : null;
       Answer relates = matches == Answer.NO ? matches : relates(trial, use, Trial.NO_VALUES);
       return relates == Answer.NO ? relates : relates.and(unsure(matches, Doubt.UNREADABLE));
     }
@@ -270,6 +284,7 @@ final class RelationCounter {
         answer = unsure(Answer.UNKNOWN, undecided);
       }
       countedWith = answer == Answer.YES ? bindings : countedWith;
+      mayCountWith = answer != Answer.NO && matches == Answer.YES ? bindings : mayCountWith;
       best = best.or(answer);
       if (variable != Clause.NONE && answer != Answer.NO) {
         anyValuePossible |= bindings[variable] == Route.UNBOUND;

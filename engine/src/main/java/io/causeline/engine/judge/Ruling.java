@@ -54,6 +54,17 @@ final class Ruling {
 
   final List<@Nullable Object[]> undecidedWith = new ArrayList<>(0);
 
+  /** The forbidden events that fit the pattern and may count, nearest first, and their values. */
+  final IntArrayList possible = new IntArrayList(0);
+
+  final List<@Nullable Object[]> possibleWith = new ArrayList<>(0);
+
+  /** Whether some of those have been counted, for a suspect. Their order may be unknown. */
+  boolean isPresumed;
+
+  /** The events that are surely not concurrent with the trigger. */
+  final IntArrayList notConcurrent = new IntArrayList(0);
+
   /** Null if the clause counts no steps, or it is too early to. */
   StepWindow.@Nullable Count steps;
 
@@ -76,6 +87,10 @@ final class Ruling {
     countedWith.clear();
     undecided.clear();
     undecidedWith.clear();
+    possible.clear();
+    possibleWith.clear();
+    isPresumed = false;
+    notConcurrent.clear();
     steps = null;
     unmatched = false;
     looksMatched = false;

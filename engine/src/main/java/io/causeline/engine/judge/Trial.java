@@ -36,6 +36,9 @@ final class Trial {
   /** Why the end of history may not be after the trigger. */
   @Nullable Doubt closingDoubt;
 
+  /** Why the events of its sequence may not be in order, so that it would be no trigger. */
+  @Nullable Doubt sequenceDoubt;
+
   /** Whether a step of its actor is already sure to wake its key. */
   boolean watched;
 
@@ -63,6 +66,7 @@ final class Trial {
     read.skew = skew;
     read.closingCell = closingCell;
     read.closingDoubt = closingDoubt;
+    read.sequenceDoubt = sequenceDoubt;
     return read;
   }
 

@@ -11,6 +11,7 @@ import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,12 @@ final class Trials {
   /** Values that may be a trigger's. They leave no doubt once another way shows that they are. */
   private final Map<List<@Nullable Object>, Doubt> unsure = new LinkedHashMap<>();
 
+  /** Those of them whose events were all seen, so that only their order is unknown. */
+  private final Map<List<@Nullable Object>, Trial> unordered = new LinkedHashMap<>();
+
+  /** Values whose events are surely not in order. */
+  private final Map<List<@Nullable Object>, Trial> refuted = new LinkedHashMap<>();
+
   /** Why there may be more values than were found. */
   @Nullable Doubt doubt;
 
@@ -44,6 +51,10 @@ final class Trials {
   /** The list is good until the next call. */
   List<Trial> of(Check check, int use) {
     found.clear();
+    if (!unordered.isEmpty() || !refuted.isEmpty()) {
+      unordered.clear();
+      refuted.clear();
+    }
     doubt = null;
     if (!check.needsValues && !row.useIs(use, Use.UNSURE)) {
       found.add(new Trial(row, check, use, Trial.NO_VALUES, List.of()));
@@ -72,6 +83,16 @@ final class Trials {
       doubtUnseenBeginnings(check, cell);
     }
     return found;
+  }
+
+  /** After {@link #of}: the sequences whose events were all seen, in an order that is unknown. */
+  Collection<Trial> unordered() {
+    return unordered.values();
+  }
+
+  /** The same for those that are surely out of order. */
+  Collection<Trial> refuted() {
+    return refuted.values();
   }
 
   /** Whether the event fits two alternatives with different values, and not both were found. */
@@ -119,9 +140,19 @@ final class Trials {
             if (answer == Answer.YES) {
               seen.add(values);
               unsure.remove(values);
+              unordered.remove(values);
+              refuted.remove(values);
               found.add(new Trial(row, bare.check, bare.use, all, way.cells()));
             } else if (answer == Answer.UNKNOWN) {
               unsure.putIfAbsent(values, beginnings.doubt);
+              refuted.remove(values);
+              if (matches == Answer.YES && !way.cells().isEmpty()) {
+                Trial maybe = new Trial(row, bare.check, bare.use, all, way.cells());
+                maybe.sequenceDoubt = beginnings.doubt;
+                unordered.putIfAbsent(values, maybe);
+              }
+            } else if (!unsure.containsKey(values)) {
+              refuted.put(values, new Trial(row, bare.check, bare.use, all, List.of()));
             }
           });
     }

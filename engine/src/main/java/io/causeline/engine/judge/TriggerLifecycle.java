@@ -15,12 +15,12 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
-import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,7 @@ final class TriggerLifecycle {
   private final RelationCounter counter;
   private final Evidence evidence;
   private final Postponements postponements;
+  private final Suspicion suspicion;
   private final Ruling ruling = new Ruling();
 
   /** When the run settled what is being said of the trigger. Its count goes under this time. */
@@ -62,6 +63,7 @@ final class TriggerLifecycle {
     Orders orders = new Orders(key, true);
     StepWindow stepWindow = new StepWindow(key, orders);
     trials = new Trials(key, orders);
+    suspicion = new Suspicion(key, stepWindow);
     Absence absence = new Absence(key, orders, trials, limits);
     counter = new RelationCounter(key, orders, stepWindow, trials, outcomes, absence);
     judge = new Judge(key, orders, counter, stepWindow, absence);
@@ -137,6 +139,10 @@ final class TriggerLifecycle {
     outcomes.begin(check, use);
     List<Trial> all = trials.of(check, use);
     Doubt mayHaveMore = trials.doubt;
+    boolean isTrigger = !all.isEmpty();
+    if (!check.earlier.isEmpty()) {
+      addSequencesThatLossesHide(all);
+    }
 
     long due = DONE;
     boolean unmatched = true;
@@ -162,7 +168,11 @@ final class TriggerLifecycle {
       due = next == DONE ? due : due == DONE ? next : Math.min(due, next);
       // A pair that has been reported, or left in doubt, need not be looked at again.
       unmatched &= ruling.unmatched || check.relation == Relation.CONCURRENT_WITH;
-      watches |= ruling.steps != null && ruling.steps.doubt() != Doubt.UNDECIDED;
+      // One that watches is not judged again before its window's own end.
+      watches |=
+          ruling.steps != null
+              && ruling.steps.doubt() != Doubt.UNDECIDED
+              && suspicion.keptUntil(trial, ruling) == 0;
       if (ruling.steps != null && ruling.steps.undecided() == Doubt.UNDECIDED && next != DONE) {
         outcomes.lookAgain();
       }
@@ -172,7 +182,7 @@ final class TriggerLifecycle {
     }
     settledAt = lastSettledAt;
     // An open trigger is passed over until there is news, so no question may interrupt after this.
-    if (!all.isEmpty() && outcomes.ofTrigger == null) {
+    if (isTrigger && outcomes.ofTrigger == null) {
       change(check, use, TriggerState.Change.CONFIRMED);
     }
     // Without the undecided start or end, its history would hold more events.
@@ -196,6 +206,17 @@ final class TriggerLifecycle {
       conclude(check, use);
     }
     return due;
+  }
+
+  /** They are judged as if they were triggers, but give only suspects. */
+  private void addSequencesThatLossesHide(List<Trial> all) {
+    for (Trial trial : trials.unordered()) {
+      Doubt doubt = Objects.requireNonNull(trial.sequenceDoubt);
+      if (suspicion.culprit(trial, doubt) != null && !awaitsLateCheck(trial, doubt)) {
+        all.add(trial);
+      }
+    }
+    trials.refuted().forEach(trial -> clearSuspect(trial, Row.NO_CELL));
   }
 
   /** When all events that can come before a trigger of this time are in its row. */
@@ -240,6 +261,9 @@ final class TriggerLifecycle {
       for (int partner : ruling.counted.toIntArray()) {
         report(trial, partner);
       }
+      for (int at = 0; at < ruling.notConcurrent.size(); at++) {
+        clearSuspect(trial, ruling.notConcurrent.getInt(at));
+      }
     }
     Doubt doubt = ruling.doubt;
     if (ruling.verdict == Ruling.Verdict.IN_DOUBT
@@ -259,43 +283,22 @@ final class TriggerLifecycle {
         && !outcomes.putsOff(doubt)) {
       flagInDoubt(trial, doubt);
     }
-    return judge.dueAt(trial, ruling);
+    long keptUntil = suspicion.keptUntil(trial, ruling);
+    return keptUntil != 0 ? keptUntil : judge.dueAt(trial, ruling);
   }
 
   private void flagInDoubt(Trial trial, Doubt doubt) {
-    Clause clause = trial.check.clause;
-    boolean suspect =
-        !clause.negated() && (ruling.closed || mayBeClosedByStep(trial)) && !ruling.looksMatched;
-    if (clause.relation() == Relation.CONCURRENT_WITH) {
-      for (int partner : ruling.undecided.toIntArray()) {
+    Report suspect = null;
+    boolean shows = !awaitsLateCheck(trial, doubt);
+    if (trial.check.relation != Relation.CONCURRENT_WITH) {
+      suspect =
+          shows && suspicion.looksBroken(trial, ruling, doubt) ? suspect(trial, Row.NO_CELL) : null;
+    } else if (shows || doubt.isOfOutcome()) {
+      for (int partner : suspicion.partners(trial, ruling, doubt)) {
         flag(trial, doubt, suspect(trial, partner));
       }
-    } else if (clause.negated() && doubt.isOfOutcome()) {
-      suspect = countUndecided(trial);
     }
-    flag(
-        trial,
-        doubt,
-        suspect && !awaitsLateCheck(trial, doubt) ? suspect(trial, Row.NO_CELL) : null);
-  }
-
-  private boolean mayBeClosedByStep(Trial trial) {
-    return ruling.steps != null && ruling.steps.mayClose(trial.check) != null;
-  }
-
-  /**
-   * Counts the forbidden events that are undecided, for a suspect. Returns whether that is enough.
-   */
-  private boolean countUndecided(Trial trial) {
-    int lacking = trial.check.clause.count() - ruling.counted.size();
-    if (lacking > ruling.undecided.size()) {
-      return false;
-    }
-    ruling.counted.addAll(ruling.undecided.subList(0, lacking));
-    ruling.countedWith.addAll(ruling.undecidedWith.subList(0, lacking));
-    ruling.settledAt =
-        ruling.counted.intStream().mapToLong(row::clock).reduce(trial.clock, Math::max);
-    return true;
+    flag(trial, doubt, suspect);
   }
 
   /** A later look may take another way and prove less, and the report must go on growing. */
@@ -358,15 +361,19 @@ final class TriggerLifecycle {
       return;
     }
     ShownSuspects suspects = key.scope.suspects;
-    if (suspects.remove(suspectCode(trial), trial.record)) {
+    if (suspects.remove(suspectCode(trial, partner), trial.record)) {
       key.scope.output.cleared.add(evidence.reportId(trials.withValues(trial), partner));
     } else if (suspects.isUnread(key.moment.previousFrontier())) {
       suspects.heldWhileUnread(trial.record, evidence.reportId(trials.withValues(trial), partner));
     }
   }
 
-  private static long suspectCode(Trial bare) {
-    return bare.code(Trial.NoteKind.SUSPECT_SHOWN, bare.valuesCode());
+  private long suspectCode(Trial bare, int partner) {
+    long subject =
+        partner == Row.NO_CELL
+            ? bare.valuesCode()
+            : Keys.combine(bare.valuesCode(), row.id(partner));
+    return bare.code(Trial.NoteKind.SUSPECT_SHOWN, subject);
   }
 
   /** Returns whether this is the trigger's first report. */
@@ -410,6 +417,7 @@ final class TriggerLifecycle {
     // An event that is forbidden in a history is so in a longer one too.
     Doubt undecided =
         Doubt.first(outcomes.ofTrigger, check.clause.negated() ? null : outcomes.ofHistory);
+    undecided = Doubt.first(undecided, trial.sequenceDoubt);
     if (undecided != null && said == Notes.ABSENT) {
       if (!outcomes.putsOff(undecided)) {
         flag(trial, undecided, suspect(bare, partner));
@@ -434,6 +442,8 @@ final class TriggerLifecycle {
         // A stored chain can never be completed, and late checking may yet fetch all of this one.
         flag(trial, Doubt.UNFETCHED, null);
         return false;
+      } else if (report != null && said != Notes.ABSENT && mayYetGrowWhole(report)) {
+        return true;
       } else if (report != null && outcomes.putsOffChain(evidence.undecidedAt)) {
         return false;
       } else if (report == null && said == Notes.ABSENT) {
@@ -451,6 +461,13 @@ final class TriggerLifecycle {
       markBroken(trial, false);
     }
     return true;
+  }
+
+  /** A match's causes are stored once. If answers were given up, a later look may get them. */
+  private boolean mayYetGrowWhole(Report grown) {
+    return !grown.complete()
+        && key.graph().lacksAnswers()
+        && key.moment.frontier() < settledAt + Timing.REPORT_GROWS;
   }
 
   private @Nullable Report reportOrKeptSuspect(String id, Trial trial, IntArrayList matches) {
@@ -512,7 +529,7 @@ final class TriggerLifecycle {
 
   /** A correct flow whose event has not been read looks like a violation until then. */
   private boolean awaitsLateCheck(Trial trial, Doubt doubt) {
-    Loss culprit = key.culprit(trial, doubt);
+    Loss culprit = suspicion.culprit(trial, doubt);
     return (culprit != null && key.scope.silenceIsCheckedLate.test(culprit.node()))
         || (key.scope.skipsAreCheckedLate
             && key.coverage.wasSkipped(trial.from, key.moment.frontier()));
@@ -523,7 +540,10 @@ final class TriggerLifecycle {
     Trial trial = trials.withValues(bare);
     Limits.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
-    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())) {
+    if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
+        || (key.scope.isLate
+            && !outcomes.mayDecide()
+            && key.scope.suspects.has(suspectCode(bare, partner)))) {
       return null;
     }
     String id = evidence.reportId(trial, partner);
@@ -543,14 +563,18 @@ final class TriggerLifecycle {
     charge(chains, suspect);
     count(at, trial.check, Counts.Kind.SUSPECTED);
     boolean proved = ruling.verdict == Ruling.Verdict.VIOLATED && outcomes.ofHistory == null;
-    outcomes.keepSuspect(
-        trial, suspect, proved ? KeptSuspects.ONLY_ITS_TRIGGER : grounds(matches, at));
-    key.scope.suspects.add(suspectCode(bare), bare.clock);
+    long grounds = proved ? KeptSuspects.ONLY_ITS_TRIGGER : grounds(matches, at);
+    boolean isGuess = ruling.isPresumed || trial.sequenceDoubt != null;
+    outcomes.keepSuspect(trial, suspect, isGuess ? KeptSuspects.NO_GROUNDS : grounds);
+    key.scope.suspects.add(suspectCode(bare, partner), bare.clock);
     return suspect;
   }
 
   private void flag(Trial trial, Doubt doubt, @Nullable Report suspect) {
     if (suspect != null || !TriggerState.of(row.use(trial.use)).isUnderGap()) {
+      Loss culprit = suspicion.culprit(trial, doubt);
+      // The first pass may have put this trigger aside, or have left its suspect to the late one.
+      boolean isNews = key.scope.isLate && culprit != null;
       key.scope.output.unchecked.add(
           new Unchecked(
               trial.check.rule.name(),
@@ -560,7 +584,8 @@ final class TriggerLifecycle {
               key.scope.partition,
               keyOf(trial, doubt),
               suspect,
-              key.culprit(trial, doubt)));
+              culprit,
+              isNews ? Long.MAX_VALUE : key.moment.frontier()));
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }
   }

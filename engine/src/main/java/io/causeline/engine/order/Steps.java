@@ -78,6 +78,21 @@ public final class Steps {
         .toList();
   }
 
+  /**
+   * For a count that is in doubt: the clock of the nth step that was seen in this time, whatever
+   * its order with the trigger, or 0.
+   */
+  public static long timeOfSeen(
+      Graph graph, long address, long from, long until, int nth, long trigger) {
+    long recent = Math.max(from, graph.moment.horizon() + 1);
+    return inOrder(list(graph, address, recent, until, FIRST_LIMIT + nth), address).stream()
+        .filter(step -> step.id != trigger)
+        .skip(nth - 1L)
+        .mapToLong(step -> step.clock)
+        .findFirst()
+        .orElse(0);
+  }
+
   private static Reply list(Graph graph, long address, long from, long until, int limit) {
     var question =
         new Question(

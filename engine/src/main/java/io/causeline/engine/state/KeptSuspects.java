@@ -19,6 +19,9 @@ public final class KeptSuspects {
   /** In place of grounds: the violation is sure if only its trigger is confirmed. */
   public static final long ONLY_ITS_TRIGGER = 0;
 
+  /** In place of grounds: its chain may lack a path, and so can never serve as a report's. */
+  public static final long NO_GROUNDS = 1;
+
   private static final int BYTES_MAX = 128 << 10;
 
   @SuppressWarnings("ArrayRecordComponent") // None is compared.

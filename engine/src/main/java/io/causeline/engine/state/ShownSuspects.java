@@ -49,6 +49,10 @@ public final class ShownSuspects {
     }
   }
 
+  public synchronized boolean has(long code) {
+    return codes.contains(code);
+  }
+
   /** Whether it may have been shown. A trigger's record stays, for its other clauses. */
   public synchronized boolean remove(long code, long trigger) {
     return codes.remove(code) || codes.contains(trigger) || stored.contains(trigger);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -57,12 +58,17 @@ public final class Campaign {
     Campaign campaign =
         run(
             LongStream.iterate(firstSeed, seed -> seed + 1)
-                .filter(
-                    seed -> args.length < 3 || Case.twistsOf(seed).contains(Twist.valueOf(args[2])))
+                .filter(seed -> args.length < 3 || isChosen(Case.twistsOf(seed), args[2]))
                 .limit(count),
             other == null ? Case::run : other);
     System.out.println(campaign.summary());
     System.exit(campaign.failures.isEmpty() ? 0 : 1);
+  }
+
+  private static boolean isChosen(Set<Twist> twists, String choice) {
+    return choice.equals("LOST_MACHINE")
+        ? LostMachine.concerns(twists)
+        : twists.contains(Twist.valueOf(choice));
   }
 
   static Campaign run(LongStream chosen) {
