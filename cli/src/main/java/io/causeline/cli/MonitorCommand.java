@@ -4,6 +4,7 @@ import io.causeline.api.Refusal;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;
+import io.causeline.monitor.OptimisingCompiler;
 import io.causeline.monitor.peer.Standing;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
@@ -116,6 +117,7 @@ final class MonitorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    OptimisingCompiler.lowerPriority();
     // The JDK would take a returning monitor's name to be missing for another 10 s. No JVM option
     // overrides this property.
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
