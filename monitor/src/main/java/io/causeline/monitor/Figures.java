@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.causeline.ledger.RenewedCredentials;
 import io.causeline.monitor.net.Transport;
 import java.io.File;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,11 @@ final class Figures {
   Map<String, Long> read() {
     Map<String, Long> figures = new HashMap<>();
     figures.put(CPU_MICROS, system.getProcessCpuTime() / 1_000);
+    figures.put(
+        "collectorPauseMsTotal",
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum());
     figures.put("diskFreeBytes", dir.getUsableSpace());
     if (credentials != null) {
       figures.put("certificateSecondsLeft", secondsUntil(credentials.expiry()));

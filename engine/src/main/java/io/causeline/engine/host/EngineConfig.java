@@ -21,6 +21,9 @@ public final class EngineConfig {
   /** How many of a slice's holders archive it. */
   public int archiveCopies = 3;
 
+  /** While checking is late, a slice with so many records waits to be archived. */
+  public int recordsOfABurst = 200_000;
+
   /** The most records that one search may visit. */
   public int searchBudget = 400_000;
 

@@ -19,6 +19,12 @@ final class Effort {
   private static final double TIME_SHARE = 0.6;
 
   /**
+   * Beyond this, that part grows with the rest of the judging. In a burst every clause takes
+   * longer.
+   */
+  private static final double BUSY_CORES_A_SHARE = 0.8;
+
+  /**
    * A clause that has lately begun so many chains gives way sooner, and at half the time. Its
    * reports have yet to be stored, which costs all monitors more than finding them did.
    */
@@ -61,6 +67,7 @@ final class Effort {
   private long earned;
   private double chains;
   private int sharers = 2;
+  private double threads = 1;
 
   /** 0 if it need not give way: time is simulated, or there is no other rule. */
   private long reviewedAt;
@@ -155,8 +162,11 @@ final class Effort {
    * @param judged how far the monitor's partitions have all been judged
    * @param covered how far they have all vouched, which in a replay is further
    * @param costly how many of the monitor's clauses are
+   * @param busyCores how many cores all judging has lately taken
    */
-  void review(long now, long judged, long covered, int costly) {
+  void review(long now, long judged, long covered, int costly, double busyCores) {
+    double ofOthers = busyCores - (double) micros / REMEMBERED_MICROS;
+    threads = Math.max(1, ofOthers / BUSY_CORES_A_SHARE);
     boolean gaveWay = mustNotAsk() || mustNotJudge();
     suspectedUntil = gaveWay ? now + SUSPECTED_MICROS : suspectedUntil;
     double kept = Math.exp((double) Math.min(0, reviewedAt - now) / REMEMBERED_MICROS);
@@ -166,7 +176,8 @@ final class Effort {
     work = Math.min((long) ((double) work * kept), 3 * workShare(sharers));
     micros = (long) ((double) micros * kept);
     // A clause that has given way begins few chains, however often it is broken.
-    isHeavy = chains >= MANY_CHAINS || (isSuspected() ? isHeavy : work > workShare(sharers));
+    isHeavy =
+        chains >= threads * MANY_CHAINS || (isSuspected() ? isHeavy : work > workShare(sharers));
     chains *= kept;
     measurePace(now, judged, covered);
     long lagMax = isHeavy ? Timing.GIVING_WAY : LAG_MAX;
@@ -205,7 +216,7 @@ final class Effort {
 
   /** Of several clauses that take a little time each, none is to blame. */
   private long timeShare() {
-    return (long) (TIME_SHARE * REMEMBERED_MICROS) / (isHeavy ? 2 : 1) / cut();
+    return (long) (threads * TIME_SHARE * REMEMBERED_MICROS) / (isHeavy ? 2 : 1) / cut();
   }
 
   private int cut() {

@@ -2,6 +2,7 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.report.Report;
 import io.causeline.wire.Keys;
@@ -54,6 +55,10 @@ public final class Limits {
   private volatile double shares = 1;
 
   private boolean mayGiveWay;
+  private final LongSupplier judgingMicros;
+  private long measuredAt;
+  private long measuredMicros;
+  private double busyCores;
 
   /**
    * One clause's allowances.
@@ -124,6 +129,7 @@ public final class Limits {
     misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;
+    judgingMicros = config.judgingMicros;
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
@@ -148,17 +154,27 @@ public final class Limits {
     int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
     boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
     mayGiveWay = false;
+    measureBusyCores(now);
     for (Check check : checks) {
       OfClause clause = of(check);
       if (severalRules) {
-        clause.effort.review(now, judged, covered, costly);
+        clause.effort.review(now, judged, covered, costly, busyCores);
         // A late pass pauses when time is short, so only the limit for one turn applies to it.
-        clause.lateEffort.review(now, now, now, costly);
+        clause.lateEffort.review(now, now, now, costly, 1);
       } else {
         clause.effort.exempt();
         clause.lateEffort.exempt();
       }
       mayGiveWay |= clause.effort.mayGiveWay();
+    }
+  }
+
+  private void measureBusyCores(long now) {
+    if (now - measuredAt >= Timing.RETRY) {
+      long micros = judgingMicros.getAsLong();
+      busyCores = (double) (micros - measuredMicros) / (double) (now - measuredAt);
+      measuredAt = now;
+      measuredMicros = micros;
     }
   }
 

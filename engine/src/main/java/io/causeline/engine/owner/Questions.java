@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
 
 /** Takes the questions of waiting keys to the monitors that can answer them, until they do. */
 final class Questions {
@@ -39,7 +40,7 @@ final class Questions {
     final Question question;
     final String monitor;
     final long firstAskedAt;
-    final long askedAt;
+    long askedAt;
     int repeats;
 
     Part(
@@ -72,6 +73,8 @@ final class Questions {
 
   private record ExtentsWanted(Waiting waiting, LongArrayList slices, long since) {}
 
+  private record Answered(long ticket, long at) {}
+
   /** A question to the archives that no key waits for, and that is not asked again. */
   private static final class Survey {
     final Reply reply = new Reply();
@@ -93,6 +96,7 @@ final class Questions {
   private final Map<Long, Survey> surveys = new HashMap<>();
   private final List<ExtentsWanted> extentsWanted = new ArrayList<>();
   private final Long2LongOpenHashMap extentsAskedAt = new Long2LongOpenHashMap();
+  private final Map<String, Answered> latestAnswers = new HashMap<>();
   private long nextTicket;
 
   /** How many have been sent, repeats included. */
@@ -153,9 +157,9 @@ final class Questions {
     Owners owners = situation.owners();
     Map<String, LongArrayList> byMonitor = new LinkedHashMap<>();
     for (long slice : question.slices()) {
-      String linker = directory.linkerOf(slice);
-      String monitor = linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
-      byMonitor.computeIfAbsent(monitor, unused -> new LongArrayList()).add(slice);
+      byMonitor
+          .computeIfAbsent(answererOf(slice, owners), unused -> new LongArrayList())
+          .add(slice);
     }
     if (lookup.ofArchives) {
       byMonitor.clear();
@@ -177,6 +181,11 @@ final class Questions {
           byTicket.put(nextTicket, asked);
           write(asked, nextTicket++);
         });
+  }
+
+  private String answererOf(long slice, Owners owners) {
+    String linker = directory.linkerOf(slice);
+    return linker != null && owners.isLive(linker) ? linker : owners.ofSlice(slice);
   }
 
   private void write(Part part, long ticket) {
@@ -206,6 +215,7 @@ final class Questions {
     Part part = byTicket.remove(ticket);
     (part == null ? new Reply() : part.lookup.reply).read(in, vertices);
     if (part != null) {
+      latestAnswers.put(part.monitor, new Answered(ticket, now - stoodStill));
       settle(part.waiting);
     }
   }
@@ -234,6 +244,7 @@ final class Questions {
       slowAnswers += !part.lookup.ofArchives && now - part.firstAskedAt >= Timing.RETRY / 2 ? 1 : 0;
     }
 
+    byTicket.forEach((ticket, part) -> waitOnIfOnlySlow(part, ticket, now, situation.owners()));
     List<Part> overdue = new ArrayList<>();
     byTicket
         .values()
@@ -254,6 +265,28 @@ final class Questions {
     if (byTicket.size() <= FEW_QUESTIONS) {
       byTicket.forEach((ticket, part) -> repeatIfDue(part, ticket, now));
     }
+  }
+
+  /**
+   * An overdue question for the same monitor keeps its ticket. It is not even sent again while that
+   * monitor works through earlier ones, since repeats would only lengthen its queue.
+   */
+  private void waitOnIfOnlySlow(Part part, long ticket, long now, Owners owners) {
+    if (now - part.askedAt < part.patience()
+        || now - part.firstAskedAt >= Timing.ANSWER_AWAITED
+        || part.lookup.ofArchives
+        || part.question.kind().isForKeyOwner()
+        || part.waiting.pass.isClosed()
+        || !LongStream.of(part.question.slices())
+            .allMatch(slice -> answererOf(slice, owners).equals(part.monitor))) {
+      return;
+    }
+    Answered latest = latestAnswers.get(part.monitor);
+    if (latest == null || latest.at < part.askedAt || latest.ticket > ticket) {
+      write(part, ticket);
+    }
+    part.askedAt = now;
+    part.repeats = 0;
   }
 
   /** The ticket stays, so an answer that was only slow still counts. */

@@ -53,9 +53,7 @@ public final class Messages {
      */
     HELD_BACK,
     /** To a key's owner: a slice that it has asked for again, and that still waits for a node. */
-    UNSEALED,
-    /** From the leader to a key's owner: the gaps that it has opened because checking is late. */
-    FLAGGED
+    UNSEALED
   }
 
   private static final Part[] PARTS = Part.values();

@@ -6,14 +6,13 @@ import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
 import io.causeline.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +45,8 @@ final class KeptSlice {
   /** All records, while the slice is new. */
   @Nullable Records records;
 
-  /** Single pieces, decoded for questions. */
-  final Int2ObjectMap<Records> decodedPieces = new Int2ObjectOpenHashMap<>();
+  /** Single pieces, decoded for questions, which several threads may answer at once. */
+  final Map<Integer, Records> decodedPieces = new ConcurrentHashMap<>();
 
   byte @Nullable [] outline;
   SliceCells cells = SliceCells.NONE;

@@ -16,6 +16,7 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +74,12 @@ public final class OldSlices {
   /** Each is given the archive, or null if that cannot be opened. */
   private final Queue<Consumer<@Nullable Archive>> errands = new ConcurrentLinkedQueue<>();
 
+  private final Queue<Queued> unsent = new ConcurrentLinkedQueue<>();
   private long unstoredBytes;
+
+  /** Up to this age, a slice is searched without the archive. */
+  private long searchedMicros;
+
   private volatile @Nullable Situation situation;
   private @Nullable Opened opened;
   private volatile long now;
@@ -118,15 +124,21 @@ public final class OldSlices {
 
   /** A question that comes after this finds the slice, if it is stored at all. */
   void store(Unstored slice, List<String> backups) {
-    queue(new Queued(slice, backups, now));
+    var next = new Queued(slice, backups, now);
+    if (queue(next) && !backups.isEmpty()) {
+      unsent.add(next);
+    }
     wake.run();
   }
 
-  private synchronized void queue(Queued next) {
-    if (unstored.isEmpty() || unstoredBytes + next.slice.heapBytes() <= config.sliceBytes / 8) {
+  private synchronized boolean queue(Queued next) {
+    boolean fits =
+        unstored.isEmpty() || unstoredBytes + next.slice.heapBytes() <= config.sliceBytes / 8;
+    if (fits) {
       unstored.add(next);
       unstoredBytes += next.slice.heapBytes();
     }
+    return fits;
   }
 
   synchronized void ask(String by, ByteReader in, long at) {
@@ -164,8 +176,13 @@ public final class OldSlices {
     in.skip(in.remaining());
   }
 
-  /** Notes the time, and refuses the questions that have waited too long. */
-  synchronized void advance(Situation present, Letters letters) {
+  /**
+   * Notes the time, and refuses the questions that have waited too long.
+   *
+   * @param retentionMicros how long the log keeps a piece
+   */
+  synchronized void advance(Situation present, long retentionMicros, Letters letters) {
+    searchedMicros = Math.min(config.searchMicros, retentionMicros);
     long time = present.now();
     now = time;
     situation = present;
@@ -185,6 +202,10 @@ public final class OldSlices {
     if (known == null) {
       return false;
     }
+    sendToBackups();
+    if (mayWait()) {
+      return false;
+    }
     Map.Entry<Ticket, Asked> question;
     int slices;
     synchronized (this) {
@@ -198,6 +219,11 @@ public final class OldSlices {
     try {
       open = open != null ? open : open();
       for (; slices > 0; slices--) {
+        sendToBackups();
+        if (question == null && mayWait()) {
+          opened = open;
+          return false;
+        }
         store(open, nextUnstored());
       }
       for (var message = repairs.poll(); message != null; message = repairs.poll()) {
@@ -220,6 +246,33 @@ public final class OldSlices {
     return question != null || !errands.isEmpty();
   }
 
+  /**
+   * In a burst that makes checking late, the processor and the disk are left to that. No search
+   * needs these slices yet, and the log has their pieces. Counting copies waits with them.
+   */
+  private synchronized boolean mayWait() {
+    Situation known = situation;
+    Queued oldest = unstored.peek();
+    return config.skipsWhenLate
+        && known != null
+        && oldest != null
+        && oldest.slice.records() >= config.recordsOfABurst
+        && now - Collections.min(known.checkedThrough()) > Timing.GIVING_WAY
+        && now - Slices.firstMicro(oldest.slice.head().slice()) < searchedMicros / 3
+        && unstoredBytes < config.sliceBytes / 16
+        && questions.isEmpty()
+        && errands.isEmpty();
+  }
+
+  private void sendToBackups() {
+    for (Queued next = unsent.poll(); next != null; next = unsent.poll()) {
+      byte[] copy = next.slice.message();
+      next.backups.stream()
+          .filter(backup -> !post.isBackedUp(backup))
+          .forEach(backup -> post.toSliceOwner(backup, copy));
+    }
+  }
+
   private Opened open() throws IOException {
     Archive archive = new Archive(files.get(), config.archiveBytes, config.sliceBytes / 4);
     SliceLayout layout = new SliceLayout();
@@ -238,16 +291,10 @@ public final class OldSlices {
 
   private void store(Opened open, Queued next) throws IOException {
     Unstored slice = next.slice;
-    if (!next.backups.isEmpty()) {
-      byte[] copy = slice.message();
-      next.backups.stream()
-          .filter(backup -> !post.isBackedUp(backup))
-          .forEach(backup -> post.toSliceOwner(backup, copy));
-    }
     List<Piece> held = slice.piecesIn(pieces);
     if (held == null && now - next.at < Timing.NODE_SILENT) {
       // A backup can hear of a slice before it has all the pieces.
-      queue(new Queued(slice, List.of(), next.at));
+      queue(next);
     }
     List<byte[]> batches = held == null ? null : Unstored.bytesOf(held);
     if (batches == null) {

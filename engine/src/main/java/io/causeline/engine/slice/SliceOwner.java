@@ -12,7 +12,6 @@ import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Question;
-import io.causeline.engine.protocol.Reply;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.protocol.WitnessHints;
 import io.causeline.wire.ByteReader;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -83,7 +83,7 @@ public final class SliceOwner {
   private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
   private Plan plan = new Plan();
   private RecordTypes types = new RecordTypes();
-  private Answerer answerer;
+  private Answering answering;
   private int linking;
 
   /** With many rules, a record's cells take far more than is usual. */
@@ -99,7 +99,7 @@ public final class SliceOwner {
     this.post = post;
     sealer = new Sealer(source);
     kept = new KeptSlices(config);
-    answerer = new Answerer(types, kept::noteDecoded);
+    answering = new Answering(config, types, kept);
     witnesses = new WitnessExchange(kept, post, config);
   }
 
@@ -126,11 +126,11 @@ public final class SliceOwner {
       plan.install(situation.rules());
       // Each version has types of its own. The old ones go with the last records that have them.
       types = new RecordTypes();
-      answerer = new Answerer(types, kept::noteDecoded);
+      answering = new Answering(config, types, kept);
       idleLinkers.clear();
     }
     long now = situation.now();
-    old.advance(situation, letters);
+    old.advance(situation, source.retentionMicros(), letters);
     for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
       read(letter, situation);
     }
@@ -139,7 +139,7 @@ public final class SliceOwner {
     }
     witnesses.tick(now, this::willBeLinked);
     serve(situation, purpose -> purpose != Request.Purpose.LATE_CHECKING);
-    questions.removeIf(asked -> answer(asked, situation) || now - asked.at > WANTED_MICROS);
+    answerQuestions(situation);
     letters.send(post::toKeyOwner);
     serve(situation, purpose -> purpose == Request.Purpose.LATE_CHECKING);
     kept.tidy(now);
@@ -246,7 +246,25 @@ public final class SliceOwner {
     return true;
   }
 
-  private boolean answer(Asked asked, Situation situation) {
+  private void answerQuestions(Situation situation) {
+    List<Asked> all = List.copyOf(questions);
+    List<Answering.@Nullable Task> tasks = new ArrayList<>();
+    all.forEach(asked -> tasks.add(taskFor(asked, situation)));
+    answering.answer(tasks.stream().filter(Objects::nonNull).toList(), situation.now());
+    questions.clear();
+    for (int at = 0; at < all.size(); at++) {
+      Asked asked = all.get(at);
+      Answering.Task task = tasks.get(at);
+      if (task != null && !task.slices.removeIf(this::dropIfPieceIsLost)) {
+        letters.reply(asked.by, asked.ticket, task.reply);
+      } else if (situation.now() - asked.at <= WANTED_MICROS) {
+        questions.add(asked);
+      }
+    }
+  }
+
+  /** Null until all the question's slices are at hand. */
+  private Answering.@Nullable Task taskFor(Asked asked, Situation situation) {
     List<KeptSlice> slices = new ArrayList<>(asked.question.slices().length);
     int left = 0;
     for (long number : asked.question.slices()) {
@@ -261,22 +279,11 @@ public final class SliceOwner {
       }
     }
     if (slices.size() + left < asked.question.slices().length) {
-      return false;
+      return null;
     }
-    Reply reply = new Reply();
-    reply.partial = left > 0;
-    // Tidying may take the index from a slice whose turn has not come.
-    var indexes = slices.stream().map(slice -> slice.index).toList();
-    for (int at = 0; at < slices.size(); at++) {
-      answerer.answer(asked.question, slices.get(at), indexes.get(at), reply);
-      // One turn's questions can decode more than the heap holds.
-      kept.tidy(situation.now());
-    }
-    if (slices.removeIf(this::dropIfPieceIsLost)) {
-      return false;
-    }
-    letters.reply(asked.by, asked.ticket, reply);
-    return true;
+    var task = new Answering.Task(asked.question, slices);
+    task.reply.partial = left > 0;
+    return task;
   }
 
   /** The slice is then sealed again, which fetches the piece. */

@@ -53,6 +53,14 @@ record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKeys keys)
     return ~(record & -RUN_RECORDS);
   }
 
+  long records() {
+    long records = 0;
+    for (int at = 1; at < runs.length; at += 2) {
+      records += runs[at];
+    }
+    return records;
+  }
+
   long heapBytes() {
     return (long) Long.BYTES * runs.length + directory.length + keys.pages().length;
   }

@@ -14,8 +14,11 @@ final class CheckpointSchedule {
   /** Much state means a high rate, at which a takeover has little time to spare for its replay. */
   private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
 
-  /** While checking is late, catching up comes before a large checkpoint for up to this long. */
-  private static final long PUT_OFF_MICROS_MAX = LARGE_CHECKPOINT_MICROS;
+  /** While checking is late, catching up comes before a large checkpoint for this long. */
+  private static final long PUT_OFF_MICROS = LARGE_CHECKPOINT_MICROS;
+
+  /** A burst's state waits longer, by its size. Three disks take it, and the ledger shares them. */
+  private static final int BYTES_A_MICRO_WHILE_LATE = 12;
 
   /** While time is being put aside, a takeover could not replay from a recent one either. */
   private static final long PUT_OFF_UNDER_OVERLOAD_MICROS = 2 * Timing.PROMISE;
@@ -29,9 +32,11 @@ final class CheckpointSchedule {
 
   /** {@code putOff} is how long a large checkpoint waits beyond its time. */
   record Pace(boolean idle, long putOff) {
-    static Pace of(boolean idle, boolean late, boolean overloaded) {
-      return new Pace(
-          idle, overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? PUT_OFF_MICROS_MAX : 0);
+    /** {@code wholeBytes} is the size of all partitions' latest whole checkpoints. */
+    static Pace of(boolean idle, boolean late, boolean overloaded, long wholeBytes) {
+      long bySize = Math.min(PUT_OFF_UNDER_OVERLOAD_MICROS, wholeBytes / BYTES_A_MICRO_WHILE_LATE);
+      long whileLate = Math.max(PUT_OFF_MICROS, bySize);
+      return new Pace(idle, overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? whileLate : 0);
     }
   }
 

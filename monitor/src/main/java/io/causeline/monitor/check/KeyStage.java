@@ -148,7 +148,8 @@ public final class KeyStage {
         abandon(situation.now());
         around.counters().bug(failure);
       }
-    } else {
+    } else if (owner == null || around.clock().now() - view.rosterTime() > Timing.PROMISE) {
+      // While the ledger is only slow, cells and answers wait, or all would be asked for again.
       mailbox.drainTo((from, message) -> {});
     }
     long now = around.monotonic().getAsLong();

@@ -103,10 +103,17 @@ final class Partitions {
   void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
     boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
     expectedBytes = 0;
+    long wholeBytes =
+        late
+            ? all.stream()
+                .filter(it -> engine.holds(it.number))
+                .mapToLong(it -> it.wholeBytes)
+                .sum()
+            : 0;
     List<Integer> due =
         schedule.takeDue(
             now,
-            CheckpointSchedule.Pace.of(idle, late, overloaded),
+            CheckpointSchedule.Pace.of(idle, late, overloaded, wholeBytes),
             engine.threads(),
             number -> all.get(number).wholeBytes > LARGE_BYTES,
             number -> engine.holds(number) && admit(all.get(number)));

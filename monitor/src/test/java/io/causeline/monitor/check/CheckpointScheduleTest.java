@@ -13,7 +13,7 @@ class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
   private static final CheckpointSchedule.Pace USUAL =
-      CheckpointSchedule.Pace.of(false, false, false);
+      CheckpointSchedule.Pace.of(false, false, false, 0);
 
   @Test
   void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {

@@ -1,0 +1,82 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** What would feed on itself when the monitors are nearly full. */
+class BurstTest {
+  private final AtomicInteger threadsStarted = new AtomicInteger();
+
+  @Test
+  void anAnswerThatTakesOverASecondStillCounts() throws RuleException {
+    int quick = slicesUntilReport(400);
+    int slow = slicesUntilReport(600);
+
+    assertThat(slow).isLessThanOrEqualTo(quick * 3 / 2 + 1);
+  }
+
+  private static int slicesUntilReport(int delayMillis) throws RuleException {
+    Scene scene = new Scene(PAID);
+    Entity dock = scene.east.start("Dock", 1);
+    scene.pass(ofSeconds(1));
+    scene.delayMessages(ofMillis(delayMillis));
+    dock.wakes().sends(new Release(7));
+    int slices = 0;
+    for (int left = 300; left > 0 && scene.reports().isEmpty(); left--) {
+      slices += scene.engine.questions() > 0 ? 1 : 0;
+      scene.pass(ofMillis(100));
+    }
+    assertThat(scene.reports()).hasSize(1);
+    return slices;
+  }
+
+  @Test
+  void questionsThatDecodeMuchAreSharedAmongThreads() throws RuleException {
+    List<Report> alone = reportsAfterOldAcks(1);
+    assertThat(threadsStarted).hasValue(0);
+
+    assertThat(reportsAfterOldAcks(4)).hasSize(20).containsExactlyInAnyOrderElementsOf(alone);
+    assertThat(threadsStarted).hasPositiveValue();
+  }
+
+  private List<Report> reportsAfterOldAcks(int threads) throws RuleException {
+    var config = new EngineConfig(64 << 20);
+    config.threads = threads;
+    config.recordsWorthAThread = Integer.MAX_VALUE;
+    config.executor =
+        task -> {
+          threadsStarted.incrementAndGet();
+          new Thread(task).start();
+        };
+    Scene scene = new Scene(config, PAID);
+    for (int shipment = 0; shipment < 20; shipment++) {
+      Sent word = scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment));
+      Entity clerk = scene.west.start("Clerk", shipment);
+      clerk.receives(word);
+      Entity idler = scene.west.start("Idler", shipment);
+      for (int step = 0; step < 10_000; step++) {
+        idler.wakes();
+      }
+      scene.pass(ofMillis(100));
+    }
+    scene.pass(ofSeconds(15));
+    for (int shipment = 0; shipment < 20; shipment++) {
+      scene.east.start("Dock", shipment).wakes().sends(new Release(shipment));
+    }
+    scene.pass(ofSeconds(2));
+    return scene.reports();
+  }
+}
