@@ -55,6 +55,8 @@ final class LostMachine {
       heardThrough.merge(
           "n" + arrival.node(), BatchHeader.read(arrival.batch()).watermark(), Math::max);
     }
+    // After its own last batch, a killed container may have owed an event.
+    heardThrough.put("n" + agents.container.node(), agents.container.shippedThrough());
   }
 
   static boolean concerns(Set<Twist> twists) {
