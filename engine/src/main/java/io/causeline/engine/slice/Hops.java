@@ -137,9 +137,8 @@ final class Hops {
     if (number >= SEVERAL_KEYS) {
       return SEVERAL_KEYS;
     }
-    lists.size(LIST_UNIT * (number + count / LIST_UNIT + 1));
-    for (int at = 0; at < count; at++) {
-      lists.set(LIST_UNIT * number + at, markOf(keys[at]));
+    for (int at = 0; at < LIST_UNIT * (count / LIST_UNIT + 1); at++) {
+      lists.add(at < count ? markOf(keys[at]) : 0);
     }
     return SEVERAL_KEYS + number;
   }
