@@ -94,7 +94,10 @@ final class Copy {
   }
 
   static void write(@Nullable Copy copy, boolean whole, ByteWriter out) {
-    if (copy == null || copy.snapshot.isLost()) {
+    // One that was only taken in case would double a checkpoint just when time is short.
+    if (copy == null
+        || copy.snapshot.isLost()
+        || !(copy.saved || copy.isDue() || !copy.awaited.isEmpty())) {
       out.int8(Stored.NONE.ordinal());
       return;
     }

@@ -1,12 +1,12 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
 import io.causeline.engine.judge.Visit;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,11 @@ final class Jobs {
     return Arrays.stream(workers).mapToLong(worker -> worker.visit.judgedQuickly()).sum();
   }
 
-  /** Makes one checkpoint for each partition, side by side. */
-  List<Checkpoint> checkpoints(List<Integer> partitions, IntFunction<Checkpoint> make) {
-    Checkpoint[] made = new Checkpoint[partitions.size()];
-    team.forEach(made.length, (thread, item) -> made[item] = make.apply(partitions.get(item)));
-    return List.of(made);
+  /** Makes something of each item, side by side. */
+  <T, R> List<R> map(List<T> items, Function<T, R> make) {
+    var made = new AtomicReferenceArray<R>(items.size());
+    team.forEach(items.size(), (thread, item) -> made.set(item, make.apply(items.get(item))));
+    return IntStream.range(0, items.size()).mapToObj(made::get).toList();
   }
 
   void run(List<Job> jobs) {

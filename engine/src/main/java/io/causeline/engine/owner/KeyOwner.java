@@ -192,7 +192,7 @@ public final class KeyOwner {
 
   /** The same for several partitions, on as many threads. */
   public List<Checkpoint> checkpoints(List<Integer> numbers, IntPredicate whole) {
-    return jobs.checkpoints(numbers, number -> checkpoint(number, whole.test(number)));
+    return jobs.map(numbers, number -> checkpoint(number, whole.test(number)));
   }
 
   public int threads() {
@@ -240,7 +240,7 @@ public final class KeyOwner {
     List<Partition> all = List.copyOf(partitions.values());
     lateChecking.keepWithinRoom(all);
     pacing.review(all, situation);
-    all.forEach(lateChecking::beforeGivingWay);
+    lateChecking.beforeGivingWay(all, jobs);
     jobs.run(dueJobs(all, situation));
     Findings findings = collector.collect(all, situation, config.checkedThrough.getAsLong());
     overlaps.answerAll(situation.now());
@@ -270,6 +270,8 @@ public final class KeyOwner {
 
   private void skip(Partition partition, long slice) {
     if (partition.pass.nextSlice < slice) {
+      // The others are about to follow.
+      lateChecking.copyTogether(List.copyOf(partitions.values()), jobs);
       lateChecking.beforeSkipping(partition, slice);
       gaps.addUnreadJoins(Slices.firstMicro(partition.pass.nextSlice), Slices.firstMicro(slice));
       partition.pass.skipTo(slice);

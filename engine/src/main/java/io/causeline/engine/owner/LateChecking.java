@@ -11,9 +11,11 @@ import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.state.Chunks;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ final class LateChecking {
 
   private static final int WAITING_MAX = 400;
 
+  /** To copy or to restore so much state takes some tens of milliseconds. */
+  private static final int LARGE_BYTES = 2 << 20;
+
   private final EngineConfig config;
   private final Plan plan;
   private final Roster roster;
@@ -34,6 +39,11 @@ final class LateChecking {
   private final LateRoom room;
   private final Pacing pacing;
   private final KeptCells cells;
+
+  /** What late passes have restored in the latest turn in which there was time for that. */
+  private long restoredBytes;
+
+  private boolean isNewTurn;
 
   LateChecking(
       EngineConfig config,
@@ -54,6 +64,7 @@ final class LateChecking {
 
   /** Call it before each turn. */
   void keepWithinRoom(List<Partition> all) {
+    isNewTurn = true;
     all.forEach(this::dropLostCopies);
     room.tidy(all);
     if (!cells.isEmpty()) {
@@ -168,7 +179,31 @@ final class LateChecking {
   }
 
   /** Call it before each turn. What is then given up for want of time is finished late. */
-  void beforeGivingWay(Partition partition) {
+  void beforeGivingWay(List<Partition> all, Jobs jobs) {
+    copyTogether(
+        pacing.mayGiveWay() ? all : all.stream().filter(each -> each.pass.isHeldUp()).toList(),
+        jobs);
+    all.forEach(this::beforeGivingWay);
+  }
+
+  /** Large copies that were made one after the other would stop the checking for seconds. */
+  void copyTogether(List<Partition> partitions, Jobs jobs) {
+    List<Partition> large = new ArrayList<>(0);
+    long bytes = 0;
+    for (Partition each : partitions) {
+      long own = each.pass.rows.arena().bytesHeld();
+      if (each.copy == null && own >= LARGE_BYTES && room.fitsHeap(bytes + own)) {
+        large.add(each);
+        bytes += own;
+      }
+    }
+    List<Pages> written = jobs.map(large, each -> passes.bytesOf(each.pass));
+    for (int at = 0; at < large.size(); at++) {
+      large.get(at).copy = passes.copyOf(large.get(at).pass, written.get(at));
+    }
+  }
+
+  private void beforeGivingWay(Partition partition) {
     Copy copy = partition.copy;
     long frontier = partition.pass.moment.frontier();
     if (partition.pass.isHeldUp()) {
@@ -244,7 +279,9 @@ final class LateChecking {
 
   /** A late pass has many slices at hand, and would otherwise ask all their questions at once. */
   boolean mayGoOn(Pass late, Pass first) {
-    return late.nextSlice < Math.min(late.stopsAt, first.nextSlice)
+    // Those that have been started wait for the rest, so that each slice is asked for once.
+    return restoredBytes < LARGE_BYTES
+        && late.nextSlice < Math.min(late.stopsAt, first.nextSlice)
         && late.waitingKeys() < WAITING_MAX;
   }
 
@@ -257,6 +294,8 @@ final class LateChecking {
 
   /** Starts or ends the partition's late pass, if either is due. Its end adds to the gaps. */
   void review(Partition partition, List<Partition> all, long present, List<Gap> checked) {
+    restoredBytes = isNewTurn && pacing.hasTimeToSpare() ? 0 : restoredBytes;
+    isNewTurn = false;
     dropLostCopies(partition);
     followAwaited(partition);
     Copy copy = partition.copy;
@@ -297,6 +336,7 @@ final class LateChecking {
     } else if ((copy.aHoleHasClosed || frontier - copy.lastLackAt >= CALM_MICROS)
         && copy.slice < stopsAt
         && pacing.hasTimeToSpare()
+        && restoredBytes < LARGE_BYTES
         && room.mayStart(partition, copy, all)) {
       start(partition, copy).stopsAt = stopsAt;
     }
@@ -304,6 +344,7 @@ final class LateChecking {
 
   private Pass start(Partition partition, Copy copy) {
     Pass late = passes.restoreLate(partition, copy);
+    restoredBytes += copy.snapshot.length();
     late.scope.isLate = true;
     late.rows.arena().givesWay = true;
     copy.aHoleHasClosed = false;

@@ -38,7 +38,7 @@ final class LateRoom {
     return stash;
   }
 
-  private boolean fitsHeap(long bytes) {
+  boolean fitsHeap(long bytes) {
     return stashes.stream().mapToLong(Stash::heapBytes).sum() + bytes <= config.sliceBytes / 2;
   }
 

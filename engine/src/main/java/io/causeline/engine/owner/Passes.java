@@ -103,10 +103,16 @@ final class Passes {
 
   /** Null if there is no room for it. */
   @Nullable Copy copyOf(Pass pass) {
-    if (!room.mayKeep(pass.rows.arena().bytesHeld())) {
-      return null;
-    }
-    Stash snapshot = room.keep(snapshots.write(pass, true, false, (rows, plan) -> {}).toPages());
+    return room.mayKeep(pass.rows.arena().bytesHeld()) ? copyOf(pass, bytesOf(pass)) : null;
+  }
+
+  /** Threads may do this for different passes at once. */
+  Pages bytesOf(Pass pass) {
+    return snapshots.write(pass, true, false, (rows, plan) -> {}).toPages();
+  }
+
+  @Nullable Copy copyOf(Pass pass, Pages bytes) {
+    Stash snapshot = room.keep(bytes);
     return snapshot.isLost() ? null : new Copy(snapshot, pass.nextSlice);
   }
 
