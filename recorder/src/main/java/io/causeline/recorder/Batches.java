@@ -8,6 +8,9 @@ interface Batches {
   /** The number that follows the latest batch. */
   long next();
 
+  /** The latest batch's watermark. */
+  long watermark();
+
   byte[] get(long number);
 
   /** Makes every batch from this one to the latest state a clock error of at least this much. */

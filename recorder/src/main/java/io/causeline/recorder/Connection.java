@@ -100,6 +100,7 @@ final class Connection implements AutoCloseable {
         outgoing.removeFirst();
       }
     }
+    ready = ready && (tls == null || tls.flush());
     socketFull = tls == null ? !ready : tls.hasUnwritten();
     return ready;
   }

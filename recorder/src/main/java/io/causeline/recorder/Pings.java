@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.causeline.wire.Slices;
 import io.causeline.wire.protocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,12 +56,22 @@ final class Pings {
   /** Returns a ping if one is due, which the caller must send at once. */
   Frame.@Nullable Ping due(ClusterClock clock, long now) {
     long asked = unanswered.isEmpty() ? confirmed : unanswered.getLast().confirms();
-    if (asked == spool.next() && now - pingAt < 0) {
+    if ((asked == spool.next() || waitsForNext(asked)) && now - pingAt < 0) {
       return null;
     }
     pingAt = now + PING_EVERY;
     unanswered.addLast(new Sent(clock.localNanos(), spool.next()));
     return new Frame.Ping(unanswered.getLast().nonce());
+  }
+
+  /**
+   * The batches of a round share one ping and one write, which cost both ends more than the bytes
+   * do. A node's first batch does not wait. See journal/batches-in-rounds.md.
+   */
+  private boolean waitsForNext(long batch) {
+    return batch > 0
+        && spool.next() - batch < Slices.IN_A_ROUND
+        && Slices.endsWithinRound(spool.watermark());
   }
 
   void answered(Frame.Pong pong, ClusterClock clock, long now) {

@@ -126,7 +126,8 @@ public final class PlayedNode {
     }
 
     private void spoolEmpty(long watermark, boolean last, ClusterClock time) {
-      spool.add(ByteBuffer.wrap(idle.finish(watermark, 0, planVersion, last)), 0, time.takeError());
+      byte[] batch = idle.finish(watermark, 0, planVersion, last);
+      spool.add(ByteBuffer.wrap(batch), 0, watermark, time.takeError());
     }
 
     /** Spools the batches that are due, and returns the nanoseconds until the next. */
@@ -160,7 +161,7 @@ public final class PlayedNode {
           return (watermark + 1 - now) * 1000;
         }
         behindMicrosMax = Math.max(behindMicrosMax(), now - watermark);
-        spool.add(batch.bytes(), shift, time.takeError());
+        spool.add(batch.bytes(), shift, watermark, time.takeError());
       }
       goodbye = new Frame.Goodbye(spool.next() - 1, true, watermark);
       return IDLE_EVERY;

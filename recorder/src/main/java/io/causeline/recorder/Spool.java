@@ -29,6 +29,7 @@ final class Spool implements Batches {
   private long oldest;
   private long next;
   private long end;
+  private long watermark;
 
   Spool(int capacity) {
     bytes =
@@ -49,6 +50,11 @@ final class Spool implements Batches {
     return next;
   }
 
+  @Override
+  public long watermark() {
+    return watermark;
+  }
+
   void clear() {
     jumps.clear();
     oldest = 0;
@@ -66,6 +72,7 @@ final class Spool implements Batches {
       oldest++;
     }
     next++;
+    watermark = header.watermark();
     oldest = batch.length <= capacity() ? oldest : next;
     if (oldest < next) {
       starts[index(header.number())] = end;

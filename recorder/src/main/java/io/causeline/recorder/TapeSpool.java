@@ -16,13 +16,15 @@ final class TapeSpool implements Batches {
   private final List<Entry> entries = new ArrayList<>();
   private int oldest;
   private long size;
+  private long watermark;
 
   TapeSpool(int capacity) {
     this.capacity = capacity;
   }
 
   /** The batch gets the next number, and its times are moved by {@code shift} microseconds. */
-  void add(ByteBuffer batch, long shift, int clockError) {
+  void add(ByteBuffer batch, long shift, long movedWatermark, int clockError) {
+    watermark = movedWatermark;
     entries.add(new Entry(batch, shift, clockError));
     size += batch.limit();
     while (size > capacity) {
@@ -38,6 +40,11 @@ final class TapeSpool implements Batches {
   @Override
   public long next() {
     return entries.size();
+  }
+
+  @Override
+  public long watermark() {
+    return watermark;
   }
 
   @Override

@@ -17,6 +17,9 @@ final class TlsLayer {
   /** The sender cannot give way while it encrypts a record, so these are short. */
   private static final int RECORD_BYTES = 4 << 10;
 
+  /** Records go to the socket together, up to about this size. */
+  private static final int WRITE_BYTES = 16 << 10;
+
   private final SocketChannel socket;
   private final SSLEngine engine;
   private final ByteBuffer fromSocket;
@@ -29,7 +32,7 @@ final class TlsLayer {
     engine.setUseClientMode(true);
     engine.beginHandshake();
     fromSocket = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
-    toSocket = ByteBuffer.allocate(engine.getSession().getPacketBufferSize()).flip();
+    toSocket = ByteBuffer.allocate(WRITE_BYTES + engine.getSession().getPacketBufferSize()).flip();
   }
 
   /** The room that {@link #read} needs. */
@@ -49,13 +52,13 @@ final class TlsLayer {
     return trusted && !hasUnwritten();
   }
 
-  /** Writes one record's worth, and returns whether the socket took it all. */
+  /** Adds one record's worth, and returns whether more can follow. Call {@link #flush} last. */
   boolean write(ByteBuffer plain) throws IOException {
     int end = plain.limit();
     plain.limit(Math.min(end, plain.position() + RECORD_BYTES));
     int made = wrap(plain);
     plain.limit(end);
-    return made > 0 && flush();
+    return made > 0 && (toSocket.remaining() < WRITE_BYTES || flush());
   }
 
   /** Returns how many bytes it added, or -1 at the stream's end. */
@@ -84,7 +87,7 @@ final class TlsLayer {
   }
 
   private int wrap(ByteBuffer plain) throws IOException {
-    SSLEngineResult result = engine.wrap(plain, toSocket.clear());
+    SSLEngineResult result = engine.wrap(plain, toSocket.compact());
     toSocket.flip();
     if (result.getStatus() != SSLEngineResult.Status.OK) {
       throw new SSLException("the session ended: " + result.getStatus());
@@ -105,7 +108,8 @@ final class TlsLayer {
     }
   }
 
-  private boolean flush() throws IOException {
+  /** Returns whether the socket has taken all records. */
+  boolean flush() throws IOException {
     if (toSocket.hasRemaining()) {
       socket.write(toSocket);
     }

@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
 import java.io.EOFException;
@@ -285,8 +286,10 @@ final class Uplink {
     }
     cursor = Math.max(cursor, spool.oldest());
     // A few at a time, so that a long resend does not keep the sender from the rings.
-    for (int left = 16; to.flush() && hasBacklog() && left > 0; left--) {
-      to.send(new Frame.Batch(spool.get(cursor++)));
+    for (int left = 16; to.flush() && hasBacklog() && left > 0; ) {
+      for (int together = 0; together < Slices.IN_A_ROUND && hasBacklog(); together++, left--) {
+        to.send(new Frame.Batch(spool.get(cursor++)));
+      }
     }
     for (int left = 256; to.flush() && sightingsSent < sightings.size() && left > 0; left--) {
       to.send(new Frame.Seen(sightings.get(sightingsSent++)));

@@ -4,6 +4,9 @@ package io.causeline.wire;
 public final class Slices {
   public static final long MICROS = 100_000;
 
+  /** The ledger's time moves once in so many slices, so agents send as many at a time. */
+  public static final int IN_A_ROUND = 2;
+
   private Slices() {}
 
   /** The slice that holds a time. */
@@ -17,6 +20,11 @@ public final class Slices {
 
   public static long lastMicro(long slice) {
     return (slice + 1) * MICROS - 1;
+  }
+
+  /** Whether a slice ends with this microsecond, and its round goes on. */
+  public static boolean endsWithinRound(long micros) {
+    return (micros + 1) % MICROS == 0 && (micros + 1) % (IN_A_ROUND * MICROS) != 0;
   }
 
   /** The last slice that ends at or before a time. */

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * since a node may have joined in it, so the leader writes just after every second slice's end.
  */
 public final class Pulse {
-  private static final long PERIOD_MICROS = 2 * Slices.MICROS;
+  private static final long PERIOD_MICROS = Slices.IN_A_ROUND * Slices.MICROS;
   private static final long IDLE_PERIOD_MICROS = 1_000_000;
   private static final int WRITES_MAX = 3;
 
