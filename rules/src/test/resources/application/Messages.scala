@@ -49,6 +49,19 @@ final case class Order(
     slot: (Int, Int) = (7, 9),
     parts: List[String] = Nil)
 
+final case class Cargo(
+    list: List[String] = List("a", "b"),
+    ids: Vector[ShipmentId] = Vector(ShipmentId("S1")),
+    weights: Array[Int] = Array(3, 4),
+    range: Range = 1 to 2,
+    modes: Set[Mode.Value] = Set(Mode.Rail),
+    trucks: Seq[Truck] = Seq(Truck("T1"), Truck("T2")),
+    spare: Option[List[Option[Truck]]] = Some(List(Some(Truck("T3")), None)),
+    byBay: Map[Int, Truck] = Map(7 -> Truck("T4")),
+    ofJava: java.util.List[String] = java.util.List.of("j"),
+    endless: Seq[Int] = LazyList.from(1),
+    later: LazyList[Int] = LazyList(1))
+
 final class Cell[@specialized(Long) A](val content: A)
 final case class Shelf(cell: Cell[Long])
 
@@ -70,6 +83,11 @@ object Samples {
     "low" -> Order(priority = Priority.Low, mode = Mode.Sea),
     "attached" -> Order(priority = Priority.attached, mode = Mode.Usual),
     "held" -> Order(priority = Priority.`on-hold`),
+    "cargo" -> Cargo(),
+    "mask" -> com.google.protobuf.FieldMask.newBuilder.addPaths("a").addPaths("b").build,
+    "scalaMask" -> com.google.protobuf.field_mask.FieldMask(Seq("a")),
+    "struct" -> com.google.protobuf.Struct.newBuilder.putFields("k", Value.newBuilder.setStringValue("s").build).build,
+    "file" -> com.google.protobuf.DescriptorProtos.FileDescriptorProto.newBuilder.addWeakDependency(-1).build,
     "shelf" -> Shelf(new Cell(8L)),
     "fresh" -> Load(60),
     "computed" -> computed(Load(60)),

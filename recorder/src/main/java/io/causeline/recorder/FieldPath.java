@@ -2,8 +2,10 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one field, such as {@code order.customer.id()}, from messages of one class. */
@@ -19,11 +21,26 @@ final class FieldPath {
 
   private final Contents contents = new Contents();
 
-  @SuppressWarnings("unchecked")
+  /** Null unless the parts lead to a collection whose elements are read. */
+  private final @Nullable ElementPath elements;
+
   FieldPath(Class<?> messageClass, String path) {
-    parts = path.split("\\.");
-    first = Members.find(messageClass, parts[0]);
-    number = parts.length == 1 ? first.asWholeNumber() : null;
+    this(path, part -> Members.find(messageClass, part));
+  }
+
+  /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
+  static FieldPath fromElement(String rest) {
+    return new FieldPath(rest, none -> Member.SELF);
+  }
+
+  @SuppressWarnings("unchecked")
+  private FieldPath(String path, Function<String, Member> findFirst) {
+    int each = path.indexOf(Elements.EACH);
+    int end = each < 0 ? path.length() : each + Elements.EACH.length();
+    parts = path.substring(0, end).split("\\.");
+    elements = each < 0 ? null : new ElementPath(path.substring(end));
+    first = findFirst.apply(parts[0]);
+    number = parts.length == 1 && each < 0 ? first.asWholeNumber() : null;
     later = (ClassTable<Member>[]) new ClassTable<?>[parts.length];
     for (int part = 1; part < parts.length; part++) {
       later[part] = new ClassTable<>();
@@ -35,7 +52,7 @@ final class FieldPath {
   }
 
   boolean callsMethod() {
-    return String.join(".", parts).contains("()");
+    return elements != null || String.join(".", parts).contains("()");
   }
 
   @ForceInline
@@ -51,14 +68,29 @@ final class FieldPath {
   private void readAny(Object message, Payload into) {
     int start = into.at;
     try {
-      Object value = walk(message, into);
-      if (value != into) {
+      Object value = walk(message, elements == null ? into : null);
+      if (elements != null) {
+        elements.putAll(value, into);
+      } else if (value != into) {
         into.put(value);
       }
     } catch (Throwable thrownByTheApplication) {
       into.at = start;
       into.put(Values.UNREADABLE);
     }
+  }
+
+  /** Puts what it finds in one element, as {@link ElementPath#putEach} does. */
+  int putWithin(@Nullable Object element, Payload into, int room) throws Throwable {
+    Object ofNull = parts.length == 1 ? null : Values.UNREADABLE;
+    if (elements != null) {
+      return elements.putEach(element == null ? ofNull : valueIn(element), into, room);
+    } else if (element == null) {
+      into.put(ofNull);
+    } else {
+      readAny(element, into);
+    }
+    return room;
   }
 
   /** The value, boxed if need be. */

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Values;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,8 @@ final class KeyedHash {
     Object value = Values.normalize(raw);
     if (value == null || value == Values.UNREADABLE) {
       return value;
+    } else if (value instanceof Elements elements) {
+      return elements.map(this::of);
     }
     if (key == null) {
       return Values.UNREADABLE;

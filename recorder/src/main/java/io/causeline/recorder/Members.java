@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.TypeNames;
 import java.lang.reflect.Field;
@@ -17,6 +18,10 @@ final class Members {
 
   private static Member reflect(Class<?> type, String part) {
     try {
+      if (Elements.areReadBy(part)) {
+        Member repeated = ProtobufFields.findRepeated(type, Elements.collectionOf(part));
+        return repeated != Member.ABSENT ? repeated : reflect(type, Elements.collectionOf(part));
+      }
       if (part.endsWith("()")) {
         return method(type, part.substring(0, part.length() - 2));
       }

@@ -2,12 +2,15 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Values;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,9 @@ final class Payload implements Values.Packed {
   private static final int BOOLEAN = 9;
   private static final int NULL = 10;
   private static final int UNREADABLE = 11;
+
+  /** Above it is the number of words that the elements take. */
+  private static final int ELEMENTS = 12;
 
   /** A text's characters follow its tag and its length. */
   private static final int TEXT_START = 16;
@@ -162,6 +168,16 @@ final class Payload implements Values.Packed {
     }
   }
 
+  /** Returns the place to give to {@link #endElements} once they have all been put. */
+  int beginElements() {
+    putWord(ELEMENTS);
+    return at;
+  }
+
+  void endElements(int first) {
+    words[first - 1] |= (long) (at - first) << TAG_BITS;
+  }
+
   private void putLong(int tag, long bits) {
     putWord(tag);
     putWord(bits);
@@ -265,8 +281,17 @@ final class Payload implements Values.Packed {
       case CHAR -> Character.valueOf((char) (word >> TAG_BITS));
       case BOOLEAN -> Boolean.valueOf(word >> TAG_BITS != 0);
       case NULL -> null;
+      case ELEMENTS -> takeElements(at + (int) (word >> TAG_BITS));
       default -> Values.UNREADABLE;
     };
+  }
+
+  private Elements takeElements(int end) {
+    List<@Nullable Object> values = new ArrayList<>();
+    while (at < end) {
+      values.add(take());
+    }
+    return new Elements(values);
   }
 
   void skip() {
@@ -278,6 +303,7 @@ final class Payload implements Values.Packed {
               (TEXT_START + lengthOf(word) * widthOf(tag) - 1) / Long.SIZE;
           case WIDE, DOUBLE, FLOAT -> 1;
           case UUID_BITS -> 2;
+          case ELEMENTS -> (int) (word >> TAG_BITS);
           default -> 0;
         };
   }

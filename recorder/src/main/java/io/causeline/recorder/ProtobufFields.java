@@ -30,13 +30,12 @@ final class ProtobufFields {
 
   /** {@link Member#ABSENT} unless the class is generated and has this field. */
   static Member find(Class<?> type, String name) throws ReflectiveOperationException {
-    Class<?> parent = type.getSuperclass();
-    boolean scala = Supertypes.named(type, "scalapb.GeneratedMessage") != null;
-    boolean java = parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated[\\w$]+");
+    boolean scala = isOfScala(type);
+    boolean java = isOfJava(type);
     if (name.endsWith("_") || !(scala || java)) {
       return Member.ABSENT;
     }
-    Object field = parent != null && parent.getName().contains("Lite") ? null : schema(type, name);
+    Object field = isLite(type) ? null : schema(type, name);
     if (field == null) {
       // The lite runtime has no schema, so a negative number there may be an unsigned one.
       boolean has = java && stored(type, name) != Member.ABSENT;
@@ -46,6 +45,37 @@ final class ProtobufFields {
     Member member = scala ? ofScala(type, field) : ofJava(type, field);
     boolean unsigned = UNSIGNED.contains(typeOf(field));
     return unsigned && member != Member.ABSENT ? new Unsigned(member, true) : member;
+  }
+
+  /** The same for a repeated field or a map, whose elements are to be read. */
+  static Member findRepeated(Class<?> type, String name) throws ReflectiveOperationException {
+    Member all = isOfScala(type) ? field(type, name, "") : Member.ABSENT;
+    if (isOfJava(type)) {
+      all = method(type, "get" + name + "List");
+      all = all != Member.ABSENT ? all : method(type, "get" + name + "Map");
+    }
+    if (all == Member.ABSENT) {
+      return all;
+    }
+    Object field = isLite(type) ? null : schema(type, name);
+    if (field == null || call(field, "isMapField").equals(true)) {
+      return new Repeated(all, false, false);
+    }
+    boolean isUnsigned = UNSIGNED.contains(typeOf(field));
+    return new Repeated(all, !isUnsigned, isUnsigned);
+  }
+
+  private static boolean isOfScala(Class<?> type) {
+    return Supertypes.named(type, "scalapb.GeneratedMessage") != null;
+  }
+
+  private static boolean isOfJava(Class<?> type) {
+    Class<?> parent = type.getSuperclass();
+    return parent != null && parent.getName().matches(".*\\.protobuf.*\\.Generated[\\w$]+");
+  }
+
+  private static boolean isLite(Class<?> type) {
+    return type.getSuperclass() != null && type.getSuperclass().getName().contains("Lite");
   }
 
   /** The field {@code shipId_}, for the name {@code ship_id} or {@code shipId}. */
@@ -177,9 +207,7 @@ final class ProtobufFields {
 
     @Override
     @Nullable Object object(Object owner) throws Throwable {
-      Object value = getter.object(owner);
-      boolean unknown = value instanceof Enum<?> constant && constant.name().equals("UNRECOGNIZED");
-      return unknown ? Values.UNREADABLE : value;
+      return knownConstant(getter.object(owner));
     }
   }
 
@@ -229,12 +257,46 @@ final class ProtobufFields {
     @Nullable Object object(Object owner) throws Throwable {
       Object stored = signed.object(owner);
       Object value = contents.plain(stored);
-      if (value instanceof Integer small && small < 0) {
-        return certain ? (Object) Integer.toUnsignedLong(small) : Values.UNREADABLE;
-      } else if (value instanceof Long large && large < 0) {
-        return certain ? new BigInteger(Long.toUnsignedString(large)) : Values.UNREADABLE;
-      }
-      return stored;
+      return isNegative(value) ? unsigned(value, certain) : stored;
+    }
+  }
+
+  private static boolean isNegative(@Nullable Object value) {
+    return (value instanceof Integer small && small < 0)
+        || (value instanceof Long large && large < 0);
+  }
+
+  private static Object unsigned(@Nullable Object negative, boolean certain) {
+    if (certain && negative instanceof Integer small) {
+      return Integer.toUnsignedLong(small);
+    }
+    return certain && negative instanceof Long large
+        ? new BigInteger(Long.toUnsignedString(large))
+        : Values.UNREADABLE;
+  }
+
+  private static @Nullable Object knownConstant(@Nullable Object value) {
+    boolean unknown = value instanceof Enum<?> constant && constant.name().equals("UNRECOGNIZED");
+    return unknown ? Values.UNREADABLE : value;
+  }
+
+  /** Its elements mean what a single field of their type would. */
+  private static final class Repeated extends Member.Derived {
+    private final Member all;
+    private final boolean isSigned;
+    private final boolean isUnsigned;
+
+    Repeated(Member all, boolean isSigned, boolean isUnsigned) {
+      this.all = all;
+      this.isSigned = isSigned;
+      this.isUnsigned = isUnsigned;
+    }
+
+    @Override
+    Object object(Object owner) throws Throwable {
+      return new ElementSources.Converted(
+          all.object(owner),
+          each -> !isSigned && isNegative(each) ? unsigned(each, isUnsigned) : knownConstant(each));
     }
   }
 }

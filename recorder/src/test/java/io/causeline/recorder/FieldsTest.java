@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
+import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +33,8 @@ class FieldsTest {
 
   private record Order(@Nullable Object customer, Optional<String> note, List<String> items)
       implements Command {}
+
+  private record Box(@Nullable Object all, int after) implements Command {}
 
   private record Customer(String email) {}
 
@@ -127,6 +135,52 @@ class FieldsTest {
     assertThat(record(plan, new Customer("bob@example.com")).fields()).isNotEqualTo(entry.fields());
     assertThat(batches)
         .noneMatch(batch -> new String(batch, StandardCharsets.ISO_8859_1).contains("example"));
+  }
+
+  @Test
+  void readsTheElementsOfCollectionsArraysAndMaps() {
+    Customer ann = new Customer("ann");
+    assertElements(Set.of("7"), "all[]", 7L);
+    assertElements(new double[] {0.5, 2}, "all[]", new BigDecimal("0.5"), 2L);
+    assertElements(Arrays.asList("a", null, ann), "all[]", "a", null, UNREADABLE);
+    assertElements(new Customer[] {ann, null}, "all[].email", "ann", UNREADABLE);
+    assertElements(List.of(List.of(1, 2), Set.of(), new long[] {3}), "all[][]", 1L, 2L, 3L);
+    assertElements(List.of(new Box(List.of(ann), 0)), "all[].all[].email", "ann");
+    assertElements(Map.of(4, ann), "all[].key", 4L);
+    assertElements(Map.of(4, ann), "all[].value.email", "ann");
+    assertElements(Optional.empty(), "all[]");
+    assertElements(null, "all[]");
+  }
+
+  @Test
+  void aCollectionThatCannotBeReadWholeIsUnreadable() {
+    List<Integer> most = Collections.nCopies(Elements.COUNT_MAX, 1);
+    assertThat(read(new Box(most, 0), "all[]").get(0)).asString().endsWith("1, and 990 more]");
+    for (Object all :
+        List.of(
+            Collections.nCopies(Elements.COUNT_MAX + 1, 1),
+            Collections.nCopies(400, "x".repeat(200)),
+            Path.of("only", "iterable"),
+            "text")) {
+      assertThat(read(new Box(all, 9), "all[] after")).containsExactly(UNREADABLE, 9L);
+    }
+    assertThat(read(new Box(List.of(most, most), 9), "all[][]")).containsExactly(UNREADABLE);
+  }
+
+  @Test
+  void eachElementOfAHashedCollectionJoinsAPlainField() {
+    List<String> paths = List.of("all[]", "after");
+    var plan = new CapturePlan(1, paths, paths, List.of(), List.of(), List.of());
+    Entry entry = record(plan, new Box(List.of(5, 5), 5));
+    Object hash = entry.fields().get("after");
+
+    assertThat(hash).asString().startsWith("#");
+    assertThat(entry.fields()).containsEntry("all[]", new Elements(Arrays.asList(hash, hash)));
+  }
+
+  private void assertElements(@Nullable Object all, String path, @Nullable Object... expected) {
+    assertThat(read(new Box(all, 9), path + " after"))
+        .containsExactly(new Elements(Arrays.asList(expected)), 9L);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.causeline.wire.Actor;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
 import io.causeline.wire.Mark;
@@ -259,7 +260,8 @@ final class ScriptedRun {
       writer.message(event == null || event == kind.event() ? shape : shape.standingFor(event));
       for (String field : shape.fields()) {
         int at = message.type().fields().indexOf(field);
-        writer.value(at < 0 ? Values.UNREADABLE : message.values().get(at));
+        Object value = at < 0 ? Values.UNREADABLE : message.values().get(at);
+        writer.value(value instanceof List<?> all ? new Elements(new ArrayList<>(all)) : value);
       }
     }
     if (writer.size() > BatchHeader.BATCH_BYTES_MAX / 4) {

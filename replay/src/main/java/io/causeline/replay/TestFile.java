@@ -11,6 +11,7 @@ import io.causeline.rules.Literals;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.SourceText;
 import io.causeline.rules.SyntaxErrors;
+import io.causeline.wire.Elements;
 import io.causeline.wire.TypeNames;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,9 +97,19 @@ final class TestFile {
       if (values.containsKey(path)) {
         throw problem(field.getStart(), "'" + path + "' is given twice");
       }
-      values.put(path, Literals.value(field.literal().getText()));
+      if (Elements.areReadBy(path) != (field.elements() != null)) {
+        throw problem(field.getStart(), "a collection is given as in: items[]: [1, 2]");
+      }
+      values.put(path, valueOf(field));
     }
     return values;
+  }
+
+  private static @Nullable Object valueOf(FieldContext field) {
+    return field.elements() == null
+        ? Literals.value(field.literal().getText())
+        : new Elements(
+            field.elements().literal().stream().map(it -> Literals.value(it.getText())).toList());
   }
 
   int whole(Token number, int most) throws RuleException {

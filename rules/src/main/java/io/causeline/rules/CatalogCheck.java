@@ -168,8 +168,9 @@ public final class CatalogCheck {
 
   /** A method is not in the catalog, and a field may hold a subclass with more fields. */
   private void field(FieldPathContext field, String lacks, List<Sighting> seen) {
-    String path = field.getText();
-    String first = field.segment(0).getText();
+    // Nor does it list the fields of a collection's elements.
+    String path = field.getText().replaceFirst("\\[.*", "");
+    String first = field.segment(0).getText().replaceFirst("\\[.*", "");
     Set<String> known = new TreeSet<>();
     seen.forEach(it -> it.fields().forEach(own -> known.add(own.path())));
     Set<String> loose = known.stream().map(FieldNames::loosely).collect(Collectors.toSet());

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
@@ -231,8 +232,11 @@ public final class ClasspathCheck {
     return any;
   }
 
+  /** Each {@code []} is a part of its own. */
   private static List<String> parts(FieldPathContext field) {
-    return field.segment().stream().map(ParseTree::getText).toList();
+    return field.segment().stream()
+        .flatMap(it -> Stream.of(it.getText().split("(?=\\[)")))
+        .toList();
   }
 
   private void requireClass(ParserRuleContext at, String type) {

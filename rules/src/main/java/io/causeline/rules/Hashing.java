@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.wire.Elements;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +59,10 @@ public record Hashing(List<String> fields, List<String> actorKinds, List<String>
   }
 
   private static String dotted(String path) {
-    String fields = path.replaceAll("(^|\\.)get(\\p{Lu}[^.]*\\(\\))", "$1$2").replace("()", "");
+    String fields =
+        path.replaceAll("(^|\\.)get(\\p{Lu}[^.]*\\(\\))", "$1$2")
+            .replace("()", "")
+            .replace(Elements.EACH, "");
     return "." + fields.replace("_", "").toLowerCase(Locale.ROOT) + ".";
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,11 @@ public record Pattern(
       }
     }
     return bound;
+  }
+
+  /** Whether it is tried for each element of a collection. */
+  public boolean readsElements() {
+    return fields.stream().anyMatch(field -> Elements.areReadBy(field.path()));
   }
 
   /** Whether the other names the same events and values, as after a field is renamed. */

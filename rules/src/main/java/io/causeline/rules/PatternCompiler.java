@@ -6,6 +6,7 @@ import io.causeline.rules.syntax.RulesParser.FieldPathContext;
 import io.causeline.rules.syntax.RulesParser.PatternContext;
 import io.causeline.rules.syntax.RulesParser.SelectorContext;
 import io.causeline.rules.syntax.RulesParser.TermContext;
+import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,15 @@ final class PatternCompiler {
           source.atMost(Limits.FIELDS, "fields in a pattern", syntax.message().field())) {
         String path = path(source, field.fieldPath());
         fields.add(new FieldPattern(path, term(field.term(), hashing.hidesField(path))));
+      }
+      if (fields.stream()
+              .map(FieldPattern::path)
+              .filter(Elements::areReadBy)
+              .map(Elements::collectionOf)
+              .distinct()
+              .count()
+          > 1) {
+        source.problem(syntax.message(), "a pattern may look into only one collection");
       }
     }
     Pattern bare = new Pattern(kind(syntax.verb), actor, type, fields, null, source.text(syntax));

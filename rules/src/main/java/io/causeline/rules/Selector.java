@@ -17,6 +17,11 @@ public record Selector(List<Pattern> alternatives, String text) {
     return problem + " (in `" + text + "`)";
   }
 
+  /** Whether one event can match it with different values. */
+  public boolean hasSeveralWays() {
+    return alternatives.size() > 1 || alternatives.get(0).readsElements();
+  }
+
   /** The variables that have a value whichever alternative matches, in ascending order. */
   public Set<Integer> alwaysBound() {
     Set<Integer> common = new TreeSet<>(alternatives.get(0).bound());

@@ -87,6 +87,8 @@ public final class SyntaxErrors extends BaseErrorListener {
       return "a comment starts with '#'";
     } else if (part.equals("window")) {
       return "a window is a number and a unit, as in 30s or 5 steps";
+    } else if (part.equals("segment") && expected.contains(parser.getTokenType("']'"))) {
+      return "no element is named by its place; 'items[]' stands for each";
     } else if (part.equals("type")) {
       return "expected a message's class name";
     } else if (part.equals("actor") && found.equals(":")) {

@@ -107,6 +107,36 @@ class ScalaApplicationTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cargo     | Cargo | list[]              | [a, b]
+          cargo     | Cargo | ids[]               | [S1]
+          cargo     | Cargo | weights[]           | [3, 4]
+          cargo     | Cargo | range[]             | [1, 2]
+          cargo     | Cargo | modes[]             | [Rail]
+          cargo     | Cargo | trucks[].plate      | [T1, T2]
+          cargo     | Cargo | spare[].plate       | [T3, null]
+          cargo     | Cargo | byBay[].key         | [7]
+          cargo     | Cargo | byBay[].value.plate | [T4]
+          cargo     | Cargo | ofJava[]            | [j]
+          full      | Order | parts[]             | []
+          mask      | protobuf.FieldMask   | paths[] | [a, b]
+          scalaMask | field_mask.FieldMask | paths[] | [a]
+          struct    | protobuf.Struct      | fields[].value.string_value | [s]
+          file      | DescriptorProtos.FileDescriptorProto | weak_dependency[] | [-1]
+          """)
+  void theCheckAcceptsTheElementsThatTheAgentReads(
+      String sample, String type, String path, String elements) throws RuleException {
+    String text = rule("any receives " + type + "(" + path + ": v)");
+    for (ScalaApplication application : both) {
+      application.check(text);
+      assertThat(application.record(text, sample).fields().get(path)).hasToString(elements);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "paint, Paint, colour, \"Green\"",
     "paint, Paint, shape, \"Dot\"",
@@ -127,6 +157,8 @@ class ScalaApplicationTest {
     "half, Load, kg",
     "parcel, Parcel, text",
     "full, Order, parts",
+    "cargo, Cargo, endless[]",
+    "cargo, Cargo, byBay[]",
     "newKind, protobuf.Field, kind",
     "full, Order, day.value",
     "full, Order, id.length"
@@ -161,7 +193,15 @@ class ScalaApplicationTest {
           any sends Order(id.length: n)               | has no field 'length'
           any sends Order(truck: t)                   | not a plain value
           any sends Order(truck.palte: t)             | did you mean 'plate'?
-          any sends Order(parts: p)                   | not a plain value
+          any sends Order(parts: p)                   | put '[]' after it
+          any sends Order(pallets[]: p)               | is no collection
+          any sends Order(truck[]: p)                 | is no collection
+          any sends Cargo(trucks[]: t)                | name a field inside it
+          any sends Cargo(trucks[].palte: t)          | did you mean 'plate'?
+          any sends Cargo(weights[]: "heavy")         | it is a whole number
+          any sends Cargo(byBay[]: t)                 | is a map
+          any sends Cargo(later[]: t)                 | is a lazy collection
+          any sends Cargo(list[0]: t)                 | stands for each
           any sends Record(truck.palte: t)            | Truck has no field 'palte'
           any sends protobuf.Field(kind: "TYPE_BOL")  | did you mean 'TYPE_BOOL'?
           any sends StatusReply.Success               | rules see the message inside it

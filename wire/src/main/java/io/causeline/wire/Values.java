@@ -6,13 +6,15 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Field values and actor ids in their normal form, in which equal values are {@code equals}: Long,
- * BigDecimal (never a long), String (never a whole number's digits), Boolean, null or {@link
- * #UNREADABLE}.
+ * BigDecimal (never a long), String (never a whole number's digits), Boolean, null, {@link
+ * #UNREADABLE}, or {@link Elements} of those.
  */
 public final class Values {
   /** A field that is absent, threw, or holds something that is no plain value. */
@@ -30,6 +32,7 @@ public final class Values {
   private static final int WIDE = 9;
   private static final int DECIMAL = 11;
   private static final int TEXT = 13;
+  private static final int ELEMENTS = 15;
 
   private enum Marker {
     UNREADABLE
@@ -65,6 +68,8 @@ public final class Values {
       return ofMillis(time.getEpochSecond(), time.getNano());
     } else if (raw instanceof Duration length) {
       return ofMillis(length.getSeconds(), length.getNano());
+    } else if (raw instanceof Elements elements) {
+      return elements.map(each -> each instanceof Elements ? UNREADABLE : normalize(each));
     }
     return UNREADABLE;
   }
@@ -158,6 +163,11 @@ public final class Values {
       out.varint(truth ? TRUE : FALSE);
     } else if (value instanceof BigDecimal number) {
       out.varint(DECIMAL).text(number.toString());
+    } else if (value instanceof Elements elements
+        && elements.values().size() <= Elements.COUNT_MAX) {
+      ByteWriter all = new ByteWriter();
+      elements.values().forEach(each -> write(all, each));
+      out.varint(ELEMENTS).varint(all.size()).raw(all);
     } else {
       out.varint(NOT_READ);
     }
@@ -175,8 +185,26 @@ public final class Values {
       case WIDE -> in.int64();
       case DECIMAL -> decimal(in.text());
       case TEXT -> numberOrText(in.text());
+      case ELEMENTS -> readElements(in);
       default -> UNREADABLE;
     };
+  }
+
+  private static Elements readElements(ByteReader in) {
+    long end = (long) in.count() + in.position();
+    List<@Nullable Object> values = new ArrayList<>();
+    while (in.position() < end && values.size() < Elements.COUNT_MAX) {
+      int start = in.position();
+      if (in.varint() == ELEMENTS) {
+        throw new WireException("an element is itself a collection");
+      }
+      in.seek(start);
+      values.add(read(in));
+    }
+    if (in.position() != end) {
+      throw new WireException("a collection does not end where it should");
+    }
+    return new Elements(values);
   }
 
   /** Reads a value as its {@link Keys#code}, with no allocation for the usual ones. */
@@ -231,7 +259,7 @@ public final class Values {
     if ((tag & 1) != 0) {
       switch (checked(tag)) {
         case WIDE -> in.skip(Long.BYTES);
-        case DECIMAL, TEXT -> in.skip(in.count());
+        case DECIMAL, TEXT, ELEMENTS -> in.skip(in.count());
         default -> {}
       }
     }
@@ -242,7 +270,7 @@ public final class Values {
   }
 
   private static int checked(long tag) {
-    if (tag < 0 || tag > TEXT) {
+    if (tag < 0 || tag > ELEMENTS) {
       throw new WireException("unknown value tag " + tag);
     }
     return (int) tag;

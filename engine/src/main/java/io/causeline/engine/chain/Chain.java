@@ -12,6 +12,7 @@ import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Standing;
 import io.causeline.report.Times;
+import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -501,7 +502,7 @@ public final class Chain {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     @Nullable Object[] values = message.values();
     for (int field = 0; field + 1 < values.length; field++) {
-      Object value = values[field + 1];
+      Object value = Elements.shown(values[field + 1]);
       if (value != Values.UNREADABLE) {
         fields.put(message.type.fields().get(field), value);
       }

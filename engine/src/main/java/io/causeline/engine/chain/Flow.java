@@ -6,6 +6,7 @@ import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Term;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -69,7 +70,7 @@ public final class Flow {
     for (int field = 1; field < read.length; field++) {
       if (values.contains(read[field])) {
         return Owner.THIS;
-      } else if (read[field] != Values.UNREADABLE
+      } else if (Elements.unreadableIfAny(read[field]) != Values.UNREADABLE
           && fields.contains(record.type.fields().get(field - 1))) {
         owner = Owner.ANOTHER;
       }

@@ -109,11 +109,13 @@ final class EncodedValues {
       return NOT_PLAIN;
     }
     int[] places = IntStream.range(0, slot.variables).map(routes.get(0)::placeOf).toArray();
-    return new Layout(
+    int[] variables =
         IntStream.range(0, slot.variables)
             .filter(variable -> places[variable] != NOWHERE && !slot.key.contains(variable))
-            .toArray(),
-        places);
+            .toArray();
+    return IntStream.of(variables).anyMatch(it -> routes.get(0).isOfElements(places[it]))
+        ? NOT_PLAIN
+        : new Layout(variables, places);
   }
 
   /** Whether two events have the same bytes for every variable that both bind. */

@@ -16,6 +16,7 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Use;
@@ -24,10 +25,14 @@ import io.causeline.engine.state.EndedHistories;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.Rows;
 import io.causeline.engine.state.ShownSuspects;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -207,7 +212,10 @@ final class Key {
     int cell = row.cellOf(use);
     Vertex trigger = vertex(cell);
     trigger.step = Use.step(row.use(use));
-    trigger.setValues(row.encodedValues(cell));
+    // A cell has only some of a collection's elements.
+    ByteWriter plain = new ByteWriter();
+    Arrays.stream(values(cell)).forEach(it -> Values.write(plain, Elements.unreadableIfAny(it)));
+    trigger.setValues(plain.toArray());
     return trigger;
   }
 
@@ -393,24 +401,27 @@ final class Key {
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {
-    for (Route route : plan.routes(type(trigger))) {
-      @Nullable Object[] bindings = bindOwn(route, check, values(trigger));
-      if (bindings != null) {
-        return route.keyValues(bindings);
-      }
-    }
-    return null;
+    List<@Nullable Object[]> own = bindOwn(check, trigger);
+    return own.isEmpty() ? null : check.trigger.key.stream().map(at -> own.get(0)[at]).toList();
   }
 
-  /** The values with which an event may be a check's trigger under this key, by one route. */
-  @Nullable Object @Nullable [] bindOwn(Route route, Check check, @Nullable Object[] values) {
-    if (route.slot != check.trigger) {
-      return null;
+  /** The values with which an event alone may be a check's trigger under this key. */
+  List<@Nullable Object[]> bindOwn(Check check, int cell) {
+    List<@Nullable Object[]> own = new ArrayList<>(1);
+    for (Way way : ways(cell, check.trigger)) {
+      Route route = way.route();
+      @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+      if (way.bind(bindings) != Answer.NO
+          && route.hasKey(bindings)
+          && (!check.hasSeveralWays || route.keyHash(bindings) == row.key)) {
+        own.add(bindings);
+      }
     }
-    @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-    boolean fits = route.bind(values, bindings) != Answer.NO && route.hasKey(bindings);
-    boolean onlyWay = check.trigger.selector.alternatives().size() == 1;
-    return fits && (onlyWay || route.keyHash(bindings) == row.key) ? bindings : null;
+    return own;
+  }
+
+  List<Way> ways(int cell, Slot slot) {
+    return plan.ways(type(cell), () -> values(cell), slot);
   }
 
   /** Gives each way in which an event may match a slot, as bindings that extend the given ones. */
@@ -419,16 +430,13 @@ final class Key {
       Slot slot,
       @Nullable Object[] bindings,
       BiConsumer<Answer, @Nullable Object[]> action) {
-    @Nullable Object[] values = values(cell);
-    for (Route route : plan.routes(type(cell))) {
-      if (route.slot == slot) {
-        @Nullable Object[] extended = bindings.clone();
-        Answer answer = route.bind(values, extended);
-        if (answer != Answer.NO) {
-          // An undecided trigger is judged as if it were one.
-          boolean stands = slot.part == Slot.Part.TRIGGER || undecided(cell, slot) == null;
-          action.accept(stands ? answer : Answer.UNKNOWN, extended);
-        }
+    for (Way way : ways(cell, slot)) {
+      @Nullable Object[] extended = bindings.clone();
+      Answer answer = way.bind(extended);
+      if (answer != Answer.NO) {
+        // An undecided trigger is judged as if it were one.
+        boolean stands = slot.part == Slot.Part.TRIGGER || undecided(cell, slot) == null;
+        action.accept(stands ? answer : Answer.UNKNOWN, extended);
       }
     }
   }
@@ -449,16 +457,13 @@ final class Key {
   Answer matches(Check check, Vertex record, @Nullable Object[] bindings) {
     spend(1);
     Answer any = Answer.NO;
-    for (Route route : plan.routes(record.type)) {
-      if (route.slot == check.target) {
-        any =
-            any.or(
-                route.bind(
-                    record.values(),
-                    bindings == Trial.NO_VALUES
-                        ? Route.unbound(route.slot.variables)
-                        : bindings.clone()));
-      }
+    for (Way way : plan.ways(record.type, record::values, check.target)) {
+      any =
+          any.or(
+              way.bind(
+                  bindings == Trial.NO_VALUES
+                      ? Route.unbound(check.target.variables)
+                      : bindings.clone()));
     }
     return any;
   }

@@ -6,6 +6,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Notes;
@@ -257,18 +258,14 @@ final class RelationCounter {
     }
     Answer best = Answer.NO;
     int cell = row.cellOf(use);
-    @Nullable Object[] values = key.values(cell);
     Doubt undecided = key.undecided(cell, trial.check.target);
     int variable = trial.check.clause.distinctVariable();
-    for (Route route : key.plan.routes(key.type(cell))) {
-      if (route.slot != trial.check.target) {
-        continue;
-      }
+    for (Way way : key.ways(cell, trial.check.target)) {
       @Nullable Object[] bindings =
           trial.bindings == Trial.NO_VALUES
-              ? Route.unbound(route.slot.variables)
+              ? Route.unbound(trial.check.target.variables)
               : trial.bindings.clone();
-      Answer matches = route.bind(values, bindings);
+      Answer matches = way.bind(bindings);
       surelyMatches |= matches == Answer.YES && undecided == null;
       Answer answer = matches == Answer.NO ? matches : relates(trial, use, bindings);
       answer =

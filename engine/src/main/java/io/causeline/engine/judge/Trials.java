@@ -4,7 +4,6 @@ import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
-import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
@@ -61,13 +60,12 @@ final class Trials {
       return found;
     }
     int cell = row.cellOf(use);
-    boolean simple = check.earlier.isEmpty() && check.trigger.selector.alternatives().size() == 1;
     seen = seen.isEmpty() ? seen : new HashSet<>();
     unsure.clear();
-    List<@Nullable Object[]> ways = own(check, cell);
+    List<@Nullable Object[]> ways = key.bindOwn(check, cell);
     for (@Nullable Object[] bindings : ways) {
       Trial bare = new Trial(row, check, use, bindings, List.of());
-      if (!simple) {
+      if (check.hasSeveralWays) {
         extend(bare);
       } else if (row.useIs(use, Use.UNSURE)) {
         doubt = Doubt.UNREADABLE;
@@ -104,21 +102,8 @@ final class Trials {
   /** The trial with its values read, for a clause that could be judged without them. */
   Trial withValues(Trial trial) {
     List<@Nullable Object[]> own =
-        trial.bindings == Trial.NO_VALUES ? own(trial.check, trial.cell) : List.of();
+        trial.bindings == Trial.NO_VALUES ? key.bindOwn(trial.check, trial.cell) : List.of();
     return own.isEmpty() ? trial : trial.with(row, own.get(0));
-  }
-
-  /** The ways in which the event alone may match the trigger's selector under the key at hand. */
-  List<@Nullable Object[]> own(Check check, int cell) {
-    List<@Nullable Object[]> ways = new ArrayList<>(1);
-    @Nullable Object[] values = key.values(cell);
-    for (Route route : key.plan.routes(key.type(cell))) {
-      @Nullable Object[] bindings = key.bindOwn(route, check, values);
-      if (bindings != null) {
-        ways.add(bindings);
-      }
-    }
-    return ways;
   }
 
   private void extend(Trial bare) {

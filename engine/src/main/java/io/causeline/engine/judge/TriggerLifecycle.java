@@ -238,8 +238,7 @@ final class TriggerLifecycle {
   private boolean isReportedInFull(Check check, int use) {
     return TriggerState.of(row.use(use)) == TriggerState.REPORTED
         && check.relation != Relation.CONCURRENT_WITH
-        && check.earlier.isEmpty()
-        && check.trigger.selector.alternatives().size() == 1;
+        && !check.hasSeveralWays;
   }
 
   /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
@@ -345,7 +344,7 @@ final class TriggerLifecycle {
         }
       }
     } else if (slot == check.trigger && !check.hasEarlierVariables && !row.useIs(use, Use.UNSURE)) {
-      for (@Nullable Object[] values : trials.own(check, cell)) {
+      for (@Nullable Object[] values : key.bindOwn(check, cell)) {
         clearSuspect(new Trial(row, check, use, values, List.of()), Row.NO_CELL);
       }
     }

@@ -3,6 +3,7 @@ package io.causeline.engine.judge;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.state.Row;
@@ -58,10 +59,10 @@ final class UndecidedCells {
   /** A slot that has retired has no routes, and its triggers must stay to get their gap. */
   private static boolean stillFits(Key key, int use) {
     int cell = key.row.cellOf(use);
-    for (Route route : key.plan.routes(key.type(cell))) {
+    for (Way way : key.ways(cell, key.slot(use))) {
+      Route route = way.route();
       @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-      if (route.slot.id == key.row.slot(use)
-          && route.bind(key.values(cell), bindings) != Answer.NO
+      if (way.bind(bindings) != Answer.NO
           && route.hasKey(bindings)
           && route.keyHash(bindings) == key.row.key) {
         return true;

@@ -47,6 +47,9 @@ public final class Check {
   /** False where sharing a key is all that makes two events match, so no values need be read. */
   public final boolean needsValues;
 
+  /** Whether one event can be a trigger with several sets of values. */
+  public final boolean hasSeveralWays;
+
   /** Whether an unseen event of the sequence could give the trigger other values. */
   public final boolean hasEarlierVariables;
 
@@ -120,6 +123,7 @@ public final class Check {
             .filter(actor -> actor.id() != null)
             .distinct()
             .toList();
+    hasSeveralWays = !earlier.isEmpty() || trigger.selector.hasSeveralWays();
     needsValues = needsValues();
     isHeldByOneEvent =
         !clause.negated() && clause.count() == 1 && unless == null && clause.through().isEmpty();
@@ -176,10 +180,12 @@ public final class Check {
   }
 
   private boolean needsValues() {
-    if (!earlier.isEmpty()
-        || hasSteps
+    if (hasSteps
         || clause.distinctVariable() != Clause.NONE
-        || trigger.selector.alternatives().size() > 1
+        || hasSeveralWays
+        || clause.selectors().stream()
+            .flatMap(it -> it.alternatives().stream())
+            .anyMatch(Pattern::readsElements)
         || clause.through().stream().anyMatch(actor -> actor.id() != null)) {
       return true;
     }

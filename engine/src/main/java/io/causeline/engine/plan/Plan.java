@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,21 @@ public final class Plan {
       routes = known;
     }
     return found;
+  }
+
+  /** The ways in which an event with these values may match a slot. */
+  public List<Way> ways(RecordType type, Supplier<@Nullable Object[]> values, Slot slot) {
+    List<Way> ways = new ArrayList<>(1);
+    @Nullable Object[] read = null;
+    for (Route route : routes(type)) {
+      if (route.slot.id == slot.id) {
+        read = read != null ? read : values.get();
+        for (@Nullable Object[] way : route.ways(read)) {
+          ways.add(new Way(route, way));
+        }
+      }
+    }
+    return ways;
   }
 
   public RouteTable routeTable(RecordType type) {

@@ -6,6 +6,7 @@ import io.causeline.rules.Expression;
 import io.causeline.rules.FieldPattern;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Term;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -29,7 +30,7 @@ public final class Route {
   public final Slot slot;
   public final Pattern pattern;
 
-  private final RecordType type;
+  final RecordType type;
 
   /** Whether the records only say that such an event happened, in no order and under no key. */
   public final boolean unrecorded;
@@ -44,6 +45,9 @@ public final class Route {
   private final @Nullable Condition where;
 
   private final int[] keyPlaces;
+
+  /** Those of the values that it reads from the elements of a collection. */
+  private final int[] elementPlaces;
 
   Route(Slot slot, Pattern pattern, RecordType type) {
     this.slot = slot;
@@ -86,6 +90,45 @@ public final class Route {
             ? new int[0]
             : where.variables().stream().mapToInt(Integer::intValue).toArray();
     keyPlaces = IntStream.of(key).map(this::placeOf).toArray();
+    elementPlaces = IntStream.of(places).filter(this::isOfElements).toArray();
+  }
+
+  public boolean isOfElements(int place) {
+    return place > 0 && Elements.areReadBy(type.fields().get(place - 1));
+  }
+
+  public boolean readsElements() {
+    return elementPlaces.length > 0;
+  }
+
+  /**
+   * What to {@link #bind}: a record's values, once for each element of the pattern's collection if
+   * it has one. A collection that could not be read is one unreadable element.
+   */
+  public List<@Nullable Object[]> ways(@Nullable Object[] values) {
+    return readsElements() ? byElement(values) : Collections.singletonList(values);
+  }
+
+  private List<@Nullable Object[]> byElement(@Nullable Object[] values) {
+    int count = sizeOf(values[elementPlaces[0]]);
+    boolean isRead =
+        count >= 0 && IntStream.of(elementPlaces).allMatch(at -> sizeOf(values[at]) == count);
+    List<@Nullable Object[]> ways = new ArrayList<>();
+    for (int element = 0; element < (isRead ? count : 1); element++) {
+      @Nullable Object[] way = values.clone();
+      for (int place : elementPlaces) {
+        way[place] =
+            isRead && values[place] instanceof Elements all
+                ? all.values().get(element)
+                : Values.UNREADABLE;
+      }
+      ways.add(way);
+    }
+    return ways;
+  }
+
+  private static int sizeOf(@Nullable Object value) {
+    return value instanceof Elements all ? all.values().size() : -1;
   }
 
   /** The place of a variable's last term, or -1. */
@@ -193,7 +236,8 @@ public final class Route {
 
   /** Adds what it demands of readable values, and returns whether that is all that it asks. */
   boolean addDemands(List<Demand> demands) {
-    if (IntStream.concat(IntStream.of(places), IntStream.of(keyPlaces)).anyMatch(at -> at < 0)) {
+    if (readsElements()
+        || IntStream.concat(IntStream.of(places), IntStream.of(keyPlaces)).anyMatch(at -> at < 0)) {
       return false;
     }
     for (int term = 0; term < places.length; term++) {
@@ -277,7 +321,8 @@ public final class Route {
                 + "` needs a plain id, but met an actor whose id is hashed or absent"
             : Objects.requireNonNull(type.shape).name()
                 + " has no readable field "
-                + pattern.fields().get(term - firstField).path();
+                + pattern.fields().get(term - firstField).path()
+                + (isOfElements(places[term]) ? ", or it has over 1,000 elements or 64 KB" : "");
       }
     }
     return "the id or condition of `" + pattern.text() + "` could not be evaluated";

@@ -1,5 +1,6 @@
 package io.causeline.engine.plan;
 
+import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,9 @@ public final class RouteTable {
   /** How many words a set of its routes takes, with a bit for each. */
   public final int words;
 
+  /** Whether the records have a collection. */
+  public final boolean hasElements;
+
   private final int[] slots;
   private final int[] keyings;
   private final int[] placesRead;
@@ -28,6 +32,8 @@ public final class RouteTable {
   private final long[] neverDecided;
 
   RouteTable(Route[] routes) {
+    hasElements =
+        routes.length > 0 && routes[0].type.fields().stream().anyMatch(Elements::areReadBy);
     this.routes = routes;
     words = (routes.length + Long.SIZE - 1) / Long.SIZE;
     placesRead = Stream.of(routes).flatMapToInt(Route::placesRead).distinct().toArray();

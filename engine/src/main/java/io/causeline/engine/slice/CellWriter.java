@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a slice's {@link Cell}s by partition, in two passes. A draft takes what the event's own
@@ -125,7 +126,14 @@ final class CellWriter {
     Edges.add(incarnations[Keys.partition(namesakes)], namesakes, records, position);
   }
 
-  void draft(Records records, int position, long key, long[] uses, int useCount) {
+  /** {@code fewer}, if given, stands in for the record's values. */
+  void draft(
+      Records records,
+      int position,
+      long key,
+      long[] uses,
+      int useCount,
+      @Nullable ByteWriter fewer) {
     RecordType type = records.type(position);
     boolean undecided = type.isUndecided();
     long needs =
@@ -136,7 +144,9 @@ final class CellWriter {
     }
     needs &= records.onStrand(position) ? ~NEEDS_STEPS : -1L;
     values.clear();
-    if ((needs & NEEDS_VALUES) != 0) {
+    if ((needs & NEEDS_VALUES) != 0 && fewer != null) {
+      values.raw(fewer);
+    } else if ((needs & NEEDS_VALUES) != 0) {
       records.copyValues(position, values);
     }
     int valueWords = Cell.wordsFor(values.size());

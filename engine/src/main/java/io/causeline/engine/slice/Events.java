@@ -31,6 +31,11 @@ final class Events {
   private int count;
   private long[] usesOfKey = new long[0];
 
+  /** It takes their place for a record with collections. */
+  private @Nullable ElementCells ofElements;
+
+  private int element = ElementCells.NO_ELEMENT;
+
   /** The values of the record that is being matched. */
   private static final class AtHand implements RecordValues {
     private @SuppressWarnings("NullAway.Init") BatchValues values;
@@ -79,6 +84,9 @@ final class Events {
     count = 0;
     unreadableSlot = 0;
     atHand.set(records, position);
+    if (handling.table.hasElements) {
+      ofElements = new ElementCells(values(handling.type));
+    }
     int keying = -1;
     long key = 0;
     handling.table.match(atHand, possible, undecided);
@@ -97,23 +105,38 @@ final class Events {
         }
       }
     }
-    if (count > 0) {
+    if (ofElements != null) {
+      ofElements.file(records, position, cells);
+      ofElements = null;
+    } else if (count > 0) {
       records.hops.mark(position, keys, file(records, position));
     }
   }
 
   /** Returns whether the record is sure to match. */
   private boolean bind(Route route, RecordType type, long clock, Remarks remarks) {
+    List<@Nullable Object[]> ways =
+        route.ways(ofElements != null ? ofElements.values : values(type));
+    boolean matches = false;
+    for (int at = 0; at < ways.size(); at++) {
+      element = route.readsElements() ? at : ElementCells.NO_ELEMENT;
+      @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+      Answer answer = route.bind(ways.get(at), bindings);
+      if (answer == Answer.YES) {
+        note(route.keyHash(bindings), route.slot.id);
+      } else if (answer == Answer.UNKNOWN) {
+        noteDoubt(route, route.problem(ways.get(at)), bindings, clock, remarks);
+      }
+      matches |= answer == Answer.YES;
+    }
+    element = ElementCells.NO_ELEMENT;
+    return matches;
+  }
+
+  private @Nullable Object[] values(RecordType type) {
     @Nullable Object[] values = new Object[1 + type.fields().size()];
     Arrays.setAll(values, atHand::get);
-    @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-    Answer answer = route.bind(values, bindings);
-    if (answer == Answer.YES) {
-      note(route.keyHash(bindings), route.slot.id);
-    } else if (answer == Answer.UNKNOWN) {
-      noteDoubt(route, route.problem(values), bindings, clock, remarks);
-    }
-    return answer == Answer.YES;
+    return values;
   }
 
   private void noteDoubt(
@@ -138,6 +161,10 @@ final class Events {
 
   /** An event that matches two alternatives is still one event. A slot's routes come together. */
   private void note(long key, long use) {
+    if (ofElements != null) {
+      ofElements.note(key, use, element);
+      return;
+    }
     for (int at = count - 1; at >= 0 && Use.slot(uses[at]) == Use.slot(use); at--) {
       if (keys[at] == key) {
         uses[at] |= use;
@@ -160,7 +187,7 @@ final class Events {
             uses[at] = 0;
           }
         }
-        cells.draft(records, position, keys[first], usesOfKey, own);
+        cells.draft(records, position, keys[first], usesOfKey, own, null);
         keys[filed++] = keys[first];
       }
     }

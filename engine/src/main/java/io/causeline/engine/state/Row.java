@@ -233,13 +233,6 @@ public final class Row {
     return values;
   }
 
-  /** The same as batches have them, and then a few zeros. */
-  public byte[] encodedValues(int cell) {
-    byte[] bytes = new byte[Cell.valueWords(words[cell]) * Long.BYTES];
-    Cell.unpack(words, cell + Cell.valuesAt(words[cell]), Cell.valueWords(words[cell]), bytes);
-    return bytes;
-  }
-
   /** Rewrites the numbers of types and slots in a row that another engine has written. */
   public void translate(Legend legend, BiConsumer<String, Long> droppedTrigger) {
     for (int at = 0;

@@ -17,9 +17,12 @@ import io.causeline.rules.Relation;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An event that fits the last pattern of a clause's {@code when}. */
@@ -49,10 +52,13 @@ final class Trigger {
       if (route.slot.part == Slot.Part.TRIGGER
           && check != null
           && record.clock >= check.installed.installedAt()) {
-        @Nullable Object[] bindings = Route.unbound(route.slot.variables);
-        Answer fits = route.bind(record.values(), bindings);
-        if (fits != Answer.NO) {
-          triggers.add(new Trigger(record, check, route, bindings, fits == Answer.YES));
+        Set<List<@Nullable Object>> seen = new HashSet<>();
+        for (@Nullable Object[] values : route.ways(record.values())) {
+          @Nullable Object[] bindings = Route.unbound(route.slot.variables);
+          Answer fits = route.bind(values, bindings);
+          if (fits != Answer.NO && seen.add(Arrays.asList(bindings))) {
+            triggers.add(new Trigger(record, check, route, bindings, fits == Answer.YES));
+          }
         }
       }
     }

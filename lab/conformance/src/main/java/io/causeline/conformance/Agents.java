@@ -3,6 +3,7 @@ package io.causeline.conformance;
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
@@ -116,7 +117,7 @@ final class Agents {
     if (twists.contains(Twist.UNREADABLE_FIELDS)) {
       all.stream()
           .filter(e -> !Crossings.isMarked(e))
-          .forEach(e -> e.values.replaceAll(value -> dice.percent(3) ? Values.UNREADABLE : value));
+          .forEach(e -> e.values.replaceAll(value -> spoilSome(value, dice)));
     }
     all.forEach(e -> e.values.replaceAll(value -> value instanceof Entry of ? of.clock : value));
     container =
@@ -326,6 +327,13 @@ final class Agents {
                 node, entry, Objects.requireNonNull(entry.shape).fields().indexOf(field)));
       }
     }
+  }
+
+  private static @Nullable Object spoilSome(@Nullable Object value, Dice dice) {
+    if (dice.percent(3)) {
+      return Values.UNREADABLE;
+    }
+    return value instanceof Elements all ? all.map(each -> spoilSome(each, dice)) : value;
   }
 
   private static Role underOldPlan(Role role) {

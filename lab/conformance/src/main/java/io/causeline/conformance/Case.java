@@ -4,6 +4,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSet;
@@ -62,6 +63,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     Twist.addCrossings(seed, twists);
     Twist.addUnequalClocks(seed, twists);
     Twist.addKilledContainer(seed, twists);
+    Twist.addCollections(seed, twists);
     if (new Dice(seed, "crowd").percent(40)) {
       twists.add(Twist.CROWDED);
     }
@@ -203,11 +205,18 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       long counted = counts.triggers();
       // A sequence whose order a search could not find counts, though it may be no trigger.
       long possible = real + (rule.when().size() == 1 ? 0 : counts.unchecked());
-      if (counted > possible || (counted < real && rule.when().size() == 1)) {
+      if (counted > possible
+          || (counted < real && rule.when().size() == 1 && !elementsShareKey(rule))) {
         faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
       }
     }
     return faults;
+  }
+
+  /** A collection's elements count once for each key that they have. */
+  private static boolean elementsShareKey(Rule rule) {
+    return rule.trigger().alternatives().stream().anyMatch(Pattern::readsElements)
+        && rule.clauses().stream().anyMatch(it -> it.indexKey().size() < rule.whenVariableCount());
   }
 
   private boolean isNeedless(Gap gap, RuleSet ruleSet) {
@@ -286,7 +295,8 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
     List<Case> cases = new ArrayList<>();
     for (Twist twist : twists) {
       // Without these, a node is rightly taken to be tied to every other, and in one cluster.
-      if (twist != Twist.TIES && twist != Twist.CLUSTERS) {
+      // Without collections, the rules would name a field that no message has.
+      if (twist != Twist.TIES && twist != Twist.CLUSTERS && twist != Twist.COLLECTIONS) {
         cases.add(without(twist));
       }
     }

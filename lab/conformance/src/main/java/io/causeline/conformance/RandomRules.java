@@ -189,12 +189,17 @@ final class RandomRules {
       String id = variables.key.isEmpty() ? variables.id : variables.key;
       return actor(id, fixedActor) + dice.pick(" starts", " stops", " fails");
     }
+    boolean collections = twists.contains(Twist.COLLECTIONS);
     List<String> fields = new ArrayList<>();
     if (!variables.key.isEmpty()) {
-      fields.add("k: " + variables.key);
+      // A history speaks of the messages' own keys.
+      boolean isElement = collections && !history && dice.percent(50);
+      fields.add((isElement ? "v[]: " : "k: ") + variables.key);
     }
     if (!variables.value.isEmpty() || dice.percent(10)) {
-      fields.add("v: " + (variables.value.isEmpty() ? dice.pick("1", "\"2\"") : variables.value));
+      fields.add(
+          (collections ? "v[]: " : "v: ")
+              + (variables.value.isEmpty() ? dice.pick("1", "\"2\"") : variables.value));
     }
     String message =
         dice.pick("A", "A", "B", "B", "C", "app.Base", "Base")

@@ -201,7 +201,7 @@ final class RandomRun {
       } else if (waits(70)) {
         emit(log, thread(log), null, key);
       } else {
-        route(log.rootSend(dice.pick(words.types()), key, dice.below(3), serial++), key);
+        route(log.rootSend(dice.pick(words.types()), key, value(), serial++), key);
       }
     } else {
       int next = dice.below(dice.percent(60) ? Math.min(2, pending.size()) : pending.size());
@@ -477,7 +477,7 @@ final class RandomRun {
       MessageType note = dice.pick(words.notes());
       // Where journals are queried, every persists needs its write.
       if (!(note.isPersisted() && twists.contains(Twist.CROSSINGS))) {
-        actor.log.send(actor.lane, note, key, dice.below(3), serial++);
+        actor.log.send(actor.lane, note, key, value(), serial++);
       }
     }
     boolean isEntity = !actor.equals(hub) && !workers.contains(actor);
@@ -485,7 +485,7 @@ final class RandomRun {
         && isEntity
         && openKeys.contains(key)
         && dice.percent(15)) {
-      cross(actor.log.send(actor.lane, queriedEvent(), key, dice.below(3), serial++), key);
+      cross(actor.log.send(actor.lane, queriedEvent(), key, value(), serial++), key);
       if (twists.contains(Twist.EARLY_READS)) {
         // The confirmation can be late only while the actor does nothing else.
         actor.busy = false;
@@ -568,7 +568,7 @@ final class RandomRun {
       if (choice < 24 && actor != null && !twists.contains(Twist.HOT_KEY) && openKeys.remove(key)) {
         log.send(lane, words.close(), key, 0, serial++);
       } else {
-        route(log.send(lane, dice.pick(words.types()), key, dice.below(3), serial++), key);
+        route(log.send(lane, dice.pick(words.types()), key, value(), serial++), key);
       }
     }
   }
@@ -618,5 +618,12 @@ final class RandomRun {
         emit(asker.log, strand, null, key);
       }
     }
+  }
+
+  /** A collection is logged as its digits after a 1. */
+  private long value() {
+    return twists.contains(Twist.COLLECTIONS)
+        ? dice.pick(1, 10, 11, 12, 101, 122, 131, 1012, 14203)
+        : dice.below(3);
   }
 }

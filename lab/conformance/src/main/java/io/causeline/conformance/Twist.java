@@ -129,10 +129,15 @@ enum Twist {
   /** A failure, in a step or a set-up, may shut its node's workers and entities down. */
   FATAL_ERRORS(false),
   /** The node that is removed was a container, and its successor ships all but what it owed. */
-  KILLED_CONTAINER(true);
+  KILLED_CONTAINER(true),
+  /** A message's value is a collection, whose elements may also serve as keys. */
+  COLLECTIONS(false);
 
   /** Seeds from here on draw the untidy lives of real clusters. Lower ones keep their meaning. */
   static final long FIRST_UNTIDY = 10_000_000_000L;
+
+  /** A trillion seeds from here on have collections. */
+  static final long FIRST_COLLECTION = 7_000_000_000_000L;
 
   /** Seeds from here on may draw slow steps too. */
   static final long FIRST_SLOW = 40_000_000_000L;
@@ -151,6 +156,7 @@ enum Twist {
       EnumSet.of(
           WAITS,
           ODD_VALUES,
+          COLLECTIONS,
           SLOW_NETWORK,
           HAND_OVER,
           TIES,
@@ -356,6 +362,14 @@ enum Twist {
       // These give the last node another part.
       twists.removeAll(Set.of(OTHER_SERVICE, RUNS_ON, UNRELATED_DEATH, NEIGHBOUR_DEATH));
       twists.addAll(List.of(REMOVED_NODE, KILLED_CONTAINER));
+    }
+  }
+
+  /** The twists that it replaces disguise plain values. */
+  static void addCollections(long seed, Set<Twist> twists) {
+    if (seed / 1_000_000_000_000L == FIRST_COLLECTION / 1_000_000_000_000L) {
+      twists.removeAll(Set.of(ODD_VALUES, HASHED_KEYS, ONE_KEY_UNREADABLE));
+      twists.add(COLLECTIONS);
     }
   }
 

@@ -40,7 +40,13 @@ record Vocabulary(
           Field.scaled("v", "0", "0.50"),
           Field.scaledText("id", LAST_BUT_ONE_LONG, "1"));
 
+  private static final Vocabulary WITH_COLLECTIONS =
+      of(Field.number("k"), Field.digits("v[]"), Field.number("id"));
+
   static Vocabulary of(Set<Twist> twists) {
+    if (twists.contains(Twist.COLLECTIONS)) {
+      return WITH_COLLECTIONS;
+    }
     return twists.contains(Twist.ODD_VALUES) ? ODD : PLAIN;
   }
 

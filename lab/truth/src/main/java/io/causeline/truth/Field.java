@@ -13,7 +13,8 @@ public record Field(String name, Form form, List<String> texts) {
     PREFIXED,
     ONE_OF,
     SCALED,
-    SCALED_TEXT
+    SCALED_TEXT,
+    DIGITS
   }
 
   public static Field number(String name) {
@@ -45,7 +46,12 @@ public record Field(String name, Form form, List<String> texts) {
     return new Field(name, Form.SCALED_TEXT, List.of(first, step));
   }
 
-  /** Returns a Long, a BigDecimal, a Boolean or a String. */
+  /** A collection of up to 18 numbers from 0 to 9, logged as their digits after a 1. */
+  public static Field digits(String name) {
+    return new Field(name, Form.DIGITS, List.of());
+  }
+
+  /** Returns a Long, a BigDecimal, a Boolean, a String or a List. */
   public Object value(long stored) {
     return switch (form) {
       case NUMBER -> stored;
@@ -54,6 +60,7 @@ public record Field(String name, Form form, List<String> texts) {
       case ONE_OF -> texts.get((int) stored);
       case SCALED -> scale(stored);
       case SCALED_TEXT -> scale(stored).toPlainString();
+      case DIGITS -> Long.toString(stored).chars().skip(1).mapToObj(it -> (long) it - '0').toList();
     };
   }
 

@@ -5,7 +5,10 @@ import io.causeline.report.Times;
 import io.causeline.truth.EventKind;
 import io.causeline.truth.MessageType;
 import io.causeline.truth.Surroundings;
+import io.causeline.wire.Elements;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -156,6 +159,9 @@ record Descriptions(Desk desk, long clusterAhead) {
       return false;
     }
     Map<String, Object> logged = desk.fields().all(send);
+    logged.replaceAll(
+        (path, it) ->
+            it instanceof List<?> all ? new Elements(new ArrayList<>(all)).toString() : it);
     return described.fields().entrySet().stream()
         .allMatch(
             field ->

@@ -82,14 +82,24 @@ final class Matcher {
         continue;
       }
       Pattern pattern = alternative.pattern;
-      @Nullable Object[] bindings = given.clone();
-      Term id = pattern.actor().id();
-      boolean fits = id == null || unify(id, run.actorId(life), bindings);
-      for (int i = 0; fits && i < places.length; i++) {
-        fits = unify(pattern.fields().get(i).term(), fields.value(event, places[i]), bindings);
+      Object[] values = new Object[places.length];
+      int elements = 1;
+      for (int i = 0; i < places.length; i++) {
+        values[i] = fields.value(event, places[i]);
+        elements = values[i] instanceof List<?> collection ? collection.size() : elements;
       }
-      if (fits) {
-        matches.add(new Match(pattern, bindings));
+      for (int element = 0; element < elements; element++) {
+        @Nullable Object[] bindings = given.clone();
+        Term id = pattern.actor().id();
+        boolean fits = id == null || unify(id, run.actorId(life), bindings);
+        for (int i = 0; fits && i < places.length; i++) {
+          Object value =
+              values[i] instanceof List<?> collection ? collection.get(element) : values[i];
+          fits = unify(pattern.fields().get(i).term(), value, bindings);
+        }
+        if (fits) {
+          matches.add(new Match(pattern, bindings));
+        }
       }
     }
     return matches;

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -125,7 +126,8 @@ final class OwedCauses {
     int send = run.message(event);
     Map<String, Object> fields = send == Run.NONE ? Map.of() : desk.fields().all(send);
     return values.entrySet().stream()
-        .filter(own -> fields.containsKey(own.getKey()))
+        .filter(
+            own -> fields.containsKey(own.getKey()) && !(fields.get(own.getKey()) instanceof List))
         .anyMatch(
             own -> test.test(own.getKey(), own.getValue().contains(fields.get(own.getKey()))));
   }

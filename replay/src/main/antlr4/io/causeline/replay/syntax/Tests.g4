@@ -24,8 +24,10 @@ kind        : IDENTIFIER | STRING | 'thread' | 'waits' | 'for' | 'persists' | 'l
 message     : type fields? ;
 type        : word ('.' word)* ;
 fields      : '(' (field (',' field)* ','?)? ')' ;
-field       : fieldPath ':' literal ;
-fieldPath   : word ('(' ')')? ('.' word ('(' ')')?)* ;
+field       : fieldPath ':' (literal | elements) ;
+elements    : '[' (literal (',' literal)*)? ']' ;
+fieldPath   : segment ('.' segment)* ;
+segment     : word ('(' ')')? ('[' ']')* ;
 literal     : '-'? NUMBER | STRING | 'true' | 'false' | 'null' ;
 
 expectation : 'expect' ruleName

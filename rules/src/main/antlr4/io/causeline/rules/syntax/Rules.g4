@@ -38,7 +38,7 @@ message     : type ('(' (field (',' field)* ','?)? ')')? ;
 type        : (name | keyword '.' word) ('.' word)* ;
 field       : fieldPath ':' term ;
 fieldPath   : segment ('.' segment)* ;
-segment     : word ('(' ')')? ;
+segment     : word ('(' ')')? ('[' ']')* ;
 term        : name | literal | minus='-' NUMBER ;
 literal     : NUMBER | STRING | 'true' | 'false' | 'null' ;
 

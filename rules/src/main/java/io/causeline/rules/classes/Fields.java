@@ -1,6 +1,7 @@
 package io.causeline.rules.classes;
 
 import io.causeline.rules.Spelling;
+import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassInfo;
@@ -112,7 +113,11 @@ public final class Fields {
 
   private Reach follow(String label, Type type, List<String> rest) {
     Type content = contentOf(type);
-    if (content == null) {
+    if (!rest.isEmpty() && rest.get(0).equals(Elements.EACH)) {
+      return content != null
+          ? follow(label, content, rest)
+          : each(label, type, rest.subList(1, rest.size()));
+    } else if (content == null) {
       Reach reach = rest.isEmpty() ? end(label, type) : enter(label, type, rest);
       return rest.isEmpty() && !type.isPrimitive() ? reach.orNull() : reach;
     }
@@ -129,6 +134,21 @@ public final class Fields {
     return own != null && own.holds() != null && (!unseen || rest.get(0).endsWith("()"))
         ? own
         : follow(label, content, rest).orNull();
+  }
+
+  private Reach each(String label, Type type, List<String> rest) {
+    String element = label + Elements.EACH;
+    int side = rest.isEmpty() ? -1 : List.of("key", "value").indexOf(rest.get(0));
+    return switch (Container.of(type, classes)) {
+      case COLLECTION -> follow(element, Container.argument(type, 0, 1), rest);
+      case MAP ->
+          side < 0
+              ? new Reach(null, label + " is a map; write '[].key' or '[].value' after it", 0)
+              : follow(element, Container.argument(type, side, 2), rest.subList(1, rest.size()));
+      case LAZY -> new Reach(null, label + " is a lazy collection, which agents do not read", 0);
+      case UNKNOWN -> Reach.to(Holds.ANYTHING);
+      case NONE -> new Reach(null, label + " is no collection, so leave out the '[]'", 0);
+    };
   }
 
   /** Null unless this is an option or a value class. */
@@ -185,9 +205,15 @@ public final class Fields {
     if (holds == null && !type.name().equals("an array")) {
       holds = ofClass(type.name());
     }
-    return holds != null
-        ? Reach.to(holds)
-        : new Reach(null, label + " holds an object, not a plain value; name a field inside it", 0);
+    if (holds != null) {
+      return Reach.to(holds);
+    }
+    Container container = Container.of(type, classes);
+    String advice =
+        container == Container.COLLECTION || container == Container.MAP
+            ? "put '[]' after it for each element"
+            : "name a field inside it";
+    return new Reach(null, label + " holds an object, not a plain value; " + advice, 0);
   }
 
   /** Null if no instance is a plain value. */

@@ -1,9 +1,9 @@
 package io.causeline.rules.classes;
 
+import io.github.classgraph.ArrayTypeSignature;
 import io.github.classgraph.BaseTypeSignature;
 import io.github.classgraph.ClassRefTypeSignature;
 import io.github.classgraph.TypeSignature;
-import io.github.classgraph.TypeVariableSignature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,9 @@ record Type(String name, List<Type> arguments) {
     } else if (signature instanceof BaseTypeSignature primitive) {
       return named(primitive.getTypeStr());
     }
-    boolean open = signature == null || signature instanceof TypeVariableSignature;
-    return open ? UNKNOWN : named("an array");
+    return signature instanceof ArrayTypeSignature array
+        ? new Type("an array", List.of(of(array.getNestedType())))
+        : UNKNOWN;
   }
 
   Type argument(int index) {

@@ -1,0 +1,23 @@
+package io.causeline.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random runs, rules and faults, in which messages hold collections. */
+class CollectionsAgreeWithVerifierTest {
+  static LongStream seeds() {
+    return LongStream.range(Twist.FIRST_COLLECTION, Twist.FIRST_COLLECTION + 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onARandomCase(long seed) {
+    Case drawn = Case.of(seed);
+
+    assertThat(drawn.twists()).contains(Twist.COLLECTIONS);
+    assertThat(drawn.run().faults()).as("%s", drawn.rules()).isEmpty();
+  }
+}
