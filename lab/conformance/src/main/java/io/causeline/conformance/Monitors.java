@@ -134,6 +134,7 @@ final class Monitors {
     var config = new EngineConfig(twists.contains(Twist.EXPIRED_IDS) ? 1 << 10 : 64 << 20);
     config.slicesAhead = 1 + dice.below(4);
     config.witnessesWorthAsking = config.slicesAhead % 2 == 0 ? 1 : config.witnessesWorthAsking;
+    config.missesTolerated = config.slicesAhead > 1 ? 0 : config.missesTolerated;
     config.stepCountsInVain = config.slicesAhead > 2 ? 0 : config.stepCountsInVain;
     if (twists.contains(Twist.CROWDED)) {
       config.crowd = List.of(1, 2, 8).get((config.slicesAhead + monitors) % 3);
