@@ -240,7 +240,8 @@ class ReportContentTest {
     truck.sends(new Freight.Confirm(7));
 
     assertThat(standing(onlyReport(scene)).text())
-        .endsWith("after the Release, outside the window, and a path leads from one to the other.");
+        .contains("after the Release, outside the window, and a path leads from one to the other.")
+        .endsWith("Truck/7 had only 5 steps after the Release.");
   }
 
   record Load(@Nullable String truck, long shipment) {}

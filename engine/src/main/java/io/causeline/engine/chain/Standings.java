@@ -19,6 +19,7 @@ public final class Standings {
   private final Event trigger;
   private final boolean violated;
   private final long skew;
+  private final Shortfall shortfall;
 
   /**
    * Describes a verdict.
@@ -31,17 +32,39 @@ public final class Standings {
     this.trigger = trigger;
     this.violated = violated;
     this.skew = skew;
+    shortfall = new Shortfall(clause, skew);
+  }
+
+  /** Names the first step of a window of steps. */
+  public void windowBeganWith(@Nullable Event step) {
+    shortfall.firstStep = step;
   }
 
   Standing of(Event match, @Nullable Event fork, Collection<Link> links) {
     long apart = ChronoUnit.MICROS.between(trigger.time(), match.time());
     Standing.Order order = order(match, apart, links);
     boolean ordered = order == Standing.Order.BEFORE || order == Standing.Order.AFTER;
-    String text = inWords(order, name(match), name(trigger), apart);
+    String text = inWords(order, name(match), name(trigger), apart) + whyNot(match, order, apart);
     return ordered || fork == null
         ? new Standing(order, null, text)
         : new Standing(
             order, fork.id(), text + " The fork is where " + Summary.sentence(fork) + ".");
+  }
+
+  private String whyNot(Event match, Standing.Order order, long apart) {
+    boolean backward = clause.relation().backward();
+    // A chain need not hold the path from each of several matches that count.
+    boolean mayCount =
+        backward
+            ? order == Standing.Order.BEFORE
+                || (clause.count() > 1 && order == Standing.Order.EARLIER)
+            : order == Standing.Order.AFTER
+                || (clause.count() > 1 && order == Standing.Order.LATER);
+    if (!violated || !clause.needsMatch() || !mayCount) {
+      return "";
+    }
+    return shortfall.of(
+        match, name(backward ? match : trigger), name(backward ? trigger : match), apart);
   }
 
   private Standing.Order order(Event match, long apart, Collection<Link> links) {
