@@ -25,7 +25,7 @@ export async function getText(path, query = {}) {
     throw new Error("This monitor does not answer, so what you see may be out of date.");
   });
   if (!response.ok) {
-    throw new Error((await response.json()).error);
+    throw new Error((await response.json()).error, { cause: response.status });
   }
   return response.text();
 }

@@ -153,7 +153,8 @@ export function part(draw) {
 }
 
 /**
- * Holds back news while the reader points at a row, or has focused or selected something in it.
+ * Holds back news while the reader has scrolled down, points at a row, or has focused or selected
+ * something in it.
  * @param {HTMLElement} element whose rows would move
  */
 export function holder(element) {
@@ -167,6 +168,7 @@ export function holder(element) {
     };
     const selection = getSelection();
     const inUse =
+      scrollY > 0 ||
       element.querySelector("tbody:hover, tbody:focus-within") ||
       (!button.hidden && button.matches(":focus")) ||
       (selection?.type === "Range" && element.contains(selection.anchorNode));

@@ -99,13 +99,27 @@ export function lines(event) {
 }
 
 /** Why no rule is being checked, or "" if some is. @param {Status} status */
-export function idleness({ rules, off }) {
+export function idleness({ rules, off, nodes }) {
   const isOff = (/** @type {RuleStatus} */ rule) =>
     off.some((it) => it.scope === "fleet" || (it.scope === "rule" && it.name === rule.name));
   if (rules.length === 0) {
     return "No rules";
   }
-  return rules.every(isOff) ? "Switched off" : "";
+  if (rules.every(isOff)) {
+    return "Switched off";
+  }
+  return nodes.some(({ state }) => state === "live" || state === "silent") ? "" : "No application";
+}
+
+/** @param {StoryLoss} loss */
+export function lossText({ from, to, nodes, reason }) {
+  const whose = nodes.length > 3 ? plural(nodes.length, "node") : nodes.join(", ");
+  return `${duration(millis(to) - millis(from))} from ${utc(from).slice(11)}${whose && ` on ${whose}`}: ${reason}`;
+}
+
+/** @param {Record<string, string>} query */
+export function storyAddress(query) {
+  return `#/trace?${new URLSearchParams(query)}`;
 }
 
 /** The address of a search. @param {Record<string, string>} search */

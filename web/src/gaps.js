@@ -24,12 +24,7 @@ export async function allGaps(status) {
   const own = known;
   for (let more = true; more; ) {
     /** @type {GapPage} */
-    const page = await get("gaps", {
-      after: String(own.position),
-      limit: "500",
-      chains: "false",
-      keys: "false",
-    });
+    const page = await get("gaps", feedAfter(own.position));
     if (own.lineage && own.lineage !== page.lineage) {
       known = unread();
       return allGaps(status);
@@ -40,6 +35,29 @@ export async function allGaps(status) {
     ({ next: own.position, lineage: own.lineage, more } = page);
   }
   return [...own.gaps.values()];
+}
+
+/** Gives a function that finds the gaps which list a key. It reads only what is new. @param {string} key */
+export function gapsListing(key) {
+  /** @type {Map<string, Gap>} */
+  const gaps = new Map();
+  let position = 0;
+  return async () => {
+    for (let more = true; more; ) {
+      /** @type {GapPage} */
+      const page = await get("gaps", { ...feedAfter(position), key });
+      for (const { gap } of page.changes) {
+        gaps.set(gap.id, gap);
+      }
+      ({ next: position, more } = page);
+    }
+    return [...gaps.values()];
+  };
+}
+
+/** @param {number} position */
+function feedAfter(position) {
+  return { after: String(position), limit: "500", chains: "false", keys: "false" };
 }
 
 /** One fault's gaps as one, under the id and reason of the first. @param {Gap[]} gaps @returns {Gap[]} */

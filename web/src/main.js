@@ -7,6 +7,7 @@ import { coverageView } from "./views/coverage.js";
 import { gapView } from "./views/gap.js";
 import { reportView, suspectView } from "./views/report.js";
 import { reportsView } from "./views/reports.js";
+import { storyView } from "./views/story.js";
 import { suspectsView } from "./views/suspects.js";
 
 const REFRESH_MS = 1500;
@@ -17,6 +18,15 @@ const HEALTHY_LAG_MS = 5_000;
 /** @param {string} selector */
 function find(selector) {
   return /** @type {HTMLElement} */ (document.querySelector(selector));
+}
+
+/** A group's latest chain has the same address as its row in the list. @param {Element} link */
+function nameOf(link) {
+  return `${link.getAttribute("href")} ${link.textContent}`;
+}
+
+function links() {
+  return [...find("main").querySelectorAll("a")];
 }
 
 /** @returns {[tab: string, view: View]} */
@@ -32,6 +42,9 @@ function route() {
   }
   if (screen === "suspects") {
     return [screen, id ? suspectView(id) : suspectsView(query)];
+  }
+  if (screen === "trace") {
+    return [screen, storyView(query)];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];
@@ -64,7 +77,7 @@ function showHealth(status) {
 
 /**
  * The open screen. Its requests may hang, so the cluster's health is polled without waiting for them.
- * @type {{view: View, busy: boolean, trouble: string, place: number | undefined}}
+ * @type {{view: View, busy: boolean, trouble: string, left: {place: number, link?: string} | null}}
  */
 let shown;
 let trouble = "";
@@ -92,9 +105,12 @@ async function refresh(status) {
   if (own === shown) {
     showTrouble();
     document.title = `${own.view.title} · Causeline`;
-    if (own.place) {
-      scrollTo(0, own.place);
-      own.place = undefined;
+    if (own.left) {
+      scrollTo(0, own.left.place);
+      links()
+        .find((link) => nameOf(link) === own.left?.link)
+        ?.focus({ preventScroll: true });
+      own.left = null;
     }
   }
 }
@@ -134,7 +150,7 @@ async function poll() {
 function open() {
   logIn();
   const [tab, view] = route();
-  shown = { view, busy: false, trouble: "", place: history.state?.place };
+  shown = { view, busy: false, trouble: "", left: history.state };
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${tab}`));
   }
@@ -149,6 +165,13 @@ function open() {
 
 // A screen's content comes later than the browser would restore its place.
 history.scrollRestoration = "manual";
-addEventListener("click", () => history.replaceState({ place: scrollY }, ""), true);
+addEventListener(
+  "click",
+  ({ target }) => {
+    const link = links().find((it) => target instanceof Node && it.contains(target));
+    history.replaceState({ place: scrollY, link: link && nameOf(link) }, "");
+  },
+  true,
+);
 addEventListener("hashchange", open);
 open();

@@ -5,6 +5,7 @@ import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Cluster } from "./cluster.js";
 import { liveTests } from "./live.js";
+import { storyTests } from "./story.js";
 import { truthTests } from "./truth.js";
 
 const cluster = new Cluster();
@@ -166,7 +167,16 @@ test("Back returns to the same place in the list", async () => {
   await page.locator("circle.trigger").waitFor();
   await page.goBack();
   await page.waitForFunction((wanted) => scrollY === wanted, place);
+  await link.and(page.locator(":focus")).waitFor();
 });
+
+test("older reports begin at the top of the window", async () => {
+  await page.getByRole("link", { name: "Older reports" }).click();
+  const heading = page.getByRole("heading", { name: "Matching reports" });
+  assert.ok(Number((await heading.boundingBox())?.y) < 300);
+});
+
+storyTests(() => ({ page, origin, cluster, picture }));
 
 test("the timeline leads to a gap", async () => {
   await cluster.run("off", "rule", "paid-release");

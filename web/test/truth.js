@@ -21,7 +21,75 @@ function feed(lineage, ...gaps) {
 /** What the page must not get wrong. @param {() => {page: import("playwright-core").Page, origin: string}} given */
 export function truthTests(given) {
   /** @param {string} screen @param {Record<string, unknown>} answers */
-  const open = (screen, answers = {}) => staged(given().page, given().origin, screen, answers);
+  const open = (screen, answers = {}) => {
+    answers.coverage ??= { running: [{ from: ago(86_400) }], removed: {} };
+    return staged(given().page, given().origin, screen, answers);
+  };
+
+  /** How many green bars a rule has that was installed so long ago. @param {number} seconds @param {object} coverage @param {object} status */
+  async function greenBars(seconds, coverage, status = {}) {
+    const rules = [{ name: "a", since: ago(seconds), counts: { errors: [] }, neverMatched: [] }];
+    const { page } = await open("coverage", {
+      status: { rules, ...status },
+      gaps: feed("l"),
+      coverage,
+    });
+    await page.locator("rect.pending").waitFor();
+    return { page, bars: await page.locator("rect.checked").count() };
+  }
+
+  test("the time between a rule's removal and its return is unchecked, and earlier time stays green", async () => {
+    const removed = { a: [{ from: ago(100), to: ago(46) }] };
+    const { page, bars } = await greenBars(30, { running: [{ from: ago(200) }], removed });
+
+    assert.equal(bars, 2);
+    await page.getByText(/For 16\.\d s from .* a was not installed/).waitFor();
+    await page.close();
+  });
+
+  test("only time in which an application ran is green, also while the fleet is off", async () => {
+    const none = await greenBars(100, { running: [], removed: {} }, { nodes: [], off: [] });
+    assert.equal(none.bars, 0);
+    await none.page.locator("#health").getByText("No application").waitFor();
+    await none.page.close();
+
+    const coverage = { running: [{ from: ago(90), to: ago(50) }], removed: {} };
+    const off = await greenBars(100, coverage, { off: [{ scope: "fleet", name: "" }] });
+    assert.equal(off.bars, 1);
+    await off.page.close();
+  });
+
+  test("a search for a key that a gap lists leads to that gap", async () => {
+    const gaps = (/** @type {URLSearchParams} */ query) =>
+      feed("l", ...(query.get("key") === "none" ? [gap("a")] : []))(query);
+    const { page } = await open("reports?key=none", { gaps, "gaps/a": gap("a") });
+    await page.getByRole("link", { name: "gap a" }).click();
+
+    await page.getByRole("heading", { name: "Triggers left unchecked" }).waitFor();
+    await page.close();
+  });
+
+  test("a time filter keeps the group", async () => {
+    const { page } = await open("reports?group=g");
+    await page.getByLabel("From").fill("2027-01-04T10:00");
+    await page.getByRole("button", { name: "Search" }).click();
+
+    await page.waitForURL(/from=.*group=g/);
+    await page.close();
+  });
+
+  test("new reports move no row of a list that is scrolled down, wherever the pointer is", async () => {
+    const reports = Array.from({ length: 25 }, (_, at) => report(at));
+    const { page, refresh } = await open("reports", { groups: [], reports: { reports } });
+    const link = page.getByRole("link", { name: "Dock 24 sent" });
+    await link.scrollIntoViewIfNeeded();
+    reports.splice(0, 25, ...reports.map((_, at) => report(at + 100)));
+    await refresh();
+
+    await page.getByRole("button", { name: /^Show / }).waitFor();
+    assert.equal(await link.count(), 1);
+    await page.close();
+  });
 
   test("a search has no filter that its form does not show", async () => {
     const { page } = await open("reports?group=g");
@@ -77,7 +145,7 @@ export function truthTests(given) {
     await page.close();
   });
 
-  test("nothing is green with the fleet off, or with no rule", async () => {
+  test("the badge is not green with the fleet off, or with no rule", async () => {
     for (const [status, says] of /** @type {const} */ ([
       [{ off: [{ scope: "fleet", name: "" }] }, "Switched off"],
       [{ rules: [] }, "No rules"],
@@ -85,6 +153,7 @@ export function truthTests(given) {
       const { page } = await open("coverage", {
         status: { ...status, openGaps: 0 },
         gaps: feed("l"),
+        coverage: { running: [], removed: {} },
       });
       await page.getByText(`${says}, so nothing is being checked`).waitFor();
 

@@ -4,6 +4,7 @@ import {
   crossingPlace,
   duration,
   lines,
+  lossText,
   millis,
   plural,
   values,
@@ -75,7 +76,7 @@ export function diagram(onSelect) {
     redraw(current);
   }
 
-  /** @param {Violation} report */
+  /** @param {Drawn} report */
   function update(report) {
     if (
       layout?.report.events.length !== report.events.length ||
@@ -98,7 +99,7 @@ export function diagram(onSelect) {
   return { element: html("section", { class: "chain" }, scroller, key), update };
 }
 
-/** Scrolls to the trigger, with room for what it awaited. @param {HTMLElement} scroller @param {Violation} report */
+/** Scrolls to the trigger, with room for what it awaited. @param {HTMLElement} scroller @param {Drawn} report */
 function showTrigger(scroller, report) {
   const dot = /** @type {SVGCircleElement | null} */ (scroller.querySelector("circle.trigger"));
   scroller.scrollLeft = (dot?.cx.baseVal.value ?? 0) + LANE_LEAST * 1.5 - scroller.clientWidth;
@@ -115,8 +116,15 @@ function legend({ report, triggerPast, forks }) {
   return html(
     "div",
     { class: "legend" },
-    key("trigger", "Trigger"),
-    key("past", "Led to the trigger"),
+    key(
+      "trigger",
+      !report.story
+        ? "Trigger"
+        : report.story.focus
+          ? "Asked about, or broke a rule"
+          : "Broke a rule",
+    ),
+    key("past", report.story ? "Its own events" : "Led to the trigger"),
     report.matches.length > 0 && key("match", "Matches the clause"),
     forks.size > 0 && key("fork", "Fork"),
     triggerPast.size < report.events.length && key("other", "Other events"),
@@ -358,7 +366,8 @@ class Drawing {
           ? "the chains fork here"
           : part;
     const waits = event.waitsLeftOut && "other waits not shown";
-    return [role, lines(event), waits].filter(Boolean).join(" · ");
+    const decided = this.layout.report.story ? outcomes(this.layout.verdictsOf(event)) : role;
+    return [decided, lines(event), waits].filter(Boolean).join(" · ");
   }
 
   /** @param {string} pattern @param {number} y */
@@ -381,7 +390,17 @@ class Drawing {
   }
 }
 
-/** @param {Violation} report */
+/** Such as "paid violated, 2 held". @param {StoryVerdict[]} verdicts */
+function outcomes(verdicts) {
+  return [...new Set(verdicts.map((it) => it.outcome))]
+    .map((outcome) => {
+      const alike = verdicts.filter((it) => it.outcome === outcome);
+      return `${alike.length > 1 ? alike.length : alike[0]?.rule} ${outcome.replace("-", " ")}`;
+    })
+    .join(", ");
+}
+
+/** @param {Drawn} report */
 function isBackward(report) {
   return /^must\s+be\s+(preceded|caused)/.test(report.clauseText);
 }
@@ -402,6 +421,12 @@ function linesOf({ rows, report }) {
     } else {
       lines.push(row.hidden ? { folded: [row] } : { row });
     }
+  }
+  for (const loss of report.story?.losses ?? []) {
+    const next = lines.findIndex(
+      (line) => "row" in line && millis(line.row.events[0].time) > millis(loss.from),
+    );
+    lines.splice(next < 0 ? lines.length : next, 0, { missing: lossText(loss) });
   }
   if (report.missing) {
     const trigger = lines.findIndex(

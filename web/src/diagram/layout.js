@@ -17,7 +17,7 @@ export function laneOf(event) {
 
 /** What a chain's links say, and the order in which to draw its events. */
 export class Layout {
-  /** @param {Violation} report @param {Set<string>} unfolded events that must not be folded */
+  /** @param {Drawn} report @param {Set<string>} unfolded events that must not be folded */
   constructor(report, unfolded) {
     this.report = report;
     /** @type {Map<string, Link[]>} */
@@ -25,14 +25,17 @@ export class Layout {
     for (const link of report.links) {
       this.into.get(link.to)?.push(link);
     }
-    this.triggerPast = this.pastOf(report.trigger);
+    /** The events that stand out: those that led to the trigger, or a story's own. */
+    this.triggerPast = report.story ? new Set(report.story.matches) : this.pastOf(report.trigger);
     /** The sends whose receive is in the chain. */
     this.received = new Set(report.links.flatMap((it) => (it.kind === "message" ? it.from : [])));
     this.forks = new Set(report.events.flatMap((event) => event.standing?.fork ?? []));
     this.rows = this.arrange();
-    this.foldAwaitedLongBefore();
-    this.foldLoops();
-    this.foldStretches();
+    if (!report.story) {
+      this.foldAwaitedLongBefore();
+      this.foldLoops();
+      this.foldStretches();
+    }
     for (const row of this.rows) {
       row.hidden &&= !row.events.some(({ id }) => unfolded.has(id));
     }
@@ -91,13 +94,23 @@ export class Layout {
 
   /** @param {ChainEvent} event @returns {"trigger" | "match" | "fork" | undefined} */
   part(event) {
-    if (event.id === this.report.trigger) {
+    const { story, trigger } = this.report;
+    if (
+      story
+        ? event.id === story.focus || this.verdictsOf(event).some((it) => it.outcome === "violated")
+        : event.id === trigger
+    ) {
       return "trigger";
     }
     if (this.report.matches.includes(event.id)) {
       return "match";
     }
     return this.forks.has(event.id) ? "fork" : undefined;
+  }
+
+  /** @param {ChainEvent} event */
+  verdictsOf(event) {
+    return this.report.story?.verdicts.filter((verdict) => verdict.trigger === event.id) ?? [];
   }
 
   /** A report of release 0.1.0 does not say, so its links and clocks do. @param {ChainEvent} match */

@@ -1,6 +1,10 @@
+import { get } from "../api.js";
 import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
 import { clipped, count, duration, idleness, millis, plural, utc } from "../format.js";
 import { allGaps, incidents } from "../gaps.js";
+import { between, common, installed, spanOf } from "../spans.js";
+
+/** @typedef {import("../spans.js").CheckedTimes} CheckedTimes */
 
 const SPANS = {
   "5 min": 300_000,
@@ -46,11 +50,14 @@ export function coverageView(label = "10 min") {
       list.element,
     ),
     async refresh(status) {
-      const all = await allGaps(status).catch((failure) => {
-        // Without the gaps, the chart would show as checked what may not be.
-        show(chart, []);
-        throw failure;
-      });
+      /** @type {[Gap[], CheckedTimes]} */
+      const [all, times] = await Promise.all([allGaps(status), get("coverage")]).catch(
+        (failure) => {
+          // Without the gaps, the chart would show as checked what may not be.
+          show(chart, []);
+          throw failure;
+        },
+      );
       const sorted = all.sort(
         (a, b) => Number(!b.to) - Number(!a.to) || millis(b.from) - millis(a.from),
       );
@@ -59,17 +66,23 @@ export function coverageView(label = "10 min") {
       patch(chart, [
         timeline(
           status,
+          times,
           sorted.filter(isInSpan),
-          Math.min(span, age(status, sorted)),
+          Math.min(span, age(status, times, sorted)),
           chart.clientWidth,
         ),
         idleness(status) === "Switched off" && note("Checking is switched off."),
+        ...removals(status, times, start).map((text) => note(text)),
         status.deletedThrough &&
           note(`Reports or gaps up to ${utc(status.deletedThrough)} UTC have been deleted.`),
       ]);
       const whole = incidents(sorted);
       const shown = whole.filter(isInSpan);
-      const rows = { shown, earlier: whole.length - shown.length, none: noGaps(status, start) };
+      const rows = {
+        shown,
+        earlier: whole.length - shown.length,
+        none: noGaps(status, times, start),
+      };
       const latest = JSON.stringify(rows);
       held.offer(listed && listed !== latest ? "what has changed" : "", () => {
         list.update(rows);
@@ -79,21 +92,43 @@ export function coverageView(label = "10 min") {
   };
 }
 
-/** What it means that no gap is listed. @param {Status} status @param {number} start */
-function noGaps(status, start) {
+/** A sentence for each time in which rules were removed. @param {Status} status @param {CheckedTimes} times @param {number} start */
+function removals(status, times, start) {
+  /** @type {Map<string, string[]>} */
+  const byTime = new Map();
+  for (const rule of status.rules) {
+    for (const [from, to] of between(installed(rule, times)).filter(([, end]) => end > start)) {
+      const time = `For ${duration(to - from)} from ${utc(new Date(from).toISOString())} UTC`;
+      byTime.set(time, [...(byTime.get(time) ?? []), rule.name]);
+    }
+  }
+  return [...byTime].map(
+    ([time, names]) =>
+      `${time}, ${names.length > 1 ? `${plural(names.length, "rule")} were` : `${names[0]} was`} not installed, and so not checked.`,
+  );
+}
+
+/** What it means that no gap is listed. @param {Status} status @param {CheckedTimes} times @param {number} start */
+function noGaps(status, times, start) {
   const idle = idleness(status);
   if (idle) {
     return `${idle}, so nothing is being checked.`;
+  }
+  if (removals(status, times, start).length > 0) {
+    return "Nothing was left unchecked while its rule was installed.";
   }
   return status.deletedThrough && millis(status.deletedThrough) > start
     ? "Nothing was left unchecked between the latest deletion and the line above."
     : "Nothing in this time, up to the line above, was left unchecked.";
 }
 
-/** How far back there is anything to show. @param {Status} status @param {Gap[]} gaps */
-function age(status, gaps) {
-  const starts = [...status.rules.map((rule) => rule.since), ...gaps.map((gap) => gap.from)];
-  return starts.reduce((most, start) => Math.max(most, millis(status.now) - millis(start)), 10_000);
+/** How far back there is anything to show. @param {Status} status @param {CheckedTimes} times @param {Gap[]} gaps */
+function age(status, times, gaps) {
+  const starts = [
+    ...status.rules.flatMap((rule) => installed(rule, times).map(([from]) => from)),
+    ...gaps.map((gap) => millis(gap.from)),
+  ];
+  return starts.reduce((most, start) => Math.max(most, millis(status.now) - start), 10_000);
 }
 
 function legend() {
@@ -101,7 +136,7 @@ function legend() {
     checked: "Checked",
     gap: "Gap: some triggers unchecked",
     suspected: "Gap with suspects",
-    pending: "Not checked yet, or deleted",
+    pending: "Not checked: no application, no rule, not yet, or deleted",
   };
   return html(
     "div",
@@ -110,8 +145,8 @@ function legend() {
   );
 }
 
-/** @param {Status} status @param {Gap[]} gaps @param {number} span @param {number} width */
-function timeline(status, gaps, span, width) {
+/** @param {Status} status @param {CheckedTimes} times @param {Gap[]} gaps @param {number} span @param {number} width */
+function timeline(status, times, gaps, span, width) {
   if (status.rules.length === 0) {
     return note("No rules are installed, so nothing is checked.");
   }
@@ -132,12 +167,10 @@ function timeline(status, gaps, span, width) {
     });
   const through = status.checkedThrough ? millis(status.checkedThrough) : 0;
 
-  // With no node to tell of it, no gap says since when the fleet has been off.
-  const fleetOff = status.off.some(({ scope }) => scope === "fleet");
-
-  const rows = status.rules.flatMap(({ name, since, deletedThrough }, at) => {
+  const rows = status.rules.flatMap((rule, at) => {
+    const { name, deletedThrough } = rule;
     const y = (at + 1) * ROW_HEIGHT;
-    const start = millis(since);
+    const lives = installed(rule, times);
     // `causeline web` also serves this page for a cluster that keeps one time for all rules.
     const deletion = status.formats.ledger < 4 ? status.deletedThrough : deletedThrough;
     const deleted = deletion ? millis(deletion) : 0;
@@ -161,11 +194,16 @@ function timeline(status, gaps, span, width) {
         bar(gap.suspects ? "suspected" : "gap", millis(gap.from), gap.to ? millis(gap.to) : now, y),
       ),
     );
+    // A node that is switched off has a gap, which is drawn over this.
+    const checked = common(
+      common(lives, [[Math.max(deleted, now - span), through]]),
+      times.running.map(spanOf),
+    );
     const label = svg("text", { y: y + 13 }, clipped(name, Math.floor(left / 7.2)));
     return [
       label,
-      bar("pending", start, now, y),
-      !fleetOff && bar("checked", Math.max(start, deleted), through, y),
+      bar("pending", lives[0]?.[0] ?? now, now, y),
+      ...checked.map(([from, to]) => bar("checked", from, to, y)),
       ...gapBars,
     ];
   });

@@ -1,7 +1,17 @@
 import { get, getText } from "../api.js";
 import { diagram } from "../diagram/diagram.js";
 import { badge, facts, html, note, part, section } from "../dom.js";
-import { duration, lines, millis, reportsAddress, utc, value, what, who } from "../format.js";
+import {
+  duration,
+  lines,
+  millis,
+  reportsAddress,
+  storyAddress,
+  utc,
+  value,
+  what,
+  who,
+} from "../format.js";
 
 const FINDINGS_SHOWN = 8;
 
@@ -39,7 +49,9 @@ function chainView(load) {
   const exportTrouble = html("p", { class: "finding", role: "alert", hidden: "" });
   const heading = part((/** @type {Shown} */ shown) => drawHeading(shown, exportTrouble));
   const rule = part((/** @type {Violation} */ report) => [drawRule(report)]);
-  const details = part((/** @type {ChainEvent[]} */ events) => events.map(drawEvent));
+  const details = part((/** @type {ChainEvent[]} */ events) =>
+    events.map((event) => drawEvent(event)),
+  );
   const chain = diagram(details.update);
   const body = html(
     "div",
@@ -139,8 +151,8 @@ function ruleAround({ ruleText = "", clauseText }) {
   return [ruleText.slice(0, clause.index), html("mark", {}, clause[0]), ruleText.slice(end)];
 }
 
-/** @param {ChainEvent} event */
-function drawEvent(event) {
+/** @param {ChainEvent} event @param {Child[]} links to other screens about it */
+export function drawEvent(event, ...links) {
   const fields = Object.entries(event.fields).map(([name, field]) =>
     html("span", {}, `${name}: ${value(field)}`),
   );
@@ -158,8 +170,19 @@ function drawEvent(event) {
       Node: event.node,
       Time: event.time.replace("T", " ").replace("Z", " UTC"),
     }),
-    event.actor &&
-      note(html("a", { href: reportsAddress({ actor: event.actor }) }, "Reports with this actor")),
+    html(
+      "p",
+      { class: "note list" },
+      ...links,
+      event.actor &&
+        html("a", { href: reportsAddress({ actor: event.actor }) }, "Reports with this actor"),
+      event.actor &&
+        html(
+          "a",
+          { href: storyAddress({ actor: event.actor, to: event.time }) },
+          "This actor until then",
+        ),
+    ),
   );
 }
 

@@ -1,9 +1,12 @@
 import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
-import { count, plural, reportsAddress, utc, values } from "../format.js";
+import { count, plural, reportsAddress, storyAddress, utc, values } from "../format.js";
+import { gapsListing } from "../gaps.js";
+import { storyPart } from "./story.js";
 
 export const PAGE_SIZE = "25";
 const GROUPS_SHOWN = 100;
+const GAPS_SHOWN = 25;
 
 /** For this long after it is stored, a report may grow and move to another group. */
 const GROWS_MS = 15_000;
@@ -16,7 +19,7 @@ const REPORTS = {
   chain: (id) => `#/reports/${id}`,
 };
 
-/** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], mistake: string}} Results */
+/** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], gaps: Gap[], mistake: string}} Results */
 
 /**
  * The reports that fit a search, their groups, and the suspects that fit it.
@@ -31,7 +34,12 @@ export function reportsView(search) {
     html("div", {}, drawGroups(found.groups, search, REPORTS)),
     drawList(found, search),
     found.suspects.length > 0 && drawSuspects(found.suspects),
+    found.gaps.length > 0 && drawGaps(found.gaps),
   ]);
+  const listingKey = search.key ? gapsListing(search.key) : async () => [];
+  const subject = storyQuery(search);
+  const story = subject && storyPart(subject);
+  const fallback = html("div", { hidden: "" }, story?.element);
   const held = holder(results.element);
   /** @type {Status | undefined} */
   let shownAt;
@@ -41,46 +49,67 @@ export function reportsView(search) {
   let loaded = false;
   return {
     title: "Reports",
-    element: html("div", {}, form.element, held.button, results.element),
+    element: html("div", {}, form.element, held.button, results.element, fallback),
     async refresh(status) {
-      form.offerRules(status.rules.map((rule) => rule.name));
-      // The totals show a deletion. They miss what is new if it pushes out something old.
-      const totals = `${status.reports} ${status.gaps}`;
-      const stored = `${status.position} ${totals} ${status.openGaps && status.now}`;
-      if (stored !== storedBefore) {
-        [storedBefore, changedAt] = [stored, performance.now()];
-      } else if (loaded && performance.now() - changedAt > GROWS_MS) {
-        return;
+      await refreshList(status);
+      if (!fallback.hidden) {
+        await story?.load();
       }
-      loaded = false;
-      const found = await load(search, status);
-      loaded = true;
-      const latest = JSON.stringify(found);
-      const added = status.reports - (shownAt?.reports ?? 0);
-      const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
-      held.offer(shownAt && latest !== shown ? news : "", () => {
-        results.update(found);
-        if (!shownAt && searching) {
-          focusList(results.element);
-        }
-        [shownAt, shown] = [status, latest];
-      });
     },
   };
+
+  /** @param {Status} status */
+  async function refreshList(status) {
+    form.offerRules(status.rules.map((rule) => rule.name));
+    // The totals show a deletion. They miss what is new if it pushes out something old.
+    const totals = `${status.reports} ${status.gaps}`;
+    const stored = `${status.position} ${totals} ${status.openGaps && status.now}`;
+    if (stored !== storedBefore) {
+      [storedBefore, changedAt] = [stored, performance.now()];
+    } else if (loaded && performance.now() - changedAt > GROWS_MS) {
+      return;
+    }
+    loaded = false;
+    const found = await load(search, status, listingKey);
+    loaded = true;
+    const latest = JSON.stringify(found);
+    const added = status.reports - (shownAt?.reports ?? 0);
+    const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
+    held.offer(shownAt && latest !== shown ? news : "", () => {
+      results.update(found);
+      fallback.hidden = found.page.reports.length > 0 || found.mistake !== "";
+      if (!shownAt && searching) {
+        focusList(results.element);
+      }
+      [shownAt, shown] = [status, latest];
+    });
+  }
 }
 
-/** @param {Record<string, string>} search @param {Status} status @returns {Promise<Results>} */
-async function load(search, status) {
+/** The story of a search's key or actor, if it has one. @param {Record<string, string>} search */
+function storyQuery({ key, actor, from, to }) {
+  const parts = Object.entries({ ...(key ? { key } : { actor }), from, to });
+  return key || actor
+    ? /** @type {Record<string, string>} */ (Object.fromEntries(parts.filter(([, value]) => value)))
+    : undefined;
+}
+
+/**
+ * @param {Record<string, string>} search @param {Status} status
+ * @param {() => Promise<Gap[]>} listingKey @returns {Promise<Results>}
+ */
+async function load(search, status, listingKey) {
   const query = { ...search, limit: PAGE_SIZE, chains: "false" };
   const wantsSuspects = status.gaps > 0 && ("key" in search || search.actor) && !search.page;
-  /** @type {[Group[], ReportPage, ReportPage]} */
-  const [groups, page, suspects] = await Promise.all([
+  /** @type {[Group[], ReportPage, ReportPage, Gap[]]} */
+  const [groups, page, suspects, gaps] = await Promise.all([
     get("groups", search),
     get("reports", query),
     wantsSuspects ? get("suspects", query) : { reports: [] },
+    status.gaps > 0 ? listingKey() : [],
   ]);
   const mistake = page.reports.length === 0 ? await mistakeIn(search, status) : "";
-  return { groups, page, suspects: suspects.reports, mistake };
+  return { groups, page, suspects: suspects.reports, gaps, mistake };
 }
 
 /** Why a search can find nothing, if that is so. @param {Record<string, string>} search @param {Status} status */
@@ -148,6 +177,10 @@ export function searchForm(search, listing) {
           : input.value.trim();
       }
     }
+    // The form does not show the group, so only a change of time keeps it.
+    if (search.group && ["key", "actor", "rule"].every((name) => next[name] === search[name])) {
+      next.group = search.group;
+    }
     location.hash = listing.address(next);
   }
 
@@ -169,7 +202,7 @@ export function oneGroup({ group: _group, page: _page, ...rest }, listing) {
 }
 
 /** @param {Group[]} groups @param {Record<string, string>} search @param {Listing} listing */
-export function drawGroups(groups, { page: _, ...search }, listing) {
+export function drawGroups(groups, { page, ...search }, listing) {
   const total = groups.reduce((sum, group) => sum + group.count, 0);
   const rows = groups.slice(0, GROUPS_SHOWN).map((group) => [
     html(
@@ -193,6 +226,7 @@ export function drawGroups(groups, { page: _, ...search }, listing) {
   ]);
   return (
     groups.length > 0 &&
+    !page &&
     section(
       `${plural(total, listing.noun)} in ${plural(groups.length, "group")}`,
       table([listing.column, "Rule", "How the chain ends", "Last seen (UTC)", ""], rows),
@@ -209,6 +243,7 @@ function hops({ shape }) {
 /** @param {Results} found @param {Record<string, string>} search */
 function drawList({ page, mistake }, search) {
   const searching = Object.keys(search).length > 0;
+  const subject = storyQuery(search);
   if (page.reports.length === 0) {
     const whole =
       (search.key || search.actor) && "A key or an actor must be given whole, and without quotes. ";
@@ -228,8 +263,30 @@ function drawList({ page, mistake }, search) {
     {},
     html("h2", { tabindex: -1 }, searching ? "Matching reports" : "Latest reports"),
     reportTable(page.reports, (report) => `#/reports/${report.id}`),
+    subject &&
+      note(
+        html("a", { href: storyAddress(subject) }, `All events of ${subject.key ?? subject.actor}`),
+      ),
     page.next &&
       note(html("a", { href: reportsAddress({ ...search, page: page.next }) }, "Older reports →")),
+  );
+}
+
+/** @param {Gap[]} gaps */
+function drawGaps(gaps) {
+  return section(
+    `${plural(gaps.length, "gap")} with this key`,
+    note("Some of its triggers were left unchecked."),
+    table(
+      ["From (UTC)", "Why", "Rules"],
+      gaps
+        .slice(-GAPS_SHOWN)
+        .map((gap) => [
+          html("time", {}, utc(gap.from)),
+          html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+          gap.rules.join(", "),
+        ]),
+    ),
   );
 }
 

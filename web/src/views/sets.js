@@ -24,7 +24,11 @@ export function setsView() {
         loaded = status.rulesVersion;
       }
       const violated = status.rules.map((rule) => [rule.name, rule.counts.violated]);
-      list.update({ sets, webhooks: await get("webhooks"), violated: Object.fromEntries(violated) });
+      list.update({
+        sets,
+        webhooks: await get("webhooks"),
+        violated: Object.fromEntries(violated),
+      });
     },
   };
 }
@@ -92,21 +96,26 @@ export function setView(set, wanted) {
 /** @param {{set: string, versions: SetVersion[], version: string, text: string}} shown */
 function drawHistory({ set, versions, version, text }) {
   const latest = versions.at(-1);
-  const rows = versions.toReversed().map((each) => [
-    html(
-      "span",
-      { class: "list" },
-      html("a", { href: `#/rules/${set}?version=${each.version}` }, `Version ${each.version}`),
-      each === latest && badge("Installed", "good"),
-    ),
-    utc(each.appliedAt),
-    each.rules.join(", ") || "None",
-  ]);
+  const rows = versions
+    .toReversed()
+    .map((each) => [
+      html(
+        "span",
+        { class: "list" },
+        html("a", { href: `#/rules/${set}?version=${each.version}` }, `Version ${each.version}`),
+        each === latest && badge("Installed", "good"),
+      ),
+      utc(each.appliedAt),
+      each.rules.join(", ") || "None",
+    ]);
   return [
     section(
       `Version ${version} of ${set}`,
       version !== String(latest?.version) &&
-        note("To go back to it: ", html("code", {}, `causeline rules revert --set ${set} ${version}`)),
+        note(
+          "To go back to it: ",
+          html("code", {}, `causeline rules revert --set ${set} ${version}`),
+        ),
       text ? html("pre", {}, text) : note("It has no rules."),
     ),
     section("History", table(["Version", "Applied", "Rules"], rows)),

@@ -6,6 +6,8 @@ import io.causeline.ledger.Search;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import io.causeline.wire.Sighting;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
@@ -287,6 +289,18 @@ public final class ApiClient {
         told = true;
       }
     }
+  }
+
+  /**
+   * The story of a key or actor. While a long search goes on, it passes on how far that has come.
+   */
+  public Story story(StoryQuery query, Consumer<Story> unfinished) {
+    Story story = read(StoryParameters.pathOf(query, null), Story.class);
+    while (story.progress() != null) {
+      unfinished.accept(story);
+      story = read(StoryParameters.pathOf(query, story.progress().job()), Story.class);
+    }
+    return story;
   }
 
   /** The kinds, messages and fields that agents have seen. */

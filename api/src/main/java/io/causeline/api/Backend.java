@@ -4,7 +4,10 @@ import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RuleSet;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the API needs from its monitor. Methods are called from many threads, and may throw a {@link
@@ -17,6 +20,11 @@ public interface Backend {
 
   /** This monitor's view. It answers at once, even with no majority. */
   Status status();
+
+  /**
+   * Returns within a few seconds, with only the story's progress if need be. That names the job.
+   */
+  Story story(StoryQuery query, @Nullable String job);
 
   /**
    * Compiles and installs a set's file, and waits until it is acknowledged. A bad file changes

@@ -9,6 +9,7 @@ import io.causeline.api.export.Export;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
+import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.javalin.config.RoutesConfig;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +76,12 @@ final class ReadRoutes {
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
     routes.get("/api/v1/pages", http -> http.json(pages.probes()));
     routes.get(Pages.PROBE, pages::answerProbe);
+    // A story takes turns of its own, and holds none while it waits for the other monitors.
+    routes.get(
+        StoryParameters.PATH,
+        http -> http.json(backend.story(StoryParameters.read(http), Query.text(http, "job"))));
     routes.get("/api/v1/retention", this::retention);
+    routes.get("/api/v1/coverage", this::coverage);
     // Left to itself, Javalin answers HEAD with 200 and never asks the path's handler.
     routes.head("/api/v1/ready", http -> awaitCurrent());
     routes.head("/api/v1/*", http -> http.status(405).header("Allow", "GET"));
@@ -160,8 +167,25 @@ final class ReadRoutes {
 
   private void gaps(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
-    Page page = feed(http, after(http)).gaps(limit);
+    Page page = listing(Query.text(http, "key"), feed(http, after(http)).gaps(limit));
     answer(http, "false".equals(http.queryParam("keys")) ? withoutKeys(page) : page);
+  }
+
+  /** Only the gaps that list a key with this value, if one is given. */
+  private static Page listing(@Nullable String value, Page gaps) {
+    List<Change> changes =
+        gaps.changes().stream()
+            .filter(it -> value == null || lists(requireNonNull(it.gap()), value))
+            .toList();
+    return new Page(changes, gaps.next(), gaps.more(), gaps.lineage());
+  }
+
+  private static boolean lists(Gap gap, String value) {
+    return gap.keys() != null
+        && gap.keys().stream()
+            .flatMap(key -> key.values().stream())
+            .map(String::valueOf)
+            .anyMatch(value::equals);
   }
 
   private static Page withoutKeys(Page gaps) {
@@ -175,6 +199,11 @@ final class ReadRoutes {
   private void gap(Context http) {
     String id = http.pathParam("id");
     answer(http, archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
+  }
+
+  private void coverage(Context http) {
+    awaitCurrent();
+    http.json(CheckedTimes.of(backend.ledger().view()));
   }
 
   private void retention(Context http) {

@@ -12,6 +12,8 @@ import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -66,6 +68,11 @@ final class TestMonitor implements Backend, AutoCloseable {
   @Override
   public Ledger ledger() {
     return ledger;
+  }
+
+  @Override
+  public Story story(StoryQuery query, @Nullable String job) {
+    throw Refusal.unavailable("this monitor keeps no records");
   }
 
   @Override

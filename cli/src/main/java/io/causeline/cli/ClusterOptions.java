@@ -3,6 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.monitor.MonitorAddress;
+import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,12 @@ final class ClusterOptions {
 
   @Nullable Path localHashKey() throws IOException {
     return dir == null ? null : local(dir).hashKey();
+  }
+
+  /** The same wherever it lies. With TLS it is among the agents' credentials. */
+  @Nullable Path localAgentsHashKey() throws IOException {
+    Path agents = dir == null ? null : agentCredentials();
+    return agents == null ? localHashKey() : agents.resolve(Credentials.HASH_KEY_FILE);
   }
 
   AgentFlag agentFlag() throws IOException {

@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       ReportsCommand.class,
       GapsCommand.class,
       SuspectsCommand.class,
+      TraceCommand.class,
       StatusCommand.class,
       WebCommand.class,
       SwitchCommand.Off.class,

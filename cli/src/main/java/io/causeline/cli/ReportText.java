@@ -136,7 +136,7 @@ final class ReportText {
                 Text.count(unchecked, "trigger"));
   }
 
-  private static @Nullable String listed(@Nullable List<?> items) {
+  static @Nullable String listed(@Nullable List<?> items) {
     if (items == null) {
       return null;
     }
@@ -169,9 +169,7 @@ final class ReportText {
       double millis = ChronoUnit.MICROS.between(start, event.time()) / 1e3;
       table.row(
           numbers.size(),
-          chain.linksInto(event).stream()
-              .map(link -> numbers.get(link.from()) + sign(link))
-              .collect(Collectors.joining(" ")),
+          linksInto(event, chain, numbers),
           String.format(Locale.ROOT, "%+.1f", millis),
           event.node(),
           event.who(),
@@ -179,6 +177,12 @@ final class ReportText {
           Chain.what(event) + notes(chain, event));
     }
     return table;
+  }
+
+  static String linksInto(Event event, Chain chain, Map<String, Integer> numbers) {
+    return chain.linksInto(event).stream()
+        .map(link -> numbers.get(link.from()) + sign(link))
+        .collect(Collectors.joining(" "));
   }
 
   private static String sign(Link link) {
@@ -189,7 +193,7 @@ final class ReportText {
     };
   }
 
-  private static String notes(Chain chain, Event event) {
+  static String notes(Chain chain, Event event) {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
     String place = Chain.lines(event);
     if (place.isEmpty() && actorClass != null) {

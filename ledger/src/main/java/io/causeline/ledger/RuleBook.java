@@ -22,6 +22,8 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
 
   private static final int KEEP_MAX = 64;
 
+  private static final int REMOVED_MAX = 256;
+
   /** Twice as many as there can be rules. */
   private static final int TAGS_KEPT = 400;
 
@@ -114,7 +116,8 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
             current.sets(),
             current.rules(),
             keyPrint,
-            current.tags());
+            current.tags(),
+            current.removed());
     return new RuleBook(set, earlier, lastVersion, lastSerial);
   }
 
@@ -171,6 +174,16 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
         old.name(), old.fingerprint(), old.serial(), old.since(), old.installedAt(), on, clauses);
   }
 
+  private List<RuleSet.Removed> removedBy(List<Installed> next, long now) {
+    Map<String, Long> goingOn =
+        next.stream().collect(Collectors.toMap(Installed::name, Installed::installedAt, Math::max));
+    List<RuleSet.Removed> all = new ArrayList<>(current.removed());
+    current.rules().stream()
+        .filter(rule -> goingOn.getOrDefault(rule.name(), -1L) != rule.installedAt())
+        .forEach(rule -> all.add(new RuleSet.Removed(rule.name(), rule.installedAt(), now)));
+    return List.copyOf(all.subList(Math.max(0, all.size() - REMOVED_MAX), all.size()));
+  }
+
   private RuleBook next(
       List<NamedSet> sets,
       List<Installed> rules,
@@ -184,7 +197,14 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
       kept.remove(0);
     }
     RuleSet set =
-        new RuleSet(lastVersion + 1, now, sets, List.copyOf(rules), current.keyPrint(), tags);
+        new RuleSet(
+            lastVersion + 1,
+            now,
+            sets,
+            List.copyOf(rules),
+            current.keyPrint(),
+            tags,
+            removedBy(rules, now));
     return new RuleBook(set, List.copyOf(kept), set.version(), serial);
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyPrint the fingerprint of the only key that agents may hash with; 0 until one has a key
  * @param tags by rule. The latest removed rules are among them, since their reports and gaps may
  *     have yet to be posted
+ * @param removed the latest rules that were removed, or edited so that nothing of them stayed
  */
 public record RuleSet(
     int version,
@@ -27,7 +28,8 @@ public record RuleSet(
     List<NamedSet> sets,
     List<Installed> rules,
     long keyPrint,
-    Map<String, RuleTags> tags) {
+    Map<String, RuleTags> tags,
+    List<Removed> removed) {
   public static final RuleSet NONE = new RuleSet(0, 0, "", List.of(), 0);
 
   /** With only the default set, or none if the text is empty. */
@@ -40,7 +42,8 @@ public record RuleSet(
             : List.of(new NamedSet(NamedSet.DEFAULT, version, appliedAt, text)),
         rules,
         keyPrint,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   /** Formats 1 to 5 have one {@code text} in place of sets and tags. */
@@ -52,11 +55,22 @@ public record RuleSet(
       @JsonProperty("sets") List<NamedSet> sets,
       @JsonProperty("rules") List<Installed> rules,
       @JsonProperty("keyPrint") long keyPrint,
-      @JsonProperty("tags") Map<String, RuleTags> tags) {
+      @JsonProperty("tags") Map<String, RuleTags> tags,
+      @JsonProperty("removed") @Nullable List<Removed> removed) {
     return text != null
         ? new RuleSet(version, appliedAt, text, rules, keyPrint)
-        : new RuleSet(version, appliedAt, sets, rules, keyPrint, tags);
+        : new RuleSet(
+            version,
+            appliedAt,
+            sets,
+            rules,
+            keyPrint,
+            tags,
+            Objects.requireNonNullElse(removed, List.of()));
   }
+
+  /** A time for which a rule was installed. */
+  public record Removed(String name, long installedAt, long removedAt) {}
 
   public Optional<NamedSet> set(String name) {
     return sets.stream().filter(set -> set.name().equals(name)).findAny();

@@ -112,7 +112,9 @@ public final class Monitor implements AutoCloseable {
     opened.push(ledger.onChange(view -> timekeeping.execute(() -> keepTime(view)))::run);
 
     var http = new InetSocketAddress(config.bindHost(), config.self().httpPort());
-    var backend = new MonitorBackend(ledger, clock, () -> stages().status());
+    var backend =
+        new MonitorBackend(
+            ledger, clock, () -> stages().status(), (query, job) -> stages().story(query, job));
     keep(ApiServer.start(new ApiConfig(http, credentials, config.webhooks()), backend));
   }
 

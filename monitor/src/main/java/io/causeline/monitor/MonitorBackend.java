@@ -13,9 +13,13 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the HTTP API asks of its monitor. */
 final class MonitorBackend implements Backend {
@@ -23,8 +27,14 @@ final class MonitorBackend implements Backend {
   private final SetEditor sets;
   private final ClusterClock clock;
   private final Supplier<Status> status;
+  private final BiFunction<StoryQuery, @Nullable String, Story> stories;
 
-  MonitorBackend(Ledger ledger, ClusterClock clock, Supplier<Status> status) {
+  MonitorBackend(
+      Ledger ledger,
+      ClusterClock clock,
+      Supplier<Status> status,
+      BiFunction<StoryQuery, @Nullable String, Story> stories) {
+    this.stories = stories;
     this.ledger = ledger;
     sets = new SetEditor(ledger);
     this.clock = clock;
@@ -39,6 +49,11 @@ final class MonitorBackend implements Backend {
   @Override
   public Status status() {
     return status.get();
+  }
+
+  @Override
+  public Story story(StoryQuery query, @Nullable String job) {
+    return stories.apply(query, job);
   }
 
   @Override

@@ -14,6 +14,9 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.store.PieceStore;
+import io.causeline.monitor.story.Stories;
+import io.causeline.report.Story;
+import io.causeline.report.StoryQuery;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -36,6 +39,7 @@ final class RunningStages implements AutoCloseable {
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final Stages stages;
   private final StatusPage statusPage;
+  private final Stories stories;
 
   RunningStages(
       MonitorConfig config,
@@ -71,6 +75,10 @@ final class RunningStages implements AutoCloseable {
           keep(new RealMachine(config, memory, workers, transport, wallClock, figures, counters));
       Stages stages = new Stages(around, machine, limits());
 
+      stories =
+          keep(
+              stages.tellStories(
+                  workers.pool("stories", Stories.TELLERS), workers.pool("story-reader", 1)));
       String host = config.bindHost();
       AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
       network.listen(host, config.self().peerPort(), receiver(stages));
@@ -100,6 +108,10 @@ final class RunningStages implements AutoCloseable {
 
   long listeningSince() {
     return stages.listeningSince();
+  }
+
+  Story story(StoryQuery query, @Nullable String job) {
+    return stories.tell(query, job);
   }
 
   Status status() {
@@ -178,7 +190,7 @@ final class RunningStages implements AutoCloseable {
       case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
       case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
       case FETCH_ANSWERED, CHAIN_PART -> Delivery.AT_ONCE;
-      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER -> Delivery.PROMPT;
+      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> Delivery.PROMPT;
     };
   }
 

@@ -29,12 +29,15 @@ import io.causeline.monitor.store.FetchServer;
 import io.causeline.monitor.store.Fetcher;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.Refill;
+import io.causeline.monitor.story.Stories;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
@@ -86,6 +89,7 @@ public final class Stages {
   private final Map<String, Long> lineages = new ConcurrentHashMap<>();
 
   private volatile Assignment assignment;
+  private volatile BiConsumer<String, byte[]> storyMail = (peer, body) -> {};
 
   /**
    * How much the stages may hold.
@@ -245,7 +249,16 @@ public final class Stages {
       }
       case CHAIN_PART_WANTED -> keeper.partWanted(peer, body);
       case CHAIN_PART -> keeper.partReceived(body);
+      case STORY -> storyMail.accept(peer, body);
     }
+  }
+
+  /** Stories wait for other threads, so they need threads of their own that take no turns. */
+  Stories tellStories(Executor tellers, Executor answering) {
+    var parts = new Stories.Parts(rulebook, () -> assignment, fetcher, old, keys, keyLoop::wake);
+    var stories = new Stories(around, parts, tellers, answering);
+    storyMail = stories::received;
+    return stories;
   }
 
   Heartbeat.Details details() {

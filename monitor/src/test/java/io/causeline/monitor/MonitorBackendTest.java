@@ -32,7 +32,11 @@ class MonitorBackendTest {
     try (Ledger ledger = RaftLedger.open(config)) {
       await().atMost(Duration.ofMinutes(1)).until(() -> ledger.view().health().ready());
       var backend =
-          new MonitorBackend(ledger, new ClusterClock(System::nanoTime), Assertions::fail);
+          new MonitorBackend(
+              ledger,
+              new ClusterClock(System::nanoTime),
+              Assertions::fail,
+              (query, job) -> Assertions.fail());
       var withoutClauses = new RuleSet.Definition(rule.name(), rule.fingerprint());
       ledger.applyRules(WithMonitors.RULES, List.of(withoutClauses)).get();
       int off = backend.switchRule(rule.name(), false, ledger).get().version();

@@ -18,7 +18,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Hides a value behind a key that only agents hold. Equal values still have equal hashes. */
-final class KeyedHash {
+public final class KeyedHash {
   static final KeyedHash NONE = new KeyedHash(null);
 
   private static final String ALGORITHM = "HmacSHA256";
@@ -38,7 +38,7 @@ final class KeyedHash {
     return load(keyFile, Log::warn);
   }
 
-  static KeyedHash load(@Nullable Path keyFile, Consumer<String> warn) {
+  public static KeyedHash load(@Nullable Path keyFile, Consumer<String> warn) {
     if (keyFile == null || !Files.exists(keyFile)) {
       return NONE;
     }
@@ -69,7 +69,7 @@ final class KeyedHash {
   }
 
   /** With no key, a value is unreadable: a hash that anyone can repeat would hide nothing. */
-  @Nullable Object of(@Nullable Object raw) {
+  public @Nullable Object of(@Nullable Object raw) {
     Object value = Values.normalize(raw);
     if (value == null || value == Values.UNREADABLE) {
       return value;

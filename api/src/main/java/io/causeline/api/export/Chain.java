@@ -25,17 +25,29 @@ public final class Chain {
   private static final int FOLDED_LEAST = 6;
   private static final Duration LONG_BEFORE = Duration.ofSeconds(1);
 
-  private final Report report;
+  /** Null if the events are no report's. */
+  private final @Nullable Report report;
+
+  private final List<Event> all;
   private final Set<String> forks;
   private final Map<String, Event> byId = new HashMap<>();
   private final Map<String, List<Link>> into;
   private final Map<String, List<Link>> outOf;
 
   public Chain(Report report) {
+    this(report, report.events(), report.links());
+  }
+
+  public Chain(List<Event> events, List<Link> links) {
+    this(null, events, links);
+  }
+
+  private Chain(@Nullable Report report, List<Event> events, List<Link> links) {
     this.report = report;
-    report.events().forEach(event -> byId.put(event.id(), event));
-    into = report.links().stream().collect(Collectors.groupingBy(Link::to));
-    outOf = report.links().stream().collect(Collectors.groupingBy(Link::from));
+    all = events;
+    events.forEach(event -> byId.put(event.id(), event));
+    into = links.stream().collect(Collectors.groupingBy(Link::to));
+    outOf = links.stream().collect(Collectors.groupingBy(Link::from));
     forks = standings().map(Standing::fork).filter(Objects::nonNull).collect(Collectors.toSet());
   }
 
@@ -44,7 +56,7 @@ public final class Chain {
     Map<String, Integer> waitingFor = new HashMap<>();
     var ready =
         new PriorityQueue<Event>(Comparator.comparing(Event::time).thenComparing(Event::id));
-    for (Event event : report.events()) {
+    for (Event event : all) {
       waitingFor.put(event.id(), linksInto(event).size());
       if (linksInto(event).isEmpty()) {
         ready.add(event);
@@ -86,10 +98,10 @@ public final class Chain {
 
   /** "trigger", "match" or "fork", if the event has a part in the verdict. */
   public Optional<String> part(Event event) {
-    if (event.id().equals(report.trigger())) {
+    if (report != null && event.id().equals(report.trigger())) {
       return Optional.of("trigger");
     }
-    if (report.matches().contains(event.id())) {
+    if (report != null && report.matches().contains(event.id())) {
       return Optional.of("match");
     }
     return forks.contains(event.id()) ? Optional.of("fork") : Optional.empty();
@@ -97,14 +109,15 @@ public final class Chain {
 
   /** Whether the match was missing, concurrent or later, in a sentence for each. */
   public List<String> findings() {
-    if (report.missing() != null && report.matches().isEmpty()) {
+    if (report != null && report.missing() != null && report.matches().isEmpty()) {
       return List.of("No event that fits the clause was seen.");
     }
     return standings().map(Standing::text).toList();
   }
 
   private Stream<Standing> standings() {
-    return report.matches().stream()
+    return Stream.ofNullable(report)
+        .flatMap(it -> it.matches().stream())
         .map(byId::get)
         .filter(Objects::nonNull)
         .map(Event::standing)

@@ -34,6 +34,9 @@ final class Copies {
   private static final int SLICES_A_TURN = 256;
   private static final int LEGEND_BYTES_MAX = 4 << 20;
 
+  /** The log of an idle cluster can span hours, which are passed over so many slices at a time. */
+  private static final int BLOCK = 1024;
+
   final PieceIndex index;
   final SpareTime spare;
   private final Sealer sealer;
@@ -71,7 +74,11 @@ final class Copies {
     List<Sealed> copies = new ArrayList<>();
     long last = Math.min(slices.last(), Slices.of(situation.now()));
     for (long slice = Math.max(slices.first(), index.firstSlice()); slice <= last; slice++) {
-      if (searched == null
+      if (searched != null
+          && slice % BLOCK == 0
+          && !addsTo(searched, slice, slice + BLOCK - 1, IntList.of())) {
+        slice += BLOCK - 1;
+      } else if (searched == null
           ? situation.owners().ofSlice(slice).equals(self)
           : addsTo(searched, slice, slice, IntList.of())) {
         spare.awaitTurn();

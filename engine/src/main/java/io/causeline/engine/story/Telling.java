@@ -103,6 +103,7 @@ public final class Telling {
     Missing missing = new Missing(roster);
     Matches found = new Matches(asker, scan, missing);
     found.find(sources::searchedBackTo);
+    sources.searchedBackTo(from);
 
     var flow = new Flow(scan.value(), Advice.carriers(found.records(), scan));
     Linking linking = new Linking(asker, roster, lastSlice, flow);
@@ -119,6 +120,9 @@ public final class Telling {
     Verdicts verdicts = new Verdicts(matches, plan, roster, asker, sources);
     Chain chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
     Focus focus = matches.isEmpty() ? null : focus(chain, linking, notes);
+    if (focus == null && chain.lacksEvents()) {
+      notes.add("Some causes are lost, or no longer kept.");
+    }
     List<Event> events = focus == null ? chain.events() : focus.events();
     Set<String> shown = events.stream().map(Event::id).collect(Collectors.toSet());
 

@@ -99,8 +99,12 @@ final class Trigger {
             || (check.relation == Relation.CONCURRENT_WITH && report.matches().contains(event())));
   }
 
-  /** A gap whose time was checked late, with nothing left over, no longer leaves it unchecked. */
-  boolean isLeftUncheckedBy(Gap gap, Roster roster) {
+  /** Whether the gap's time was checked after all, with no trigger of its key range left over. */
+  boolean wasCheckedLateUnder(Gap gap) {
+    return isSure && gap.checkedLate().getOrDefault(partition(), 1L) == 0;
+  }
+
+  boolean liesUnder(Gap gap, Roster roster) {
     return gap.rules().contains(check.rule.name())
         && !gap.beforeJoining()
         && Times.micros(gap.from()) <= record.clock
@@ -108,8 +112,8 @@ final class Trigger {
         && (gap.nodes() == null || gap.nodes().contains(roster.nameOf(record.node())))
         && (gap.keys() == null || gap.keys().stream().anyMatch(this::mayHave))
         && (!route.hasKey(bindings)
-            || ((gap.keyRanges() == null || gap.keyRanges().contains(partition()))
-                && gap.checkedLate().getOrDefault(partition(), 1L) != 0));
+            || gap.keyRanges() == null
+            || gap.keyRanges().contains(partition()));
   }
 
   private boolean mayHave(Map<String, Object> key) {

@@ -8,10 +8,8 @@ import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +26,8 @@ final class Verdicts {
   private final Roster roster;
   private final List<Trigger> triggers;
 
-  /** For each trigger, a time by which it has been, or will be, decided. */
+  /** For the triggers that their keys' owners no longer keep, a time by which they were decided. */
   private final Map<Trigger, Long> decidedBy = new HashMap<>();
-
-  /** The triggers that their owners have decided, which the ledger will show in a moment. */
-  private final Set<Trigger> awaited = new HashSet<>();
 
   /** Reports are listed by each of their values, and by their rule. */
   private record Listing(@Nullable String rule, @Nullable String key) {
@@ -47,17 +42,15 @@ final class Verdicts {
     this.sources = sources;
     this.roster = roster;
     triggers = matches.stream().flatMap(match -> Trigger.of(match, plan).stream()).toList();
-    triggers.forEach(it -> decidedBy.put(it, it.settledBy()));
-    List<Trigger> young =
+    List<Trigger> byKey =
         triggers.stream()
-            .filter(it -> it.isSure && sources.checkedThrough(it.partition(), 0) < it.settledBy())
+            .filter(it -> it.isSure)
             .sorted(Comparator.comparingLong(it -> it.filed().key()))
             .toList();
-    long[] times = asker.decidedBy(young.stream().map(Trigger::filed).toList());
+    long[] times = asker.decidedBy(byKey.stream().map(Trigger::filed).toList());
     for (int at = 0; at < times.length; at++) {
       if (times[at] != 0) {
-        decidedBy.merge(young.get(at), times[at], Math::min);
-        awaited.add(young.get(at));
+        decidedBy.put(byKey.get(at), times[at]);
       }
     }
   }
@@ -80,10 +73,28 @@ final class Verdicts {
   }
 
   private boolean isDecided(Trigger trigger) {
-    long time = Objects.requireNonNull(decidedBy.get(trigger));
     return !trigger.record.type.isUndecided()
-        && sources.checkedThrough(trigger.partition(), awaited.contains(trigger) ? time : 0)
-            >= time;
+        && (sources.checkedThrough(trigger.partition(), 0) >= trigger.settledBy()
+            || wasDecidedWhileNodesRan(trigger)
+            || isDoneAtItsOwner(trigger));
+  }
+
+  /**
+   * With no node, only its deadline can decide a trigger. This spares the wait for the ledger,
+   * which is then seldom written.
+   */
+  private boolean wasDecidedWhileNodesRan(Trigger trigger) {
+    Long time = decidedBy.get(trigger);
+    return time != null
+        && time + EARLY_MICROS < trigger.record.clock + trigger.check.clause.reachMicros()
+        && !roster.anyRanBetween(
+            sources.checkedThrough(trigger.partition(), 0) - Timing.NODE_SILENT, time);
+  }
+
+  /** It waits until the ledger has what that owner had found by then. */
+  private boolean isDoneAtItsOwner(Trigger trigger) {
+    Long time = decidedBy.get(trigger);
+    return time != null && sources.checkedThrough(trigger.partition(), time) >= time;
   }
 
   private void addStored(Outcome outcome, Map<Trigger, Verdict> into) {
@@ -115,7 +126,9 @@ final class Verdicts {
           .forEach(
               gap ->
                   triggers.stream()
-                      .filter(it -> !into.containsKey(it) && it.isLeftUncheckedBy(gap, roster))
+                      .filter(it -> !into.containsKey(it) && it.liesUnder(gap, roster))
+                      // A late pass may say that it is done while a key still waits for its chain.
+                      .filter(it -> !(it.wasCheckedLateUnder(gap) && isDoneAtItsOwner(it)))
                       .forEach(it -> into.put(it, verdict(it, Outcome.UNCHECKED, gap.id()))));
     }
   }

@@ -164,6 +164,7 @@ final class Stories {
       links.addAndGet(story.links().size());
       for (Story.Verdict verdict : story.verdicts()) {
         outcomes.add(verdict.outcome());
+
         if (verdict.outcome() == Outcome.HELD || verdict.outcome() == Outcome.NOT_VIOLATED) {
           held.add(List.of(verdict.rule(), verdict.clause(), verdict.trigger()));
         }

@@ -3,6 +3,7 @@ package io.causeline.monitor.check;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
 import io.causeline.monitor.checkpoint.Keeper;
@@ -16,6 +17,9 @@ import io.causeline.report.RuleCost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -53,6 +57,7 @@ public final class KeyStage {
   private final Outbox outbox;
   private final Partitions partitions;
   private final GapReview gapReview;
+  private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
   private @Nullable KeyOwner owner;
   private int failures;
   private long failedAt;
@@ -124,8 +129,17 @@ public final class KeyStage {
     return costs;
   }
 
+  /** {@link KeyOwner#decidedBy}, before the next turn. It gives null if no keys are judged here. */
+  public CompletableFuture<@Nullable List<Long>> decidedBy(List<FiledTrigger> triggers) {
+    return CompletableFuture.supplyAsync(
+        () -> owner == null ? null : owner.decidedBy(triggers), errands::add);
+  }
+
   /** Takes one turn, and returns the microseconds until the next is due. */
   public long tick() {
+    for (Runnable errand = errands.poll(); errand != null; errand = errands.poll()) {
+      errand.run();
+    }
     View view = around.ledger().view();
     Situation situation = situations.now();
     boolean idle = Surroundings.isIdle(view);

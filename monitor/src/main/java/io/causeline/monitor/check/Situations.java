@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one half of the engine what is known of the cluster. One thread uses it. */
-final class Situations {
+public final class Situations {
   /** The longest wait between two turns of the engine. */
   private static final long BUSY_TURN_MICROS = 50_000;
 
@@ -20,14 +20,14 @@ final class Situations {
   private final Supplier<Assignment> assignment;
   private long rosterTime;
 
-  Situations(Surroundings around, Rulebook rulebook, Supplier<Assignment> assignment) {
+  public Situations(Surroundings around, Rulebook rulebook, Supplier<Assignment> assignment) {
     this.around = around;
     this.rulebook = rulebook;
     this.assignment = assignment;
   }
 
   /** Null until the time and the rules are known. */
-  @Nullable Situation now() {
+  public @Nullable Situation now() {
     // The rules are read first, so that they are never later than the view.
     Rulebook.Edition edition = rulebook.current();
     RuleEdition rules = edition.rules();

@@ -17,7 +17,9 @@ public enum Topic {
   FOR_SLICE_OWNER,
   FOR_KEY_OWNER,
   CHAIN_PART_WANTED,
-  CHAIN_PART;
+  CHAIN_PART,
+  /** What one monitor asks the others for the story of a key, or their answer. */
+  STORY;
 
   public static final int PROTOCOL_VERSION = 6;
 

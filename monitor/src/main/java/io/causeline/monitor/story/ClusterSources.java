@@ -1,0 +1,110 @@
+package io.causeline.monitor.story;
+
+import io.causeline.api.Refusal;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.story.Sources;
+import io.causeline.ledger.Archive;
+import io.causeline.ledger.Search;
+import io.causeline.monitor.peer.Surroundings;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The other monitors and the ledger, for one story. */
+final class ClusterSources implements Sources {
+  private static final int REPORTS_A_PAGE = 50;
+
+  private final Surroundings around;
+  private final StoryPost post;
+  private final GapTimes gaps;
+  private final Pace pace;
+  private @Nullable Archive proven;
+  private long waitsUntil = Long.MAX_VALUE;
+
+  /** Any thread may read it. */
+  volatile long searchedBackTo = Long.MAX_VALUE;
+
+  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, Pace pace) {
+    this.around = around;
+    this.post = post;
+    this.gaps = gaps;
+    this.pace = pace;
+  }
+
+  @Override
+  public List<byte[]> askAll(byte[] message) {
+    try {
+      List<byte[]> answers = post.askAll(message, pace::requireWanted);
+      if (answers.isEmpty()) {
+        throw Refusal.unavailable("no monitor can read its records now");
+      }
+      return answers;
+    } catch (InterruptedException stopping) {
+      throw new CancellationException();
+    }
+  }
+
+  @Override
+  public void searchedBackTo(long micros) {
+    searchedBackTo = micros;
+  }
+
+  @Override
+  public Stream<Report> stored(
+      boolean suspects, @Nullable String rule, @Nullable String key, long from, long to) {
+    var search =
+        new Search(
+            rule,
+            key,
+            null,
+            null,
+            Times.instant(from),
+            to > around.clock().now() ? null : Times.instant(to));
+    Function<@Nullable String, Archive.Page> read =
+        page -> {
+          pace.awaitTurn();
+          return suspects
+              ? ledger().suspects(search, page, REPORTS_A_PAGE)
+              : ledger().search(search, page, REPORTS_A_PAGE);
+        };
+    return Stream.iterate(
+            Optional.of(read.apply(null)),
+            Optional::isPresent,
+            page -> page.map(Archive.Page::next).map(read))
+        .flatMap(page -> page.orElseThrow().reports().stream());
+  }
+
+  @Override
+  public Stream<Gap> gaps(long from, long to) {
+    return gaps.overlapping(from, to, ledger()).stream();
+  }
+
+  @Override
+  public long checkedThrough(int partition, long wanted) {
+    while (true) {
+      long through = around.ledger().view().checkedThrough().get(partition);
+      long now = around.monotonic().getAsLong();
+      if (through >= wanted || now > waitsUntil) {
+        return through;
+      }
+      waitsUntil = Math.min(waitsUntil, now + Timing.AGENT_RESENDS);
+      pace.pause();
+    }
+  }
+
+  @Override
+  public long deletedThrough(String rule) {
+    return around.ledger().view().storage().deletions().through(rule);
+  }
+
+  private Archive ledger() {
+    proven = proven != null ? proven : around.ledger().archive().proven();
+    return proven;
+  }
+}
