@@ -4,7 +4,6 @@ import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
-import io.causeline.engine.judge.Visit;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Plan;
 import io.causeline.report.Findings;
@@ -27,7 +26,7 @@ final class Collector {
   private final Tally tally;
   private final Questions questions;
   private final LateChecking lateChecking;
-  private final Visit visit;
+  private final Jobs jobs;
 
   /**
    * Readers have been told that every violation which was settled by then has a report or a gap.
@@ -45,13 +44,13 @@ final class Collector {
       Tally tally,
       Questions questions,
       LateChecking lateChecking,
-      Visit visit) {
+      Jobs jobs) {
     this.plan = plan;
     this.gaps = gaps;
     this.tally = tally;
     this.questions = questions;
     this.lateChecking = lateChecking;
-    this.visit = visit;
+    this.jobs = jobs;
   }
 
   /** {@code latestTold} is a {@code checkedThrough} that may be later than the situation's. */
@@ -60,6 +59,10 @@ final class Collector {
         Math.max(
             latestTold,
             Math.max(situation.flaggedThrough(), Collections.min(situation.checkedThrough())));
+    jobs.visit(
+        all,
+        all.stream().anyMatch(each -> each.pass.skippedThrough() != 0),
+        (each, visit) -> each.pass.flagSkipped(visit, situation.now(), covered(each)));
     List<Report> reports = new ArrayList<>();
     List<ViolatedTrigger> violated = new ArrayList<>();
     List<String> cleared = new ArrayList<>();
@@ -68,7 +71,6 @@ final class Collector {
     OpenSince openSince = OpenSince.UNKNOWN;
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
-      partition.pass.flagSkipped(visit, situation.now(), covered(partition));
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }

@@ -6,6 +6,7 @@ import io.causeline.engine.judge.Visit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,6 +44,14 @@ final class Jobs {
     return IntStream.range(0, items.size()).mapToObj(made::get).toList();
   }
 
+  /** Does something to the keys of each partition. */
+  void visit(List<Partition> partitions, boolean isMuch, BiConsumer<Partition, Visit> task) {
+    forEach(
+        partitions.size(),
+        isMuch,
+        (thread, item) -> task.accept(partitions.get(item), workers[thread].visit));
+  }
+
   void run(List<Job> jobs) {
     Team.Task task =
         (thread, item) -> {
@@ -61,10 +70,14 @@ final class Jobs {
                   ? 0
                   : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
     }
-    if (bytes >= BYTES_WORTH_SHARING) {
-      team.forEach(jobs.size(), task);
+    forEach(jobs.size(), bytes >= BYTES_WORTH_SHARING, task);
+  }
+
+  private void forEach(int items, boolean isMuch, Team.Task task) {
+    if (isMuch) {
+      team.forEach(items, task);
     } else {
-      IntStream.range(0, jobs.size()).forEach(item -> task.run(0, item));
+      IntStream.range(0, items).forEach(item -> task.run(0, item));
     }
   }
 }

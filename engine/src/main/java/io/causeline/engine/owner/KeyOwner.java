@@ -74,6 +74,7 @@ public final class KeyOwner {
 
   private final Passes passes;
   private final LateChecking lateChecking;
+  private final LateStep lateStep;
   private final Supply supply;
   private final Supply lateSupply;
   private final Limits limits;
@@ -100,6 +101,7 @@ public final class KeyOwner {
     pacing = new Pacing(config, plan, limits, questions, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
     lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
+    lateStep = new LateStep(config, toKeys);
     supply = new Supply(Request.Purpose.CHECKING, config, null);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config, keptCells);
 
@@ -107,7 +109,7 @@ public final class KeyOwner {
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits);
-    collector = new Collector(plan, gaps, tally, questions, lateChecking, visits.get());
+    collector = new Collector(plan, gaps, tally, questions, lateChecking, jobs);
   }
 
   /** Queues a message for the next turn. Any thread may call it. */
@@ -248,12 +250,12 @@ public final class KeyOwner {
     int reach = pacing.reach(situation.rosterTime(), frontier());
     supply.request(
         all.stream().map(partition -> partition.pass).toList(), 0, reach, situation, toSlices);
-    lateSupply.request(
-        all.stream().map(partition -> partition.latePass).filter(Objects::nonNull).toList(),
-        lateChecking.followers(all),
-        Integer.MAX_VALUE,
-        situation,
-        toSlices);
+    List<Pass> late = all.stream().map(each -> each.latePass).filter(Objects::nonNull).toList();
+    lateStep.tell(
+        late.stream().mapToLong(pass -> pass.nextSlice).min().orElse(Long.MAX_VALUE),
+        situation.owners().live(),
+        situation.now());
+    lateSupply.request(late, lateChecking.followers(all), Integer.MAX_VALUE, situation, toSlices);
     limits.misses.send(plan, situation, toSlices);
     toSlices.send(post::toSliceOwner);
     toKeys.send(post::toKeyOwner);
@@ -312,6 +314,7 @@ public final class KeyOwner {
         case QUESTION -> overlaps.asked(letter.from, in, now);
         case STATES_WANTED -> loans.asked(letter.from, in);
         case STATES -> loans.answered(letter.from, in, now);
+        case LATE_AT -> lateStep.told(letter.from, in.int64(), now);
         case HELD_BACK -> pacing.stored.told(in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");
       }
@@ -350,10 +353,15 @@ public final class KeyOwner {
       Pass late = partition.latePass;
       if (late != null) {
         // It gets only the turns in which the present has nothing to take.
-        boolean itsTurn = timeToSpare && next == null && lateChecking.mayGoOn(late, partition.pass);
+        boolean itsTurn =
+            timeToSpare
+                && next == null
+                && lateChecking.mayGoOn(late, partition.pass)
+                && lateStep.mayTake(late.nextSlice, situation.now());
         Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
         if (again != null && !again.noted) {
           again.noted = true;
+          lateStep.takes(again.bytes());
           if (lateChecking.followers(all) != 0) {
             keptCells.keep(again);
           }

@@ -56,19 +56,17 @@ final class LateRoom {
   }
 
   /**
-   * One late pass may always run. More do only while their keys fit the heap, and while restoring
-   * them all in one turn would not hold the present up.
+   * One late pass may always run. More do while there is room, since the slices may have to be
+   * linked again for those that wait.
    */
   boolean mayStart(Partition partition, Copy copy, List<Partition> all) {
     List<Pass> late = latePasses(all);
-    long bytes = late.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
     double keys = HeapUse.inAll(firstPasses(all)) + HeapUse.inAll(late);
     long needed = (long) copy.snapshot.length() * RESTORED_PER_PACKED_BYTE;
     if (late.isEmpty()) {
       return makeRoom(needed, copy.snapshot);
     }
     return memory.canSpare(needed)
-        && bytes + needed * 2 / 3 <= config.sliceBytes / 2
         && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875;
   }
 

@@ -52,6 +52,8 @@ public final class Messages {
      * From one key's owner to all: as bits, its partitions in which a verdict waits for an outcome.
      */
     HELD_BACK,
+    /** From one key's owner to all: the earliest slice that its late passes have yet to take. */
+    LATE_AT,
     /** To a key's owner: a slice that it has asked for again, and that still waits for a node. */
     UNSEALED
   }

@@ -53,6 +53,9 @@ public final class Keeper {
   private static final int COPIED_BYTES_PER_MICRO = 8;
   private static final long COPIES_WAIT_MICROS_MAX = 3 * Timing.PROMISE;
 
+  /** While checking is late, checkpoints that were put off must not crowd out the batches. */
+  private static final int LATE_BYTES_PER_MICRO = 24;
+
   private static final int MESSAGES_WAITING_MAX = 1_000;
 
   private final Surroundings around;
@@ -81,6 +84,7 @@ public final class Keeper {
   private long currentAt;
 
   private long nextCopyAt;
+  private long nextLatePullAt;
 
   /** It was asked for on the monotonic clock, and begun at an {@link Absentees#time}. */
   private record Restore(CompletableFuture<List<Pages>> result, long askedAt, long begunAt) {}
@@ -104,6 +108,7 @@ public final class Keeper {
     this.pullBytesMax = pullBytesMax;
     currentAt = around.monotonic().getAsLong();
     nextCopyAt = currentAt;
+    nextLatePullAt = currentAt;
     absentees = new Absentees(currentAt);
   }
 
@@ -229,7 +234,14 @@ public final class Keeper {
       return;
     }
     boolean fresh = !chains.tip(partition).exists() && !pulls.containsKey(partition);
-    Pull pull = pull(chains, partition, live, restores.isEmpty() && (!fresh || mayCopy(now)));
+    boolean paced = now != currentAt && !pulls.containsKey(partition);
+    boolean mayStart =
+        restores.isEmpty() && (!fresh || mayCopy(now)) && (!paced || now >= nextLatePullAt);
+    Pull pull = pull(chains, partition, live, mayStart);
+    if (paced && pull != null) {
+      nextLatePullAt =
+          Math.max(nextLatePullAt, now - Timing.RETRY) + pull.length / LATE_BYTES_PER_MICRO;
+    }
     if (fresh && pull != null) {
       nextCopyAt = Math.max(nextCopyAt, now - Timing.RETRY) + pull.length / COPIED_BYTES_PER_MICRO;
     }

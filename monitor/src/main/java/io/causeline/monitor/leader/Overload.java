@@ -15,7 +15,11 @@ public final class Overload {
   /** After a skip the monitors are up to date for a moment, and as overloaded as before. */
   private static final long REMEMBERED_MICROS = 2 * Timing.PROMISE;
 
+  /** After waiting for a node, monitors are saturated for a moment by what has piled up. */
+  private static final long BRIEF_MICROS = Timing.AGENT_RESENDS;
+
   private final Pace pace = new Pace();
+  private long saturatedSince;
   private long saturatedAt;
   private long ledgerWasSlowAt;
   private long takeoverAt;
@@ -38,7 +42,10 @@ public final class Overload {
     // standstill leaves the workers idle, so their saturation is remembered.
     boolean saturated =
         2 * workers.stream().filter(Standing::isSaturated).count() > view.workers().size();
-    saturatedAt = saturated && sinceOutage >= Timing.OVERDUE ? now : saturatedAt;
+    if (saturated && sinceOutage >= Timing.OVERDUE) {
+      saturatedSince = now - saturatedAt > Timing.GIVING_WAY ? now : saturatedSince;
+      saturatedAt = now;
+    }
     boolean overloaded = skipping || now - saturatedAt < Timing.OVERLOADED;
     if (workers.size() < view.workers().size()
         || workers.stream().anyMatch(it -> it.judging().awaited() != 0)) {
@@ -51,6 +58,8 @@ public final class Overload {
       lagMax = Long.MAX_VALUE;
     } else if (skipping) {
       lagMax = Timing.OVERDUE_BEFORE_A_SKIP;
+    } else if (saturatedAt - saturatedSince < BRIEF_MICROS) {
+      lagMax = Timing.OVERLOADED;
     } else {
       boolean starved = now - Math.max(starvedAt, ledgerWasSlowAt) < REMEMBERED_MICROS;
       // In a takeover the lag grows for some seconds, and then falls.

@@ -198,9 +198,6 @@ final class Simulation {
     double capacity = faults.burst(BURST);
     pass(BURST);
     bursts.add(start);
-    assertThat(1 - world.oracle.uncheckedShare(start + PROMISE, timeline.now() - PROMISE))
-        .as("checked share in the burst, of a capacity of %.2f", capacity)
-        .isGreaterThan(0.15);
     assertThat(world.monitors.stream().mapToLong(it -> it.slicesJudgedSlowly).average().orElse(0))
         .as("slices judged in the burst")
         .isGreaterThan(0.8 * capacity * BURST / Slices.MICROS);
@@ -221,6 +218,9 @@ final class Simulation {
 
   private void checkSettled(long mendedAt) {
     for (long start : bursts) {
+      assertThat(1 - world.oracle.uncheckedShare(start + PROMISE, start + BURST - PROMISE))
+          .as("share of the burst's middle that is under no gap")
+          .isGreaterThan(0.15);
       assertThat(world.oracle.neverCheckedShare(start, start + BURST))
           .as("share of the burst that was never checked")
           .isZero();
