@@ -106,6 +106,13 @@ final class Suspicion {
         : 0;
   }
 
+  /** Whether time that was put aside or forgotten long after a loss is the likelier reason. */
+  boolean isOutdated(@Nullable Loss culprit, Trial trial) {
+    return culprit != null
+        && culprit.to() < trial.clock - Timing.PROMISE
+        && key.coverage.lacksState(culprit.to() + Timing.PROMISE, trial.clock);
+  }
+
   /** The latest loss that could be the reason for a trigger's doubt, or null. */
   @Nullable Loss culprit(Trial trial, Doubt doubt) {
     long from =

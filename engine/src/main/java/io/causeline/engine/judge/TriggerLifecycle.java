@@ -583,7 +583,7 @@ final class TriggerLifecycle {
               key.scope.partition,
               keyOf(trial, doubt),
               suspect,
-              culprit,
+              suspect == null && suspicion.isOutdated(culprit, trial) ? null : culprit,
               isNews ? Long.MAX_VALUE : key.moment.frontier()));
       change(trial.check, trial.use, TriggerState.Change.DOUBTED);
     }
