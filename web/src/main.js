@@ -7,6 +7,7 @@ import { coverageView } from "./views/coverage.js";
 import { gapView } from "./views/gap.js";
 import { reportView, suspectView } from "./views/report.js";
 import { reportsView } from "./views/reports.js";
+import { setsView, setView } from "./views/sets.js";
 import { storyView } from "./views/story.js";
 import { suspectsView } from "./views/suspects.js";
 
@@ -45,6 +46,9 @@ function route() {
   }
   if (screen === "trace") {
     return [screen, storyView(query)];
+  }
+  if (screen === "rules") {
+    return [screen, id ? setView(id, query.version) : setsView()];
   }
   if (screen === "catalog") {
     return [screen, catalogView()];

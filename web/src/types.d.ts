@@ -52,6 +52,8 @@ interface Violation {
   complete: boolean;
   assumptions?: string[];
   neverMatched?: boolean;
+  noLossDiscounted?: boolean;
+  triage?: string;
   ruleText?: string;
   hangsOn?: { gap: string; reason: string; node?: string; lostFrom?: string };
   settledAt: string;
@@ -83,6 +85,7 @@ interface Group {
   first: string;
   last: string;
   example: string;
+  mark?: { state: string; until?: string; note: string };
 }
 
 interface Gap {

@@ -12,6 +12,7 @@ import {
   what,
   who,
 } from "../format.js";
+import { triage } from "../marks.js";
 
 const FINDINGS_SHOWN = 8;
 
@@ -129,6 +130,8 @@ function drawRule(report) {
       Settled: `${utc(report.settledAt)} UTC`,
       Reported: typeof delay === "number" && `${duration(delay)} later`,
       Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
+      Losses: report.noLossDiscounted === true && "The history discounted none",
+      Triage: triage(report),
       Id: html("a", { href: location.hash, title: "Permanent link" }, html("code", {}, report.id)),
     }),
   );

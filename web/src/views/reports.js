@@ -2,6 +2,7 @@ import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
 import { count, plural, reportsAddress, storyAddress, utc, values } from "../format.js";
 import { gapsListing } from "../gaps.js";
+import { groupMark } from "../marks.js";
 import { storyPart } from "./story.js";
 
 export const PAGE_SIZE = "25";
@@ -214,7 +215,12 @@ export function drawGroups(groups, { page, ...search }, listing) {
       },
       count(group.count),
     ),
-    html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
+    html(
+      "div",
+      {},
+      html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
+      groupMark(group),
+    ),
     html(
       "div",
       {},

@@ -335,6 +335,24 @@ public final class ApiClient {
     write("/api/v1/rules/clear", new Requests.Nothing());
   }
 
+  /** With 0 seconds, until it is reopened. This and the next two give the group's whole id. */
+  public String muteGroup(String id, long seconds, String note) {
+    return markGroup(id, "mute", new Requests.Mute(seconds, note));
+  }
+
+  public String resolveGroup(String id, String note) {
+    return markGroup(id, "resolve", new Requests.Resolve(note));
+  }
+
+  public String reopenGroup(String id) {
+    return markGroup(id, "reopen", new Requests.Nothing());
+  }
+
+  private String markGroup(String id, String verb, Object body) {
+    String path = "/api/v1/groups/" + GroupRoutes.checkedId(id) + "/" + verb;
+    return parse(write(path, body), Requests.Id.class).id();
+  }
+
   public void setSwitch(Switch target, boolean on) {
     write("/api/v1/switches", new Requests.SetSwitch(target.scope(), target.name(), on));
   }

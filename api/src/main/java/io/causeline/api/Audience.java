@@ -2,6 +2,7 @@ package io.causeline.api;
 
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
+import io.causeline.report.Triage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ record Audience(@Nullable String set) {
 
   boolean wants(Change change, RuleSet rules) {
     if (change.report() != null) {
-      return isOwn(rules.tagsOf(change.report().rule()));
+      return isOwn(rules.tagsOf(change.report().rule()))
+          && !Triage.isQuiet(change.report().triage());
     } else if (change.suspect() != null) {
       return alerts(rules.tagsOf(change.suspect().rule()));
     } else if (change.cleared() != null) {

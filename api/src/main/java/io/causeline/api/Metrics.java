@@ -115,12 +115,17 @@ final class Metrics {
   }
 
   private void addReports(String rule, Meter meter) {
+    counter(
+        "quiet_reports",
+        "Reports that alerted nobody when they were stored",
+        (double) meter.quietReports(),
+        Labels.of("rule", rule));
     Map.of("nothing", meter.plainReports(), "something", meter.assumingReports())
         .forEach(
             (assumes, count) ->
                 counter(
                     "reported",
-                    "Reports that were ever stored",
+                    "Reports that were ever stored, but for the quiet ones",
                     count.doubleValue(),
                     Labels.of("rule", rule, "assumes", assumes)));
   }

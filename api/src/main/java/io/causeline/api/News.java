@@ -3,6 +3,7 @@ package io.causeline.api;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Report;
+import io.causeline.report.Triage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ sealed interface News {
               report.clause(),
               report.assumptions(),
               report.neverMatched(),
+              report.noLossDiscounted(),
+              report.triage() == Triage.REGRESSED,
               suspected,
               doubt == null ? null : doubt.gap());
       return new OfReport(position, report.id(), kind, report.summary(), report.ruleText());

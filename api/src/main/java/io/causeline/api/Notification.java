@@ -35,6 +35,8 @@ record Notification(
       int clause,
       List<String> assumptions,
       boolean neverMatched,
+      boolean noLossDiscounted,
+      boolean regressed,
       boolean suspected,
       @Nullable String gap) {}
 
@@ -53,6 +55,8 @@ record Notification(
       String summary,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean regressed,
       @Nullable String ruleText,
       @Nullable String gap,
       List<String> ids) {
@@ -132,6 +136,8 @@ record Notification(
         withValues ? first.summary() : line(kind, reports.size()),
         kind.assumptions(),
         kind.neverMatched(),
+        kind.noLossDiscounted(),
+        kind.regressed(),
         withValues ? first.ruleText() : null,
         kind.gap(),
         reports.stream().map(News::id).toList());
@@ -141,6 +147,7 @@ record Notification(
   private static String line(Kind kind, int count) {
     return "%s, clause %d: %d ".formatted(kind.rule(), kind.clause(), count)
         + (kind.suspected() ? "suspected" : "violated")
+        + (kind.regressed() ? " in a group that was resolved" : "")
         + (kind.gap() == null ? "" : " under gap " + kind.gap())
         + (kind.assumptions().isEmpty()
             ? ""

@@ -19,6 +19,11 @@ final class Requests {
 
   record AddWebhook(String url) {}
 
+  /** 0 seconds is a mute with no end. */
+  record Mute(long seconds, String note) {}
+
+  record Resolve(String note) {}
+
   record Id(String id) {}
 
   record SetSwitch(Switch.Scope scope, String name, boolean on) {}

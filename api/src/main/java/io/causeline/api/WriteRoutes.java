@@ -59,6 +59,7 @@ final class WriteRoutes {
     routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
     routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
     new SetRoutes(backend).addTo(routes, this);
+    new GroupRoutes(ledger).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     change(routes, "nodes/gone", Requests.Named.class, (it, to) -> backend.nodeGone(it.name(), to));

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       WebhooksCommand.class,
       GateCommand.class,
       ReportsCommand.class,
+      GroupsCommand.class,
       GapsCommand.class,
       SuspectsCommand.class,
       TraceCommand.class,

@@ -7,6 +7,7 @@ import io.causeline.report.HangsOn;
 import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Triage;
 import io.causeline.wire.Keys;
 import io.causeline.wire.TypeNames;
 import java.time.Instant;
@@ -52,7 +53,8 @@ final class ReportText {
     page.fact("settled", report.settledAt());
     HangsOn doubt = report.hangsOn();
     page.fact("hangs on", doubt == null ? null : "gap " + doubt.gap() + ": " + doubt.reason());
-    report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption)));
+    report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption, report)));
+    page.fact("triage", report.triage() == null ? null : inWords(report.triage()));
     page.fact("chain", report.complete() ? null : "incomplete: its earliest causes are not known");
     return page.text + "\n" + events(chain) + "\n";
   }
@@ -63,9 +65,21 @@ final class ReportText {
     return of(report) + (rule == null ? "" : "\n" + rule.strip() + "\n");
   }
 
-  private static String inWords(String assumption) {
+  private static String inWords(Triage triage) {
+    return switch (triage) {
+      case SHADOW -> "quiet: it is a shadow rule's";
+      case MUTED -> "quiet: its group was muted";
+      case RESOLVED -> "quiet: it is from before its group was resolved";
+      case WAITING -> "quiet for now: a late match may yet show it to be a known bug";
+      case REGRESSED -> "regressed: its group had been resolved";
+    };
+  }
+
+  private static String inWords(String assumption, Report report) {
     return switch (assumption) {
-      case Report.HISTORY -> "the rule's history statement";
+      case Report.HISTORY ->
+          "the rule's history statement"
+              + (report.noLossDiscounted() ? ", which discounted no loss" : "");
       case Report.NO_OUTSIDE_ORDER ->
           "no outside order: nothing unseen, such as a database, ordered the events";
       case Report.SINGLE_INCARNATION ->

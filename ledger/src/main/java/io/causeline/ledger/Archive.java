@@ -132,6 +132,7 @@ public interface Archive {
    * @param matches how the matches stand to the trigger, such as "Bank sends Ack, after it"
    * @param first the earliest {@code settledAt}
    * @param example the id of the latest report
+   * @param mark null unless it is muted or resolved
    */
   record Group(
       String id,
@@ -142,5 +143,6 @@ public interface Archive {
       long count,
       Instant first,
       Instant last,
-      String example) {}
+      String example,
+      @Nullable GroupMark mark) {}
 }

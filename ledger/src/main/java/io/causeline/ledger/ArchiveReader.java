@@ -41,7 +41,7 @@ final class ArchiveReader implements Archive {
 
   @Override
   public Optional<Report> report(String id) {
-    return stored(id).map(StoredReport::whole);
+    return stored(id).map(StoredReport::shown);
   }
 
   @Override
@@ -264,7 +264,7 @@ final class ArchiveReader implements Archive {
     return group(id, stored, stored.count(), ends.get(0), ends.get(1));
   }
 
-  private static Group group(String id, StoredGroup stored, long count, String first, String last) {
+  private Group group(String id, StoredGroup stored, long count, String first, String last) {
     return new Group(
         id,
         stored.rule(),
@@ -274,7 +274,12 @@ final class ArchiveReader implements Archive {
         count,
         Layout.timeAt(first),
         Layout.timeAt(last),
-        Layout.idAt(last));
+        Layout.idAt(last),
+        GroupMarks.of(stored.rule(), reading).shown(id, this::now));
+  }
+
+  private long now() {
+    return Objects.requireNonNull(reading.get(Layout.HEAD, Head.class)).time;
   }
 
   /** The next changes in one index, not yet loaded. */

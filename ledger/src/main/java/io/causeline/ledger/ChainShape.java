@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What the reports of one bug share: the last of the trigger's causes, with no ids or values. */
 final class ChainShape {
   private static final int EVENTS_MAX = 6;
+  private static final String AFTER_IT = ", after it";
 
   private ChainShape() {}
 
@@ -66,7 +67,7 @@ final class ChainShape {
     String to = match.to().isEmpty() ? "" : " to " + kindOf(match.to().get(0));
     return switch (standing.order()) {
       case BEFORE -> ", before it";
-      case AFTER, LATER -> ", after it";
+      case AFTER, LATER -> AFTER_IT;
       case CONCURRENT, EARLIER ->
           to + ", unordered" + (fork == null ? "" : " since " + describe(fork));
     };
@@ -74,6 +75,18 @@ final class ChainShape {
 
   private static String kindOf(String who) {
     return who.startsWith("thread ") ? "a thread" : who.split("/", 2)[0];
+  }
+
+  /**
+   * Whether matches that come after the trigger could move a report from one group to the other.
+   */
+  static boolean mayGrow(Layout.StoredGroup from, Layout.StoredGroup to) {
+    List<String> had = Objects.requireNonNullElse(from.matches(), List.of());
+    List<String> has = Objects.requireNonNullElse(to.matches(), List.of());
+    return from.clause() == to.clause()
+        && from.shape().equals(to.shape())
+        && has.containsAll(had)
+        && has.stream().allMatch(match -> had.contains(match) || match.endsWith(AFTER_IT));
   }
 
   static String groupId(Report report) {

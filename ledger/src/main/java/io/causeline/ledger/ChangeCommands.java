@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.report.NodeState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns each of an operator's changes into a command, and names the thing that it changes. */
 abstract class ChangeCommands implements Changes {
@@ -21,6 +22,12 @@ abstract class ChangeCommands implements Changes {
   @Override
   public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
     return make("webhook " + webhook.id(), new Command.AddWebhook(webhook));
+  }
+
+  @Override
+  public CompletableFuture<Void> markGroup(
+      String group, GroupMark.@Nullable State state, long seconds, String note) {
+    return make("group " + group, new Command.MarkGroup(group, state, seconds, note));
   }
 
   @Override

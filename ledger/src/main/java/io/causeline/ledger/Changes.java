@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import io.causeline.report.NodeState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator can change. Each is a write of the {@link Ledger}. */
 public interface Changes {
@@ -21,6 +22,14 @@ public interface Changes {
   CompletableFuture<Void> addWebhook(StoredWebhook webhook);
 
   CompletableFuture<Void> removeWebhook(String id);
+
+  /**
+   * Mutes or resolves a group of reports, or with no state takes its mark away.
+   *
+   * @param seconds how long a mute lasts; 0 for no end
+   */
+  CompletableFuture<Void> markGroup(
+      String group, GroupMark.@Nullable State state, long seconds, String note);
 
   /** Off opens a gap for the rule. On closes it, and installs the rule anew. */
   CompletableFuture<RuleSet> switchRule(String rule, boolean on);

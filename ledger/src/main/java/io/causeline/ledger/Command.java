@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.EditSet.class),
   @JsonSubTypes.Type(Command.AddWebhook.class),
   @JsonSubTypes.Type(Command.RemoveWebhook.class),
+  @JsonSubTypes.Type(Command.MarkGroup.class),
   @JsonSubTypes.Type(Command.SwitchRule.class),
   @JsonSubTypes.Type(Command.SwitchNode.class),
   @JsonSubTypes.Type(Command.SwitchFleet.class),
@@ -97,6 +98,10 @@ sealed interface Command {
   record AddWebhook(StoredWebhook webhook) implements Command {}
 
   record RemoveWebhook(String id) implements Command {}
+
+  /** As {@link Changes#markGroup}. */
+  record MarkGroup(String group, GroupMark.@Nullable State state, long seconds, String note)
+      implements Command {}
 
   record SwitchRule(String rule, boolean on) implements Command {}
 

@@ -50,11 +50,13 @@ final class CountWriter {
     head.meters = Map.copyOf(meters);
   }
 
-  /** Call it once for each report, when it is first stored. */
-  static void addReport(PackedReport report, Head head) {
+  /** Call it when a report is first stored, and again if a quiet one comes to alert. */
+  static void addReport(PackedReport report, boolean quiet, Head head) {
     Map<String, Meter> meters = new HashMap<>(head.meters);
     Meter meter = meters.getOrDefault(report.rule(), Meter.NONE);
-    meters.put(report.rule(), meter.plusReport(report.assumes(), head.time));
+    meters.put(
+        report.rule(),
+        quiet ? meter.plusQuietReport(head.time) : meter.plusReport(report.assumes(), head.time));
     head.meters = Map.copyOf(meters);
   }
 

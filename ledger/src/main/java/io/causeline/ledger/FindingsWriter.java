@@ -10,9 +10,9 @@ final class FindingsWriter {
 
   static void add(Findings findings, RuleBook rules, Head head, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
-    findings.reports().stream()
-        .map(PackedReport::of)
-        .forEach(new ReportWriter(head, writing, gaps)::add);
+    ReportWriter reports = new ReportWriter(rules, head, writing, gaps);
+    reports.endWaits();
+    findings.reports().stream().map(PackedReport::of).forEach(reports::add);
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);
     CountWriter.add(findings, rules, head, writing);

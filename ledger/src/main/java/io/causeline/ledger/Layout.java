@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.Triage;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -27,6 +29,11 @@ final class Layout {
   static final String GAP_CHANGES = "change/gap/";
   static final String SUSPECT_CHANGES = "change/suspect/";
   static final String GROUPS = "group/";
+
+  /** By rule, its {@link GroupMarks}. */
+  static final String MARKS = "marks/";
+
+  static final String WAITING = "waiting";
   static final String CATALOG = "catalog/";
 
   /** By partition, what it has counted, as {@link StoredTotals}. */
@@ -59,7 +66,16 @@ final class Layout {
       String group,
       @Nullable Report report,
       @Nullable PackedReport packed,
-      long acknowledgedAt) {
+      long acknowledgedAt,
+      @Nullable Triage triage) {
+    /** As readers get it. */
+    Report shown() {
+      return triage == null
+          ? whole()
+          : Codec.read(json().getBytes(StandardCharsets.UTF_8), Report.class);
+    }
+
+    /** Without its triage. */
     Report whole() {
       return packed == null
           ? requireNonNull(report)
@@ -70,9 +86,11 @@ final class Layout {
       return packed == null ? PackedReport.of(whole()) : packed;
     }
 
-    /** The JSON of {@link #whole}. */
+    /** The JSON of {@link #shown}. */
     String json() {
-      return packed == null ? Codec.text(whole()) : packed.json(Times.instant(acknowledgedAt));
+      return packed == null
+          ? Codec.text(whole())
+          : packed.json(Times.instant(acknowledgedAt), triage);
     }
 
     long settledMicros() {
@@ -142,6 +160,11 @@ final class Layout {
 
   static String report(String id) {
     return "report/" + id;
+  }
+
+  /** One of the {@link WaitingReports}. */
+  static String waiting(long number) {
+    return "waiting/" + sortable(number);
   }
 
   static String gap(String id) {

@@ -7,12 +7,19 @@ import java.util.List;
  * What has ever been counted under a rule's name. No number falls, since Prometheus would take that
  * for a reset: neither an edit of the rule nor late checking takes anything away.
  *
- * @param plainReports the reports that were stored and assume nothing, deleted ones included
- * @param assumingReports the other reports
+ * @param plainReports the reports that have alerted and are sure enough to page, deleted ones
+ *     included
+ * @param assumingReports the others that have alerted
+ * @param quietReports those that alerted nobody when they were stored
  * @param reportedAt when the latest was stored, in microseconds of cluster time
  */
-public record Meter(RuleCounts counts, long plainReports, long assumingReports, long reportedAt) {
-  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0);
+public record Meter(
+    RuleCounts counts,
+    long plainReports,
+    long assumingReports,
+    long quietReports,
+    long reportedAt) {
+  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0);
 
   Meter plus(RuleCounts change) {
     var gains =
@@ -25,11 +32,19 @@ public record Meter(RuleCounts counts, long plainReports, long assumingReports, 
             List.of(),
             Math.max(0, change.assumed()),
             Math.max(0, change.suspected()));
-    return new Meter(counts.plus(gains), plainReports, assumingReports, reportedAt);
+    return new Meter(counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt);
   }
 
   Meter plusReport(boolean assumes, long now) {
     return new Meter(
-        counts, plainReports + (assumes ? 0 : 1), assumingReports + (assumes ? 1 : 0), now);
+        counts,
+        plainReports + (assumes ? 0 : 1),
+        assumingReports + (assumes ? 1 : 0),
+        quietReports,
+        now);
+  }
+
+  Meter plusQuietReport(long now) {
+    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.Triage;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A report as it travels and is stored: compressed, with all that its indexes need beside it. The
@@ -20,7 +22,7 @@ import java.util.zip.Inflater;
  * @param settledAt microseconds of cluster time
  * @param keys the values of its bindings, as text
  * @param actors those of its chain
- * @param assumes whether it takes something on trust
+ * @param assumes whether it takes so much on trust that it does not page
  * @param jsonBytes the size of its JSON
  * @param deflated that JSON, in the zlib format
  */
@@ -47,7 +49,7 @@ record PackedReport(
         ChainShape.groupId(report),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
-        !report.assumptions().isEmpty(),
+        !report.pages(),
         json.length,
         deflate(json));
   }
@@ -56,10 +58,14 @@ record PackedReport(
     return Codec.read(inflate(), Report.class);
   }
 
-  /** Its JSON with one more field, made without parsing the rest. */
-  String json(Instant acknowledgedAt) {
+  /** Its JSON with what the ledger adds, made without parsing the rest. */
+  String json(Instant acknowledgedAt, @Nullable Triage triage) {
     String allButBrace = new String(inflate(), 0, jsonBytes - 1, StandardCharsets.UTF_8);
-    return allButBrace + ",\"acknowledgedAt\":" + Codec.text(acknowledgedAt) + "}";
+    return allButBrace
+        + ",\"acknowledgedAt\":"
+        + Codec.text(acknowledgedAt)
+        + (triage == null ? "" : ",\"triage\":" + Codec.text(triage))
+        + "}";
   }
 
   byte[] inflate() {

@@ -3,9 +3,11 @@ package io.causeline.ledger;
 import io.causeline.ledger.Layout.StoredGroup;
 import io.causeline.ledger.Layout.StoredReport;
 import io.causeline.report.Report;
+import io.causeline.report.Triage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Merges one entry's reports into the database. A repeat changes nothing. */
 final class ReportWriter {
@@ -13,12 +15,14 @@ final class ReportWriter {
   private final Database.Writing writing;
   private final GapWriter gaps;
   private final DeletedReports deleted;
+  private final ReportTriage triage;
 
-  ReportWriter(Head head, Database.Writing writing, GapWriter gaps) {
+  ReportWriter(RuleBook rules, Head head, Database.Writing writing, GapWriter gaps) {
     this.head = head;
     this.writing = writing;
     this.gaps = gaps;
     deleted = new DeletedReports(head, writing);
+    triage = new ReportTriage(rules.current(), head.time, writing);
   }
 
   void add(PackedReport report) {
@@ -29,29 +33,50 @@ final class ReportWriter {
     if (old == null && deleted.mayHave(report)) {
       gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
     } else if (old == null) {
-      joinGroup(report);
+      Triage first = triage.onJoining(joinGroup(report), report);
       head.reports++;
-      CountWriter.addReport(report, head);
-      store(report.group(), report, head.time);
+      CountWriter.addReport(report, Triage.isQuiet(first), head);
+      store(report, head.time, first);
       gaps.dropSuspect(report.id());
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       Report known = old.whole();
       Report stated = report.unpack();
       Report grown = known.grownWhileStored(stated);
       if (!grown.equals(known)) {
-        writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
-        head.reportBytes -= old.diskBytes();
         // A match that turns up late shows which bug this is.
         PackedReport packed =
             grown.acknowledged(null).equals(stated) ? report : PackedReport.of(grown);
+        Triage next = old.triage();
         if (!packed.group().equals(old.group())) {
           Layout.indexKeys(old).forEach(writing::delete);
           leaveGroup(old);
-          joinGroup(packed);
+          next = triage.onMoving(old, joinGroup(packed), packed);
         }
-        store(packed.group(), packed, old.acknowledgedMicros());
+        replace(old, packed, next);
       }
     }
+  }
+
+  /**
+   * Lets the reports alert that have waited in vain for a match that would make them a known bug.
+   */
+  void endWaits() {
+    for (String id : WaitingReports.takeDue(head.time, writing)) {
+      StoredReport old = writing.get(Layout.report(id), StoredReport.class);
+      if (old != null && old.triage() == Triage.WAITING) {
+        replace(old, old.asPacked(), triage.afterWaiting(old.asPacked()));
+      }
+    }
+  }
+
+  /** Moves a report to the end of the changes. */
+  private void replace(StoredReport old, PackedReport report, @Nullable Triage next) {
+    writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
+    head.reportBytes -= old.diskBytes();
+    if (Triage.isQuiet(old.triage()) && !Triage.isQuiet(next)) {
+      CountWriter.addReport(report, /* quiet= */ false, head);
+    }
+    store(report, old.acknowledgedMicros(), next);
   }
 
   /** Gives the number that existed. */
@@ -78,10 +103,12 @@ final class ReportWriter {
     return true;
   }
 
-  private void joinGroup(PackedReport report) {
+  private StoredGroup joinGroup(PackedReport report) {
     String key = Layout.GROUPS + report.group();
     StoredGroup group = writing.get(key, StoredGroup.class);
-    writing.put(key, (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1));
+    StoredGroup joined = (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1);
+    writing.put(key, joined);
+    return joined;
   }
 
   private void leaveGroup(StoredReport old) {
@@ -94,8 +121,9 @@ final class ReportWriter {
     }
   }
 
-  private void store(String group, PackedReport report, long acknowledgedAt) {
-    StoredReport stored = new StoredReport(++head.sequence, group, null, report, acknowledgedAt);
+  private void store(PackedReport report, long acknowledgedAt, @Nullable Triage its) {
+    StoredReport stored =
+        new StoredReport(++head.sequence, report.group(), null, report, acknowledgedAt, its);
     writing.put(Layout.report(report.id()), stored);
     writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
     Layout.indexKeys(stored).forEach(writing::mark);

@@ -140,7 +140,7 @@ final class State {
       UnheardTime.notePeerGone(gone.closed(), head);
       FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
-      found.reports().forEach(new ReportWriter(head, writing, gaps)::add);
+      found.reports().forEach(new ReportWriter(rules, head, writing, gaps)::add);
     } else if (command instanceof Command.Violated violated) {
       ViolatedMarks.add(violated.triggers(), rules, head, writing);
     } else if (command instanceof Command.Suspect suspect) {
@@ -149,7 +149,7 @@ final class State {
       retain.retention().requireSound();
       head.retention = retain.retention();
     } else if (command instanceof Command.Expire old) {
-      new ReportWriter(head, writing, gaps).delete(old.reports());
+      new ReportWriter(rules, head, writing, gaps).delete(old.reports());
       old.gaps().forEach(gaps::deleteIfClosed);
       deletions += (long) old.reports().size() + old.gaps().size();
       old.nodes().forEach(node -> roster.forget(node, head, writing));
@@ -191,6 +191,10 @@ final class State {
       edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
     } else if (command instanceof Command.EditSet set) {
       edit(set.edit(), gaps, writing);
+    } else if (command instanceof Command.MarkGroup wish) {
+      GroupMarks.mark(wish, head.time, writing);
+      // A reader who watches the position, as the web page does, then asks for the groups again.
+      head.sequence++;
     } else if (command instanceof Command.AddWebhook add) {
       keep(webhooks.with(add.webhook()), writing);
     } else if (command instanceof Command.RemoveWebhook remove) {
@@ -206,7 +210,7 @@ final class State {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
-      return new ReportWriter(head, writing, gaps).delete(doomed.ids());
+      return new ReportWriter(rules, head, writing, gaps).delete(doomed.ids());
     } else if (command instanceof Command.AdvanceCursor cursor) {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());

@@ -67,7 +67,8 @@ class DeletedReportsTest {
 
       // The first two are of the oldest round's time, but one is of another rule.
       Database.Writing late = database.write();
-      ReportWriter reports = new ReportWriter(head, late, new GapWriter(head, late));
+      ReportWriter reports =
+          new ReportWriter(RuleBook.EMPTY, head, late, new GapWriter(head, late));
       Stream.of(0, 1, 100).map(Samples::report).map(PackedReport::of).forEach(reports::add);
       late.commit();
 

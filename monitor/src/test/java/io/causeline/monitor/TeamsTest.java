@@ -18,6 +18,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Triage;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
@@ -129,6 +130,43 @@ class TeamsTest extends WithMonitors {
   }
 
   @Test
+  void shadowRulesAndMutedGroupsAlertNobodyThroughTheLossOfTwoMonitors() throws Exception {
+    ApiClient client = start(5);
+    client.sets().apply("payments", "p.rules", PAYMENTS.replace("rule ", "shadow rule "), false);
+    client.sets().addWebhook(url("/all"), null);
+
+    try (Sender sender = Sender.start()) {
+      Recorder recorder = open(sender);
+      Context context = new Context();
+      ActorState dock = dock(recorder);
+      recorder.root(context, "main", new Ack(1));
+      recorder.step(context, dock, new Ack(1), context.stampId(), context.stampBits());
+      recorder.send(context, new Release(2));
+      eventually().until(() -> client.reports().size() == 1);
+      String group = client.muteGroup(client.groups().get(0).id().substring(0, 8), 0, "FRT-212");
+      stopTheLeaderAndAnother(client);
+      client.sets().apply("payments", "p.rules", PAYMENTS, false);
+      recorder.send(context, new Release(1));
+      recorder.send(context, new Release(3));
+      eventually().until(() -> client.reports().size() == 2);
+      client.resolveGroup(group, "");
+      recorder.send(context, new Release(4));
+      eventually().until(() -> !posted("/all", "reports").isEmpty());
+      eventually().until(() -> counts(client, "released").held() == 1);
+      recorder.close();
+    }
+
+    List<Report> reports = client.reports();
+    assertThat(reports)
+        .map(Report::triage)
+        .containsExactly(Triage.SHADOW, Triage.MUTED, Triage.REGRESSED);
+    assertThat(posted("/all", "reports"))
+        .map(it -> it.get("regressed") + " " + it.get("ids"))
+        .containsOnly("true [\"" + reports.get(2).id() + "\"]");
+    assertThat(client.gaps()).isEmpty();
+  }
+
+  @Test
   void whatIsRefusedChangesNothing() throws Exception {
     ApiClient client = start(1);
     SetsClient sets = client.sets();
@@ -156,6 +194,9 @@ class TeamsTest extends WithMonitors {
     refused.put("no webhook has the id", () -> sets.removeWebhook("7"));
     refused.put("cannot change anything", () -> reader.clear("payments", false));
     refused.put("use an admin's", () -> reader.addWebhook(url("/reader"), null));
+    refused.put("no group of reports", () -> client.muteGroup("abcdef", 0, ""));
+    refused.put("no group's id", () -> client.resolveGroup("../7", ""));
+    refused.put("a mute lasts", () -> client.muteGroup("abcdef", -1, ""));
     refused.forEach((cause, call) -> assertThatThrownBy(call).hasMessageContaining(cause));
 
     assertThat(client.rules()).isEqualTo(new RuleFile(1, ""));

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * @param neverMatched true if no event has matched {@code missing} since the rule was installed
  * @param ruleText the rule as it was written then; null in a report of release 0.1.0
  * @param hangsOn only in a suspect, and null in one that a release before 0.6.0 stored
+ * @param noLossDiscounted true if it assumes {@link #HISTORY}, and no loss would leave it in doubt
+ *     without that
+ * @param triage given by the ledger
  */
 public record Report(
     String id,
@@ -52,7 +55,9 @@ public record Report(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
     @Nullable String ruleText,
-    @Nullable HangsOn hangsOn) {
+    @Nullable HangsOn hangsOn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
+    @Nullable Triage triage) {
 
   /** The rule's history statement is true. */
   public static final String HISTORY = "history";
@@ -153,7 +158,14 @@ public record Report(
         assumptions,
         neverMatched,
         ruleText,
+        null,
+        false,
         null);
+  }
+
+  /** Whether it is sure enough to wake somebody for. */
+  public boolean pages() {
+    return assumptions.isEmpty() || (noLossDiscounted && assumptions.equals(List.of(HISTORY)));
   }
 
   public Report hangingOn(HangsOn doubt) {
@@ -270,6 +282,8 @@ public record Report(
         assumptions,
         neverMatched,
         ruleText,
-        doubt);
+        doubt,
+        noLossDiscounted,
+        triage);
   }
 }

@@ -259,7 +259,10 @@ final class Evidence {
         chain.links(),
         assumptions,
         clause.needsMatch() && !check.target.hasMatched,
-        check.rule.text());
+        check.rule.text(),
+        null,
+        assumptions.contains(Report.HISTORY) && !DiscountedLosses.any(key, trial),
+        null);
   }
 
   /** A stored report gains only later matches, so it cannot do without these. */

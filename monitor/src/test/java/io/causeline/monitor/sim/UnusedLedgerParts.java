@@ -3,6 +3,7 @@ package io.causeline.monitor.sim;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
+import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a ledger that only the HTTP API uses. */
 abstract class UnusedLedgerParts implements Ledger {
@@ -39,6 +41,12 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Void> addWebhook(StoredWebhook webhook) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> markGroup(
+      String group, GroupMark.@Nullable State state, long seconds, String note) {
     throw new UnsupportedOperationException();
   }
 

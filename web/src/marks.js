@@ -1,0 +1,30 @@
+import { badge, html } from "./dom.js";
+import { utc } from "./format.js";
+
+/** @type {Record<string, [word: string, tone: "good" | "bad" | "plain", meaning: string]>} */
+const STATES = {
+  shadow: ["Shadow", "plain", "Its rule was a shadow rule, so it alerted nobody"],
+  muted: ["Muted", "plain", "Its group was muted, so it alerts nobody"],
+  resolved: ["Resolved", "good", "It is from before its group was resolved, so it alerts nobody"],
+  waiting: ["Waiting", "plain", "It alerts unless a late match shows it to be a known bug"],
+  regressed: ["Regressed", "bad", "Its group had been resolved"],
+};
+
+/** Whether a group is muted or resolved, and the id with which to make it so. @param {Group} group */
+export function groupMark({ id, mark }) {
+  const state = mark && STATES[mark.state];
+  return html(
+    "div",
+    { class: "list" },
+    html("code", { title: `causeline groups mute ${id}` }, id.slice(0, 8)),
+    state && badge(state[0], state[1]),
+    mark?.until && html("span", {}, `until ${utc(mark.until)}`),
+    mark?.note && html("span", {}, mark.note),
+  );
+}
+
+/** Why a report alerted nobody, or that it is a bug's return. @param {Violation} report */
+export function triage(report) {
+  const state = report.triage && STATES[report.triage];
+  return state && html("span", {}, badge(state[0], state[1]), ` ${state[2]}`);
+}
