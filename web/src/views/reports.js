@@ -219,7 +219,7 @@ export function drawGroups(groups, { page, ...search }, listing) {
       "div",
       {},
       html("span", { class: "nowrap" }, html("b", {}, group.rule), ` clause ${group.clause}`),
-      groupMark(group),
+      listing === REPORTS && groupMark(group),
     ),
     html(
       "div",

@@ -1,0 +1,36 @@
+# Shadow rules, muted groups, and which reports page
+
+**Problem.** A new rule called the webhooks from its first report. A known bug could be silenced only with all the rule's other bugs. And the README's own rule never paged, since each of its reports assumes `history`.
+
+## Where to decide
+
+| Option | Verdict |
+|---|---|
+| In the webhook, when a report is posted | No. The paging metric is counted in the ledger, so it would need the same logic again. And a receiver that was down through a promotion, or the end of a mute, would get the quiet reports afterwards |
+| In the engine | No. It does not know groups, and two owners of a partition could differ |
+| In the ledger, when the report is stored | Chosen. It is decided once, in the order of the log, alike on every voter, and the report keeps the answer |
+
+A rule's marks lie under one key, which a command of many reports reads once. With no mark that is one failed look-up for each rule in the command.
+
+## A report changes its group
+
+Muting by the group's id alone silences nothing for the commonest bug, an acknowledgement that comes late. Such a report is first stored with no match, and moves to another group when
+the match turns up. The user sees and mutes that second group, and every new report alerts from the first.
+
+| Option | Fault |
+|---|---|
+| Mute the first group too | It also holds "the acknowledgement never came", which is a worse bug |
+| Leave late matches out of the id | The same, and stored groups' ids would change |
+| Delay every alert until its report has stopped growing | Adds 10 s to all |
+| Delay only a report that could grow into a quiet group | Chosen. It is stored at once, as `waiting`, and alerts 15 s later if no such match came |
+
+The reverse happens too: a late acknowledgement passes through the resolved group "never came". It is counted as a return, and uncounted as it leaves, so the group does not stay `regressed`.
+Its first webhook call may still say so.
+
+## Paging on `history`
+
+The assumption stays in the report, since an untrue history can mislead with no loss at all. A flag says that no loss lies between the window's start and the history's.
+
+- The time before the rule was installed is not taken for a loss. Otherwise no rule that is added to a running system would ever page.
+- A clause with no `within` looks back to its installation. So after one loss that could touch it, its reports only warn again, for good. A `within` cures that.
+- The metric counts these reports under `assumes="nothing"`. A third value would be more exact, but with alerts copied from 0.5.0 such a report would then neither page nor warn.
