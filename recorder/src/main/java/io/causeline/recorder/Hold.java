@@ -147,7 +147,7 @@ public final class Hold {
     }
   }
 
-  private static long withdrawnUnless(boolean handled, long word) {
+  static long withdrawnUnless(boolean handled, long word) {
     return handled ? word & ~WITHDRAWN : word | WITHDRAWN;
   }
 

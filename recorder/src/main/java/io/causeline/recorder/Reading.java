@@ -119,17 +119,21 @@ final class Reading {
   /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
   void pack(ActorState actor, @Nullable Object message, Payload into) {
     packActor(actor, into);
-    if (message instanceof JournalState mark) {
-      into.putWhole(mark.state());
-      into.putWhole(mark.writer());
-      into.putWhole(mark.age());
-    }
+    packJournalState(message, into);
     if (message instanceof Snapshot early && early.reading == this) {
       into.putWords(early.words);
     } else if (fields.length > 0) {
       packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
     } else if (message instanceof Marked marked) {
       marked.pack(into, role.catalog.noRules);
+    }
+  }
+
+  static void packJournalState(@Nullable Object message, Payload into) {
+    if (message instanceof JournalState mark) {
+      into.putWhole(mark.state());
+      into.putWhole(mark.writer());
+      into.putWhole(mark.age());
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class ShortStep {
   private static final int STEP_FLAGS = RecordKind.STEP.ordinal();
   private static final int SEND_FLAGS = RecordKind.SEND.ordinal();
+  private static final int ASIDE_FLAGS = RecordKind.ASIDE.ordinal();
   private static final int UNDECIDED = Hold.OPEN | Hold.TENTATIVE;
 
   // As in an Activity.
@@ -49,11 +51,43 @@ public abstract class ShortStep {
     if (current == null || role == null || role.catalog != current.catalog()) {
       return false;
     }
-    Registration in = current.registration();
     Reading reading = admitted(role.knownReceive(message), role, message, false);
+    if (reading == null || !enter(current.registration(), actor, id, bits)) {
+      return false;
+    }
+    heldWord = tentative ? UNDECIDED : 0;
+    if (!write(recorder.scribe, STEP_FLAGS, actor, reading, message, id, Stamp.index(bits))) {
+      return false;
+    }
+    head = latest;
+    actor.step++;
+    return true;
+  }
+
+  /** As {@link Recorder#enter}, with the record that the first send would make. */
+  protected final boolean beginAside(
+      Recorder recorder, ActorState actor, BuiltIn why, long id, long bits) {
+    Recording current = recorder.scribe.recording();
+    RoleReader role = actor.reader;
+    if (current == null
+        || role == null
+        || role.catalog != current.catalog()
+        || role.kindOpen
+        || !enter(current.registration(), actor, id, bits)) {
+      return false;
+    }
+    heldWord = 0;
+    if (!write(recorder.scribe, ASIDE_FLAGS, actor, role.aside(why), why, id, Stamp.index(bits))) {
+      return false;
+    }
+    head = latest;
+    return true;
+  }
+
+  @ForceInline
+  private boolean enter(Registration in, ActorState actor, long id, long bits) {
     long sentAt = Stamp.clock(bits);
-    if (reading == null
-        || actor.generation != in.generation()
+    if (actor.generation != in.generation()
         || !Stamp.isRecord(id)
         || !Scribe.isBelieved(in, id, sentAt, actor.clock)) {
       return false;
@@ -63,12 +97,6 @@ public abstract class ShortStep {
     beforeStep = latest;
     clock = Math.max(actor.clock, sentAt);
     own = true;
-    heldWord = tentative ? UNDECIDED : 0;
-    if (!write(recorder.scribe, STEP_FLAGS, actor, reading, message, id, Stamp.index(bits))) {
-      return false;
-    }
-    head = latest;
-    actor.step++;
     return true;
   }
 
@@ -85,6 +113,40 @@ public abstract class ShortStep {
     }
     heldWord = 0;
     return true;
+  }
+
+  /** As {@link Hold#presumeHandled}. A step must be presumed handled when it is confirmed. */
+  protected final boolean presumeHandled(boolean handled) {
+    Ring ring = requireNonNull(node).ring();
+    long next = Hold.withdrawnUnless(handled, heldWord);
+    if (!isTentative() || ring.isTaken(heldAt) || !ring.replace(heldAt, heldWord, next)) {
+      return false;
+    }
+    heldWord = next;
+    return true;
+  }
+
+  /** As {@link Recorder#journal}, in a step that is not tentative. */
+  @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
+  protected final boolean mark(Recorder recorder, ActorState actor, Mark mark, JournalState state) {
+    Scribe scribe = recorder.scribe;
+    Recording current = scribe.recording();
+    RoleReader role = actor.reader;
+    if (current == null
+        || current.registration() != node
+        || role == null
+        || role.catalog != current.catalog()) {
+      return false;
+    }
+    scribe.ties.hostEntity();
+    return role.catalog.noRules
+        || write(scribe, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
+  }
+
+  /** As {@link #wayToSend}, for any {@link BuiltIn} message. No rule names one. */
+  protected final @Nullable Object wayToSendBuiltIn(ActorState actor) {
+    RoleReader role = actor.reader;
+    return role == null ? null : role.bare;
   }
 
   /** Null unless {@link #send} takes messages of this class. It records nothing. */
@@ -137,8 +199,13 @@ public abstract class ShortStep {
     return Stamp.tick(clock, Stamp.OWN);
   }
 
+  /** Makes a call that is under way record nothing, where there is no step to hand over. */
+  protected final void giveUp() {
+    own = false;
+  }
+
   /** Saves the context, and leaves it and the hold as the recorder's own calls would have. */
-  protected final void handOver(Context context, ActorState actor, Hold hold) {
+  protected final void handOver(Context context, ActorState actor, @Nullable Hold hold) {
     if (own) {
       context.push();
       own = false;
@@ -150,7 +217,7 @@ public abstract class ShortStep {
     activity.sends = sends;
     activity.generation = requireNonNull(node).generation();
     if (isTentative()) {
-      hold.begin(node, heldAt, heldWord, beforeStep);
+      requireNonNull(hold).begin(node, heldAt, heldWord, beforeStep);
     }
   }
 
@@ -199,7 +266,11 @@ public abstract class ShortStep {
     Payload packed = requireNonNull(payload);
     packed.holding = (int) heldWord;
     reading.packActor(actor, packed);
-    reading.packFields(message, packed);
+    if (kind == ASIDE_FLAGS) {
+      Reading.packJournalState(message, packed);
+    } else {
+      reading.packFields(message, packed);
+    }
     Registration in = requireNonNull(node);
     Ring ring = in.ring();
     // A class loader may have run, and its hooks have taken the step over.

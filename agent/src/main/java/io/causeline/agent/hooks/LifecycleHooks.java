@@ -10,6 +10,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Lane;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -104,7 +105,7 @@ public final class LifecycleHooks {
   public static final class BehaviorMade {
     @OnMethodExit
     public static void exit(@This Object behavior) {
-      Cell cell = Frames.current().top().cell();
+      Cell cell = Lane.runningCell();
       if (cell != null) {
         cell.refine(behavior.getClass());
       }

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.DeadLetters;
@@ -89,11 +88,9 @@ public final class MessageHooks {
       probed = Probed.TYPED)
   public static final class Deliver {
     @OnMethodEnter
-    @DontInline
     public static void enter(@Argument(0) @Nullable Object message) {
-      Activation activation = Lane.activationUnlessHandling(message);
-      if (activation != null && message != null) {
-        activation.deliver(message);
+      if (message != null) {
+        Lane.deliver(message);
       }
     }
   }
@@ -101,11 +98,9 @@ public final class MessageHooks {
   @Hook(in = "actor.typed.Behavior$", method = "interpretMessage", probed = Probed.TYPED)
   public static final class Interpret {
     @OnMethodEnter
-    @DontInline
     public static void enter(@Argument(2) @Nullable Object message) {
-      Activation activation = Lane.activationUnlessHandling(message);
-      if (activation != null && message != null) {
-        activation.interpret(message);
+      if (message != null) {
+        Lane.interpret(message);
       }
     }
   }
@@ -148,10 +143,10 @@ public final class MessageHooks {
 
   /** A publication is one send, however many subscribers it finds. */
   @Hook(in = "event.EventStream", method = "publish", arity = 1, probed = Probed.CLASSIC)
-  public static final class Publish extends Leaves {
+  public static final class Publish extends LeavesTransport {
     @OnMethodEnter
-    public static @Nullable Frame enter(@This Object stream, @Argument(0) @Nullable Object event) {
-      return Tell.enter(stream, event);
+    public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
+      return event == null ? null : Lane.sendAway(event);
     }
   }
 

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Journals;
 import io.causeline.agent.trace.LateWrites;
 import io.causeline.agent.trace.Notes;
+import io.causeline.agent.trace.PersistenceLane;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Watched;
 import io.causeline.agent.weave.Advice.Argument;
@@ -176,11 +177,8 @@ public final class PersistenceHooks {
   public static final class TypedPersist {
     @OnMethodExit
     public static void exit() {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        Notes.writeBegun();
-        activation.beginWrite();
-      }
+      Notes.writeBegun();
+      PersistenceLane.beginWrite();
     }
   }
 
@@ -210,11 +208,8 @@ public final class PersistenceHooks {
   public static final class TypedPersisted {
     @OnMethodEnter
     public static void enter(@Argument(0) Object message) {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.returnToWrite();
-        Notes.duringWrite(message);
-      }
+      PersistenceLane.returnToWrite();
+      Notes.duringWrite(message);
     }
   }
 
@@ -242,10 +237,7 @@ public final class PersistenceHooks {
   public static final class Command {
     @OnMethodExit
     public static void exit() {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.awaitHandler(true);
-      }
+      PersistenceLane.awaitHandler(true);
     }
   }
 
@@ -255,10 +247,7 @@ public final class PersistenceHooks {
   public static final class CommandHandled {
     @OnMethodEnter
     public static void enter() {
-      Activation activation = Frames.current().top().activation();
-      if (activation != null) {
-        activation.awaitHandler(false);
-      }
+      PersistenceLane.awaitHandler(false);
     }
   }
 }

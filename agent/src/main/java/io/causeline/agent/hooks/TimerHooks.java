@@ -108,12 +108,12 @@ public final class TimerHooks {
   public static final class Start {
     @OnMethodEnter
     public static void enter(@Argument(1) Object message) {
-      Frames.current().top().startingTimer(message);
+      Lane.startingTimer(message);
     }
 
     @OnMethodExit(onThrow = true)
     public static void exit() {
-      Frames.current().top().startingTimer(null);
+      Lane.startingTimer(null);
     }
   }
 

@@ -129,6 +129,7 @@ public final class Activation {
       }
     } else {
       opening.presumeHandled(false);
+      cell().stashedLast = true;
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
@@ -221,11 +222,7 @@ public final class Activation {
 
   /** Notes that a typed persistent actor begins a write. It has one at a time. */
   public void beginWrite() {
-    Cell cell = cell();
-    if (cell.write == null) {
-      cell.write = new Slot();
-    }
-    mark(cell.write);
+    mark(cell().placeOfWrite());
   }
 
   /** Comes back to the step that began that write, unless the message is a step of its own. */
@@ -429,8 +426,8 @@ public final class Activation {
   }
 
   /** Goes on with a step that the {@link Lane} has begun. Returns the hold for that to fill. */
-  Hold adoptStep(Object message, boolean tentative) {
-    frame.payload = message;
+  Hold adoptStep(Object message, boolean tentative, boolean awaits) {
+    awaitsHandler = awaits;
     delivered = message;
     inStep = true;
     if (tentative) {
@@ -442,6 +439,7 @@ public final class Activation {
   private void recordStep() {
     Object payload = Objects.requireNonNull(frame.payload);
     opening.confirmStep();
+    cell().noteHandled();
     owed = Owed.NOTHING;
     reached();
     Carrier place = stashed;

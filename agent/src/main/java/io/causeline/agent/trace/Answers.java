@@ -75,8 +75,7 @@ final class Answers {
   /** A router that waits for its routees answers later, as when they have taken too long. */
   private static boolean endsRelaying(Frame frame, Object message) {
     return frame.continuation.servesRelayed()
-        && (message == BuiltIn.COMPLETION
-            || Framework.nameOf(message.getClass()).equals("actor.Status$Failure"));
+        && (message == BuiltIn.COMPLETION || Messages.isFailedStatus(message));
   }
 
   private static boolean answers(Frame frame, Cell cell, Object message) {

@@ -91,6 +91,9 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
   /** Whether a step must wait to be recorded until it is known not to be stashed. */
   boolean mayStash;
 
+  /** Whether it has stashed a message, or made a stash, since it last handled one. */
+  boolean stashedLast;
+
   /** Null unless it is persistent. */
   @Nullable JournalPlace journal;
 
@@ -174,6 +177,23 @@ public final class Cell extends ActorState implements Carrier, Supplier<String> 
 
   public void noteStash() {
     mayStash = true;
+    stashedLast = true;
+  }
+
+  void noteHandled() {
+    stashedLast = false;
+  }
+
+  /** A guess that decides only how the next step is recorded; see {@link Opening}. */
+  boolean isLikelyToStash() {
+    return stashedLast || writing != null;
+  }
+
+  Slot placeOfWrite() {
+    if (write == null) {
+      write = new Slot();
+    }
+    return write;
   }
 
   /** Learns the class that a classic actor's {@code Props} promise, before their code runs. */

@@ -2,12 +2,12 @@ package io.causeline.agent.trace;
 
 import io.causeline.agent.weave.StandIns;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ClassBits;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,10 @@ public final class Firing implements Runnable {
       List.of("actor.SchedulerTask", "actor.Scheduler$TaskRunOnClose");
 
   /** The interfaces of a task that its scheduler looks for, and that a wrapper must not hide. */
-  private static final ClassFacts<Optional<StandIns>> DISGUISES =
-      ClassFacts.from(Firing::disguisesFor);
+  private static final ClassFacts<StandIns> DISGUISES =
+      ClassFacts.from(type -> new StandIns(markersOf(type)));
+
+  private static final ClassBits MARKER_COUNTS = ClassFacts.bits(type -> markersOf(type).length);
 
   /** Null for a periodic task whose giver had no past. */
   private final @Nullable SetUp setUp;
@@ -34,7 +36,7 @@ public final class Firing implements Runnable {
 
   /** Sets the task up as a continuation of whatever the thread is doing. */
   public static Runnable wrap(Runnable task) {
-    SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER);
+    SetUp setUp = SetUp.unlessPastless(BuiltIn.TIMER);
     return setUp == null ? task : of(setUp, task);
   }
 
@@ -52,8 +54,9 @@ public final class Firing implements Runnable {
   }
 
   private Runnable disguised() {
-    Optional<StandIns> disguises = DISGUISES.get(task.getClass());
-    return disguises.isEmpty() ? this : (Runnable) disguises.get().make(new Disguise(this));
+    return MARKER_COUNTS.of(task) == 0
+        ? this
+        : (Runnable) DISGUISES.get(task.getClass()).make(new Disguise(this));
   }
 
   @Override
@@ -127,11 +130,9 @@ public final class Firing implements Runnable {
     }
   }
 
-  private static Optional<StandIns> disguisesFor(Class<?> type) {
+  private static Class<?>[] markersOf(Class<?> type) {
     Set<Class<?>> found = new LinkedHashSet<>();
     collectMarkers(type, found);
-    return found.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new StandIns(found.toArray(new Class<?>[0])));
+    return found.toArray(new Class<?>[0]);
   }
 }

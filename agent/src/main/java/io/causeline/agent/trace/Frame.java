@@ -272,10 +272,6 @@ public final class Frame extends Slot {
     return untouched;
   }
 
-  public void startingTimer(@Nullable Object message) {
-    timerMessage = message;
-  }
-
   public @Nullable Object resultFrom() {
     return resultFrom;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Under G1, each store of a reference in an old object costs a memory fence. So the top is a
  * number, and the frames are replaced now and then, which keeps them young.
  */
-public final class Frames extends Lane {
+public final class Frames extends PersistenceLane {
   private static final ThreadLocal<@Nullable Frames> CURRENT = new ThreadLocal<>();
 
   /** The quickest way to a thread's stack. Of threads that share a place, the first has it. */
@@ -33,6 +33,8 @@ public final class Frames extends Lane {
 
   /** How many of the thread's calls account for what leaves a queue; see {@link Discards}. */
   int accounting;
+
+  Queries.@Nullable Original lookedAt;
 
   private Frame[] frames = {new Frame(this, 0)};
 
@@ -178,6 +180,7 @@ public final class Frames extends Lane {
   }
 
   /** A thread's own turns are even, and all others odd. */
+  @Override
   long newTurn(boolean threads) {
     if (lastTurn % TURNS_AT_ONCE == 0) {
       lastTurn = TURNS.addAndGet(TURNS_AT_ONCE);

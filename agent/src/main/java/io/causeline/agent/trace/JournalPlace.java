@@ -119,18 +119,28 @@ final class JournalPlace {
    *
    * @param named whether a rule names its {@code persists}
    */
-  void write(Frame frame, Object event, boolean named) {
+  void write(Object event, boolean named) {
     number = numberOf(event);
     writer = writerOf(event);
     isAtSnapshot = false;
     if (named && awaited == null) {
       awaited = new AwaitedWrites();
     }
-    if (awaited == null) {
-      frame.activation.markJournal(Mark.WRITING);
+    if (awaited != null) {
+      awaited.add(Frames.current().top(), number, state());
+    } else if (number > 0) {
+      PersistenceLane.markWriting(state());
     } else {
-      awaited.add(frame, number, state());
+      Frames.current().top().activation.open();
     }
+  }
+
+  boolean awaitsWrites() {
+    return awaited != null;
+  }
+
+  boolean isRecovering() {
+    return recovering;
   }
 
   boolean isWriterOf(Object event) {

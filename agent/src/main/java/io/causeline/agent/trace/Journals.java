@@ -44,13 +44,12 @@ public final class Journals {
 
   /** Notes that the running actor is about to write these events, a Scala sequence. */
   public static void writing(Object events) {
-    Frame frame = Frames.current().top();
-    JournalPlace place = placeOf(frame);
-    Cell cell = frame.cell;
+    Cell cell = Lane.runningActor();
+    JournalPlace place = cell == null ? null : cell.journal;
     if (place != null && cell != null) {
       boolean anyNamed = Notes.isWritingNamed(cell);
       for (Object event : Reflect.elements(events)) {
-        place.write(frame, event, cell.typed ? anyNamed : isNamed(cell, event));
+        place.write(event, cell.typed ? anyNamed : isNamed(cell, event));
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Hold;
 import io.causeline.recorder.Privileged;
@@ -28,10 +29,25 @@ public abstract class Lane extends ShortStep {
   private static final int PERCENT =
       Privileged.get(() -> Integer.getInteger("causeline.test.lane-percent", 100));
 
-  // The bits of the state.
-  private static final int RELAY = 1;
-  private static final int STEP = 2;
-  private static final int TRANSPORT = 4;
+  // The bits of the state. It has at most one beside TRANSPORT.
+  private static final int TRANSPORT = 1;
+  private static final int RELAY = 2;
+  static final int STEP = 4;
+
+  /** A step whose message persistence has yet to hand to the handler. */
+  static final int COMMAND = 8;
+
+  /** A persistent actor has a journal's reply, which is no step. */
+  static final int REPLY = 16;
+
+  /** With that reply it has come back to the step that began the write. No record says so yet. */
+  static final int BACK_AT_WRITE = 32;
+
+  /** A record does. */
+  private static final int AFTER_WRITE = 64;
+
+  private static final int IN_STEP = STEP | COMMAND;
+  private static final int IN_ACTOR = IN_STEP | REPLY | BACK_AT_WRITE | AFTER_WRITE;
 
   final Context context = new Context();
 
@@ -45,6 +61,16 @@ public abstract class Lane extends ShortStep {
   private @Nullable Cell cell;
   private @Nullable Parcel envelope;
 
+  /** Whether any of the next three is set, which few steps need. */
+  private boolean hasExtras;
+
+  /** What an adapter has made of the step's message. */
+  private @Nullable Object adapted;
+
+  // As in a Frame.
+  private @Nullable Object timerMessage;
+  private long turn;
+
   // The transport's.
   private long record;
   private long tick;
@@ -56,6 +82,8 @@ public abstract class Lane extends ShortStep {
 
   /** The frame that has this place on the stack, or would have. */
   abstract Frame frameAt(int place);
+
+  abstract long newTurn(boolean threads);
 
   /** Enters an actor to handle an envelope. {@link #leaveActor} ends that. */
   @DontInline
@@ -71,23 +99,51 @@ public abstract class Lane extends ShortStep {
   @DontInline
   private Frame receiveStep(ActorHolder actorCell, Cell actor, Parcel in) {
     if (isFree() && actor.recorded && actor.started && !actor.isTypePending()) {
-      Object message = in.causelineMessage();
-      boolean held = Opening.isHeld(actor, message);
-      if ((held || !actor.mayStash)
-          && beginStep(
-              Node.recorder(), actor, message, in.causelineRecord(), in.causelineTick(), held)) {
-        if (!held) {
-          actor.noteReached(stepId(), stepBits());
-        }
-        return enter(STEP, actor, in);
+      int as = steps(actor, in.causelineMessage(), in) ? STEP : stateForOther(actor, in);
+      if (as != 0) {
+        return enter(as, actor, in);
       }
     }
     return Arrivals.receive(actorCell, in);
   }
 
+  @ForceInline
+  private boolean steps(Cell actor, Object message, Parcel in) {
+    boolean held = Opening.isAlwaysHeld(actor) || (actor.mayStash && isHeldByRule(actor, message));
+    if ((!held && actor.mayStash)
+        || !beginStep(
+            Node.recorder(), actor, message, in.causelineRecord(), in.causelineTick(), held)) {
+      return false;
+    }
+    if (!held) {
+      actor.noteReached(stepId(), stepBits());
+    }
+    return true;
+  }
+
+  @DontInline
+  private boolean isHeldByRule(Cell actor, Object message) {
+    return isOrdinary(message) && Opening.isHeld(actor, message);
+  }
+
+  /** Begins on a message of the framework's, and returns the state for it, or else 0. */
+  @DontInline
+  private int stateForOther(Cell actor, Parcel in) {
+    Object message = in.causelineMessage();
+    Object payload = in.causelinePayload();
+    if (payload == null) {
+      return 0;
+    } else if (Stamps.hasNoPast(in.causelineRecord(), in.causelineTick())) {
+      return PersistenceLane.isPlainReply(actor, message) ? REPLY : 0;
+    }
+    boolean adapts =
+        Messages.kindOf(message) == Kind.ADAPTER && !Node.recorder().mayWatchOmitted(message);
+    return adapts && steps(actor, payload, in) ? STEP : 0;
+  }
+
   @Override
   protected final boolean isOrdinary(Object message) {
-    return Messages.kindOf(message) == Kind.APPLICATION;
+    return Messages.isApplications(message);
   }
 
   @ForceInline
@@ -108,15 +164,123 @@ public abstract class Lane extends ShortStep {
     }
   }
 
-  /** What the running actor is doing, unless none runs or this is just the message of its step. */
-  @ForceInline
-  public static @Nullable Activation activationUnlessHandling(@Nullable Object message) {
+  /** The actor that is running, whether the application's or the framework's. */
+  @DontInline
+  public static @Nullable Cell runningCell() {
     Lane lane = forHook();
-    boolean known =
-        lane.state == STEP
-            ? requireNonNull(lane.envelope).causelineMessage() == message
-            : lane.state != 0;
-    return known ? null : Frames.current().top().activation();
+    return lane.state == 0
+        ? lane.frameAt(lane.depth).cell
+        : (lane.state & TRANSPORT) == 0 ? lane.cell : null;
+  }
+
+  /** The same if it is the application's; otherwise null. */
+  @DontInline
+  static @Nullable Cell runningActor() {
+    Lane lane = forHook();
+    if (lane.state != 0) {
+      return (lane.state & ~IN_ACTOR) == 0 ? lane.cell : null;
+    }
+    Frame top = lane.frameAt(lane.depth);
+    return top.mode == Mode.ACTOR ? top.cell : null;
+  }
+
+  /** As {@link Activation#deliver}, if an application actor is running. */
+  @DontInline
+  public static void deliver(Object message) {
+    Lane lane = forHook();
+    if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
+      lane.deliverOther(message);
+    }
+  }
+
+  @DontInline
+  private void deliverOther(Object message) {
+    if (state == STEP && Messages.isApplications(message)) {
+      adapted = message;
+      hasExtras = true;
+      return;
+    }
+    Activation activation = Frames.current().top().activation();
+    if (activation != null) {
+      activation.deliver(message);
+    }
+  }
+
+  /** As {@link Activation#interpret}, if an application actor is running. */
+  @DontInline
+  public static void interpret(Object message) {
+    Lane lane = forHook();
+    if (lane.state == 0 || (lane.isInStep() && message != lane.delivered())) {
+      lane.interpretOther(message);
+    }
+  }
+
+  @DontInline
+  private void interpretOther(Object message) {
+    if (state == 0 || Messages.applicationsIn(message) != delivered()) {
+      Activation activation = Frames.current().top().activation();
+      if (activation != null) {
+        activation.interpret(message);
+      }
+    }
+  }
+
+  @ForceInline
+  private boolean isInStep() {
+    return state == STEP || state == COMMAND;
+  }
+
+  @ForceInline
+  private Object delivered() {
+    return adapted != null ? adapted : requireNonNull(envelope).causelineMessage();
+  }
+
+  @ForceInline
+  final Cell actor() {
+    return requireNonNull(cell);
+  }
+
+  /** As {@link Frame#turn}, of whatever the thread is doing. */
+  @DontInline
+  static long currentTurn() {
+    Lane lane = forHook();
+    return lane.state == STEP ? lane.turn() : Frames.current().top().turn();
+  }
+
+  private long turn() {
+    if (turn == 0) {
+      turn = newTurn(false);
+      hasExtras = true;
+    }
+    return turn;
+  }
+
+  /** Notes the message of the timer that is being started, or with null that this is over. */
+  @DontInline
+  public static void startingTimer(@Nullable Object message) {
+    Lane lane = forHook();
+    if (lane.state == STEP) {
+      lane.timerMessage = message;
+      lane.hasExtras = true;
+    } else {
+      Frames.current().top().timerMessage = message;
+    }
+  }
+
+  /**
+   * Sets up a callback, a timer or a task. If it returns null, the caller must do so in a frame.
+   */
+  @ForceInline
+  static @Nullable SetUp setUp(BuiltIn kind) {
+    Lane lane = forHook();
+    return lane.state == 0 ? null : lane.setUpInActor(kind);
+  }
+
+  @DontInline
+  private @Nullable SetUp setUpInActor(BuiltIn kind) {
+    return sendsBuiltIn(kind)
+        ? new SetUp(kind, sentId(), sentBits(), turn(), actor(), timerMessage)
+        : null;
   }
 
   /** As {@link Activation#settle}, if an application actor is running. */
@@ -132,16 +296,34 @@ public abstract class Lane extends ShortStep {
   /** Confirms the step in hand, if there is one. If it returns false, there are real frames. */
   @ForceInline
   private boolean settles() {
-    return state != 0 && (state != STEP || !isTentative() || confirms());
+    return state != 0 && (!isInStep() || !isTentative() || confirms());
+  }
+
+  /** Whether the lane has an actor that can send now. It records what must come before that. */
+  @ForceInline
+  final boolean opens() {
+    return state == STEP ? settles() : opensBetweenSteps();
+  }
+
+  @DontInline
+  private boolean opensBetweenSteps() {
+    if (state == BACK_AT_WRITE) {
+      Slot write = requireNonNull(actor().write);
+      if (beginAside(Node.recorder(), actor(), BuiltIn.PERSISTED, write.record, write.tick)) {
+        state = AFTER_WRITE;
+      }
+    }
+    return state == AFTER_WRITE;
   }
 
   @DontInline
   private boolean confirms() {
-    if (!confirmStep()) {
+    if (state == COMMAND || !confirmStep()) {
       buildFrames();
       return false;
     }
-    requireNonNull(cell).noteReached(stepId(), stepBits());
+    actor().noteHandled();
+    actor().noteReached(stepId(), stepBits());
     return true;
   }
 
@@ -178,22 +360,39 @@ public abstract class Lane extends ShortStep {
       tick = in.causelineTick();
       return message == in.causelineMessage() || Messages.applicationsIn(message) == payload
           ? payload
-          : null;
+          : relayFrameworks(message, payload);
     } else if (state == TRANSPORT) {
       return Messages.applicationsIn(message);
     }
-    return state == STEP ? sendInStep(message) : null;
+    return state == 0 || (state & ~IN_ACTOR) != 0 ? null : sendInActor(message);
   }
 
   @DontInline
-  private @Nullable Object sendInStep(Object message) {
-    Cell actor = requireNonNull(cell);
+  private @Nullable Object relayFrameworks(Object message, @Nullable Object inHand) {
+    if (!Messages.isBareFrameworks(message)) {
+      return null;
+    } else if (message != inHand) {
+      if (actor().conduct != Conduct.SILENT || actor().role == Cell.Role.SHARD) {
+        return null;
+      }
+      record = Stamp.NONE;
+      tick = Stamps.NO_PAST;
+    }
+    return message;
+  }
+
+  @DontInline
+  private @Nullable Object sendInActor(Object message) {
+    Cell actor = actor();
     Object payload = Messages.outOfPlainWrapper(message);
-    Object way = wayToSend(actor, payload);
-    if (way == null
-        || (payload != message && mayNameWrapper(message))
-        || !settles()
-        || !send(Node.recorder(), actor, payload, way)) {
+    if (payload != message && mayNameLayers(message, payload)) {
+      return null;
+    } else if (Messages.isApplications(payload)) {
+      Object way = wayToSend(actor, payload);
+      if (way == null || !opens() || !send(Node.recorder(), actor, payload, way)) {
+        return null;
+      }
+    } else if (!sendsOwnTraffic(payload)) {
       return null;
     }
     record = sentId();
@@ -202,11 +401,25 @@ public abstract class Lane extends ShortStep {
   }
 
   @DontInline
-  private static boolean mayNameWrapper(Object wrapper) {
-    return Node.recorder().mayWatchOmitted(wrapper);
+  private boolean sendsOwnTraffic(Object message) {
+    return Messages.isBareFrameworks(message)
+        && Messages.asRecorded(message) instanceof BuiltIn request
+        && sendsBuiltIn(request);
   }
 
-  /** Sends a message to another node, and starts on its transport. */
+  @DontInline
+  private boolean sendsBuiltIn(BuiltIn message) {
+    Object way = opens() ? wayToSendBuiltIn(actor()) : null;
+    return way != null && send(Node.recorder(), actor(), message, way);
+  }
+
+  @DontInline
+  private static boolean mayNameLayers(Object wrapper, Object content) {
+    return Node.recorder().mayWatchOmitted(wrapper)
+        || (!Messages.isApplications(content) && Node.recorder().mayWatchOmitted(content));
+  }
+
+  /** Sends a message to another node or an event stream, and starts on its transport. */
   @DontInline
   public static Frame sendAway(Object message) {
     Lane lane = forHook();
@@ -250,7 +463,7 @@ public abstract class Lane extends ShortStep {
   @DontInline
   public static void leaveTransport(@Nullable Frame frame) {
     Lane lane = forHook();
-    if (lane.state == 0) {
+    if (lane.state == 0 || frame == null) {
       Frame.leave(frame);
     } else {
       lane.state &= ~TRANSPORT;
@@ -262,17 +475,15 @@ public abstract class Lane extends ShortStep {
   @DontInline
   final void buildFrames() {
     depth = 0;
-    if ((state & (RELAY | STEP)) != 0) {
+    if ((state & ~TRANSPORT) != 0) {
       Parcel in = requireNonNull(envelope);
       Frame frame = frameAt(1);
       frame.cell = cell;
-      Stamps.copy(in, frame);
+      frame.causelineCarry(in.causelineRecord(), in.causelineTick(), in.causelinePayload());
       if ((state & RELAY) != 0) {
-        Arrivals.relay(frame, requireNonNull(cell), in);
+        Arrivals.relay(frame, actor(), in);
       } else {
-        Hold hold = frame.activation.adoptStep(in.causelineMessage(), isTentative());
-        handOver(context, requireNonNull(cell), hold);
-        frame.push(Mode.ACTOR, Relays.NOTHING).adoptContext();
+        buildActorsFrame(frame, in.causelineMessage());
       }
     }
     if ((state & TRANSPORT) != 0) {
@@ -284,11 +495,39 @@ public abstract class Lane extends ShortStep {
     clear();
   }
 
+  private void buildActorsFrame(Frame frame, Object message) {
+    Activation activation = frame.activation;
+    frame.swapTurn(turn);
+    frame.timerMessage = timerMessage;
+    if ((state & (REPLY | BACK_AT_WRITE)) != 0) {
+      giveUp();
+      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+      activation.enterForMessage();
+      if ((state & BACK_AT_WRITE) != 0) {
+        activation.returnToWrite();
+      }
+      return;
+    }
+    Hold hold = null;
+    if ((state & IN_STEP) != 0) {
+      frame.payload = isOrdinary(message) ? message : frame.payload;
+      hold = activation.adoptStep(delivered(), isTentative(), (state & COMMAND) != 0);
+    }
+    handOver(context, actor(), hold);
+    frame.push(Mode.ACTOR, Relays.NOTHING).adoptContext();
+  }
+
   @ForceInline
   private void clear() {
     state = 0;
     cell = null;
     envelope = null;
+    if (hasExtras) {
+      hasExtras = false;
+      adapted = null;
+      timerMessage = null;
+      turn = 0;
+    }
     forgetOutgoing();
   }
 
@@ -306,7 +545,7 @@ public abstract class Lane extends ShortStep {
   }
 
   @ForceInline
-  private static Lane forHook() {
+  static Frames forHook() {
     return PERCENT == 100 || ThreadLocalRandom.current().nextInt(100) < PERCENT
         ? Frames.withLane()
         : Frames.current();

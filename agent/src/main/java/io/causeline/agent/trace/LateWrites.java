@@ -58,9 +58,13 @@ public final class LateWrites {
     }
   }
 
+  static boolean areAwaited() {
+    return !LEFT.isEmpty();
+  }
+
   /** Records the write if this message, which nobody waits for, confirms one that was left. */
   static void arrive(Object message) {
-    if (LEFT.isEmpty() || !Messages.isConfirmation(message)) {
+    if (!areAwaited() || !Messages.isConfirmation(message)) {
       return;
     }
     Object event = Reflect.call(message, "persistent", "payload");

@@ -91,6 +91,7 @@ public final class Messages {
   private static final int FAILED_WRITE = 1 << 19;
   private static final int JOURNAL_RESPONSE = 1 << 20;
   private static final int UPSERTED = 1 << 21;
+  private static final int FAILED_STATUS = 1 << 22;
   private static final int OFFSET_SHIFT = 24;
 
   private static final Map<String, Integer> FLAGS_BY_NAME =
@@ -98,6 +99,7 @@ public final class Messages {
           "scala.util.Success", SUCCESS,
           "scala.util.Failure", FAILURE,
           "scala.Some", SOME,
+          "actor.Status$Failure", FAILED_STATUS,
           "scala.collection.immutable.$colon$colon", LIST_CELL,
           "persistence.JournalProtocol$WriteMessageSuccess", CONFIRMATION,
           "persistence.JournalProtocol$WriteMessageRejected", FAILED_WRITE,
@@ -142,6 +144,12 @@ public final class Messages {
     }
     Object content = contentOf(message, facts);
     return content != null && isApplications(content) ? content : null;
+  }
+
+  /** Whether it is the framework's, and is sent as it is, with no stamp of its own. */
+  static boolean isBareFrameworks(Object message) {
+    Kind kind = kindOf(message);
+    return kind == Kind.FRAMEWORK || (kind == Kind.INTERNAL && !has(message, CARRIER));
   }
 
   /** What a plain wrapper holds, or else the message itself. */
@@ -275,6 +283,10 @@ public final class Messages {
   /** Whether this tells a parent of a failure, or a child of what its parent has decided. */
   static boolean isSupervision(Object message) {
     return SUPERVISION.contains(Framework.nameOf(message.getClass()));
+  }
+
+  static boolean isFailedStatus(Object message) {
+    return has(message, FAILED_STATUS);
   }
 
   static boolean isStopRequest(Object message) {

@@ -13,17 +13,17 @@ public final class Notes {
    * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
    */
   public static void writing(@Nullable Object value, boolean several) {
-    Frame frame = Frames.current().top();
-    if (frame.activation() != null && frame.cell != null) {
-      frame.cell.writing = value;
-      frame.cell.writingSeveral = several;
-      frame.cell.writeBegun = false;
+    Cell cell = Lane.runningActor();
+    if (cell != null) {
+      cell.writing = value;
+      cell.writingSeveral = several;
+      cell.writeBegun = false;
     }
   }
 
   /** Notes that the running actor hands that to its journal or its store. */
   public static void writeBegun() {
-    Cell cell = Frames.current().top().cell;
+    Cell cell = Lane.runningActor();
     if (cell != null) {
       cell.writeBegun = true;
     }
@@ -31,8 +31,7 @@ public final class Notes {
 
   /** Notes a message to a typed actor that waits for a write. All of a write succeeds or fails. */
   public static void duringWrite(Object message) {
-    Frame frame = Frames.current().top();
-    Cell cell = frame.cell;
+    Cell cell = Lane.runningActor();
     Object written = cell == null ? null : cell.writing;
     if (cell == null || written == null) {
       return;
@@ -50,8 +49,20 @@ public final class Notes {
     List<Object> events = cell.writingSeveral ? Reflect.elements(written) : List.of(written);
     long number = cell.journal == null ? 0 : cell.journal.lastNumber() - events.size();
     for (Object event : events) {
-      persisted(frame, event, ++number);
+      if (cell.journal != null && leavesNoRecord(cell, cell.journal, event)) {
+        cell.journal.confirm();
+      } else {
+        persisted(Frames.current().top(), event, number + 1);
+      }
+      number++;
     }
+  }
+
+  private static boolean leavesNoRecord(Cell cell, JournalPlace journal, Object event) {
+    return PersistenceLane.isBackAtWrite()
+        && !journal.awaitsWrites()
+        && Messages.isApplications(event)
+        && !Node.recorder().watchesWrite(cell, event);
   }
 
   /** Whether a rule names any of what a typed actor is writing. */

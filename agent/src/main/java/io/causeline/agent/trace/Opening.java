@@ -52,12 +52,18 @@ final class Opening {
     }
   }
 
+  /** Whether a step is recorded as tentative. */
+  static boolean isHeld(Cell cell, Object message) {
+    return isAlwaysHeld(cell) || (cell.mayStash && Node.recorder().watchesBeginning(cell, message));
+  }
+
   /**
-   * Whether a step is recorded as tentative. Any typed actor may make a stash and fill it at once.
+   * The same whatever the message. Any typed actor may make a stash and fill it at once. A
+   * tentative step costs less than a debt, unless it is withdrawn.
    */
   @ForceInline
-  static boolean isHeld(Cell cell, Object message) {
-    return cell.mayStash ? Node.recorder().watchesBeginning(cell, message) : cell.typed;
+  static boolean isAlwaysHeld(Cell cell) {
+    return cell.typed && !(cell.mayStash && cell.isLikelyToStash());
   }
 
   /** Takes over a step that has its record, and returns the hold that a tentative one needs. */

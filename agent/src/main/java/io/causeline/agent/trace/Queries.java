@@ -2,7 +2,6 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.Read;
 import io.causeline.wire.Transport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each envelope of a journal's query its position. An envelope names no writer, but a plugin
@@ -10,9 +9,8 @@ import org.jspecify.annotations.Nullable;
  * just before, on the same thread.
  */
 public final class Queries {
-  private static final ThreadLocal<@Nullable Original> LOOKED_AT = new ThreadLocal<>();
-
-  private record Original(
+  /** The event or envelope that a thread has looked at last. */
+  record Original(
       String persistenceId, long number, long timestamp, Object writer, long firstReadAt) {
     /** An event's writer is a text. Most are only written, so their code is never needed. */
     long writerCode() {
@@ -37,15 +35,15 @@ public final class Queries {
 
   /** Notes that the running code takes the timestamp of an event as its journal has it. */
   public static void lookAtEvent(String persistenceId, long number, long timestamp, String writer) {
-    LOOKED_AT.set(new Original(persistenceId, number, timestamp, writer, 0));
+    Frames.withLane().lookedAt = new Original(persistenceId, number, timestamp, writer, 0);
   }
 
   /** The same for an envelope. */
   public static void lookAtEnvelope(Holder envelope, String persistenceId, long timestamp) {
     if (envelope.causelineHeld() instanceof Element element) {
       Read read = element.read();
-      LOOKED_AT.set(
-          new Original(persistenceId, read.offset(), timestamp, read.proof(), element.firstReadAt));
+      Frames.withLane().lookedAt =
+          new Original(persistenceId, read.offset(), timestamp, read.proof(), element.firstReadAt);
     }
   }
 
@@ -54,7 +52,7 @@ public final class Queries {
     if (!used) {
       used = true;
     }
-    Original seen = LOOKED_AT.get();
+    Original seen = Frames.withLane().lookedAt;
     Original original = seen != null && seen.is(persistenceId, number, timestamp) ? seen : null;
     long writer = original == null ? 0 : original.writerCode();
     long position = JournalPlace.positionOfEvent(persistenceId, number);

@@ -51,19 +51,39 @@ public final class SetUp extends Slot {
     thread = Stamps.hasNoPast(record, tick) ? Thread.currentThread().getName() : "";
   }
 
+  /** For a send that an actor has made in its {@link Lane}. */
+  SetUp(
+      BuiltIn kind, long record, long tick, long turn, Cell owner, @Nullable Object timerMessage) {
+    this.kind = kind;
+    this.turn = turn;
+    this.owner = owner;
+    causelineCarry(record, tick, kind);
+    extras = timerMessage == null ? null : new Extras(null, timerMessage, null, false);
+    plain = Stamps.isPlainSend(record, tick);
+    thread = "";
+  }
+
   /** Sets up a callback from whatever the thread is doing. */
   static SetUp callback() {
-    return of(Frames.current().top(), BuiltIn.CALLBACK, false);
+    SetUp inLane = Lane.setUp(BuiltIn.CALLBACK);
+    return inLane != null ? inLane : of(Frames.current().top(), BuiltIn.CALLBACK, false);
   }
 
   /** The same for a Scala future. With a promise as its function, it is {@code completeWith}. */
   public static SetUp scalaCallback(Object function) {
+    if (!(function instanceof AtomicReference && function instanceof Noted)) {
+      return callback();
+    }
     Frame frame = Frames.current().top();
-    boolean completes = function instanceof AtomicReference && function instanceof Noted;
-    return of(frame, BuiltIn.CALLBACK, completes && frame.isRecorded());
+    return of(frame, BuiltIn.CALLBACK, frame.isRecorded());
   }
 
   /** Sets up a timer or a task. Null if its sends would be roots in any case. */
+  static @Nullable SetUp unlessPastless(BuiltIn kind) {
+    SetUp inLane = Lane.setUp(kind);
+    return inLane != null ? inLane : unlessPastless(Frames.current().top(), kind);
+  }
+
   static @Nullable SetUp unlessPastless(Frame frame, BuiltIn kind) {
     if (!frame.hasPast()) {
       return null;

@@ -140,7 +140,7 @@ public final class Tasks {
     } else if (isApplications(
         origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
       Waits.made(task);
-      SetUp setUp = SetUp.unlessPastless(Frames.current().top(), BuiltIn.TASK);
+      SetUp setUp = SetUp.unlessPastless(BuiltIn.TASK);
       if (setUp != null) {
         Outcomes.noted(task).causelineNote(setUp);
       }
@@ -220,9 +220,8 @@ public final class Tasks {
   }
 
   private static @Nullable SetUp setUp(Object task) {
-    Frame frame = Frames.current().top();
-    return frame.hasPast() && isApplications(task)
-        ? SetUp.unlessPastless(frame, BuiltIn.TASK)
+    return !Frames.isThreadIdle() && isApplications(task)
+        ? SetUp.unlessPastless(BuiltIn.TASK)
         : null;
   }
 

@@ -37,9 +37,7 @@ public final class Timers {
 
   /** The set-up of a task that the scheduler takes in, unless a wrapper holds that. */
   public static @Nullable SetUp setUpOf(Object task) {
-    return Tasks.isApplicationsOwn(task)
-        ? SetUp.unlessPastless(Frames.current().top(), BuiltIn.TIMER)
-        : null;
+    return Tasks.isApplicationsOwn(task) ? SetUp.unlessPastless(BuiltIn.TIMER) : null;
   }
 
   /** Enters the scheduler's call of an executor, which comes after none of its earlier ones. */

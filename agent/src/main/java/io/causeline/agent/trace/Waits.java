@@ -13,7 +13,7 @@ public final class Waits {
 
   /** Notes that the running code has made a future, whose completion may then cause its sends. */
   public static void made(Object future) {
-    Outcomes.noted(future).causelineMadeBy(Frames.current().top().turn());
+    Outcomes.noted(future).causelineMadeBy(Lane.currentTurn());
   }
 
   /** Notes that the running code has read the result of a complete future. */

@@ -2,21 +2,31 @@ package io.causeline.agent.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.MemoryNode;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.apache.pekko.Done;
+import org.apache.pekko.actor.typed.internal.AdaptMessage;
 import org.apache.pekko.cluster.ddata.Replicator;
 import org.apache.pekko.cluster.sharding.Shard;
 import org.apache.pekko.cluster.sharding.ShardRegion;
 import org.apache.pekko.cluster.sharding.typed.ShardingEnvelope;
+import org.apache.pekko.persistence.JournalProtocol;
+import org.apache.pekko.persistence.PersistentRepr;
+import org.apache.pekko.persistence.journal.AsyncWriteJournal;
+import org.apache.pekko.persistence.typed.internal.InternalProtocol;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +40,7 @@ class LaneTest {
 
   @Test
   void theLaneGivesTheBatchesAndStampsThatFramesGive() throws Exception {
-    for (int seed = 0; seed < 9; seed++) {
+    for (int seed = 0; seed < 12; seed++) {
       List<String> general = play(seed, false, 0);
       assertThat(play(seed, true, 0).equals(general)).as("seed %d", seed).isTrue();
       assertThat(play(seed, true, 25).equals(general)).as("seed %d, changing", seed).isTrue();
@@ -105,6 +115,8 @@ class LaneTest {
     private final boolean lane;
     private final int leavePercent;
     private final MemoryNode node;
+    private final Set<Long> turns = new HashSet<>();
+    private long events;
     private long micros = 5_000_000;
 
     Run(int seed, boolean lane, int leavePercent) {
@@ -114,6 +126,12 @@ class LaneTest {
       List<Capture> captures =
           List.of(
               new Capture(EventKind.RECEIVE, null, "Bill", List.of("id")),
+              new Capture(EventKind.PERSIST, null, seed % 2 == 0 ? "Bill" : "Other", List.of()),
+              new Capture(
+                  EventKind.RECEIVE,
+                  null,
+                  List.of("AdaptMessage", "WriteMessageSuccess", "Other", "Other").get(seed % 4),
+                  List.of()),
               new Capture(
                   EventKind.SEND, null, seed % 3 == 0 ? "ShardingEnvelope" : "Load", List.of()));
       node =
@@ -132,6 +150,9 @@ class LaneTest {
               Dock.class,
               Dock.class,
               Dock.class,
+              Dock.class,
+              Dock.class,
+              AsyncWriteJournal.Resequencer.class,
               ShardRegion.class,
               Shard.class,
               Replicator.class)) {
@@ -140,16 +161,26 @@ class LaneTest {
         Cell cell = new Cell(actor, spawning);
         Frame.leave(spawning);
         cell.identify(type);
-        cell.typed = actors.size() == 1;
-        cell.mayStash = actors.size() == 2;
+        boolean persistent = actors.size() == 3 || actors.size() == 4;
+        cell.typed = actors.size() == 1 || persistent;
+        cell.mayStash = actors.size() == 2 || persistent;
+        if (persistent) {
+          cell.journal = new JournalPlace(actor.name, false, 1);
+          cell.journal.read(new JournalProtocol.RecoverySuccess(0));
+        }
         actor.causelineHold(cell);
         actors.add(actor);
       }
-      for (int turn = 0; turn < 300; turn++) {
+      for (int turn = 0; turn < 1000; turn++) {
         if (mail.isEmpty()) {
           tell(newMessage());
         }
-        receive(actors.get(random.nextInt(actors.size())), mail.remove(mail.size() - 1));
+        Actor actor = actors.get(random.nextInt(actors.size()));
+        receive(
+            actor,
+            cellOf(actor).writing != null && random.nextInt(4) > 0
+                ? confirmation()
+                : mail.remove(mail.size() - 1));
       }
       node.recorder().close();
       return output;
@@ -157,6 +188,12 @@ class LaneTest {
 
     private void receive(Actor actor, Envelope in) {
       Frame frame = usesLane() ? Lane.receive(actor, in) : Arrivals.receive(actor, in);
+      if (cellOf(actor).journal != null) {
+        persist(in);
+      } else if (in.message instanceof AdaptMessage) {
+        usesLane();
+        Lane.deliver(random.nextBoolean() ? Messages.unwrap(in.message) : newMessage());
+      }
       for (int acts = random.nextInt(4); acts > 0; acts--) {
         act(in.message);
       }
@@ -170,17 +207,83 @@ class LaneTest {
       }
     }
 
+    private static Cell cellOf(Actor actor) {
+      return (Cell) Objects.requireNonNull(actor.held);
+    }
+
+    private Envelope confirmation() {
+      Envelope reply = new Envelope(new JournalProtocol.WriteMessageSuccess(stored("event"), 0));
+      reply.causelineCarry(Stamp.NONE, Stamps.NO_PAST, reply.message);
+      return reply;
+    }
+
+    private PersistentRepr stored(Object event) {
+      return PersistentRepr.apply(event, ++events, "id", "", false, null, "writer");
+    }
+
+    /** Calls the hooks as a typed persistent actor does, with other acts in between. */
+    private void persist(Envelope in) {
+      Object event = newMessage();
+      List<Runnable> hooks =
+          in.message instanceof JournalProtocol.WriteMessageSuccess reply
+              ? List.of(
+                  PersistenceLane::returnToWrite,
+                  () -> Notes.duringWrite(new InternalProtocol.JournalResponse(reply)))
+              : List.of(
+                  () -> PersistenceLane.awaitHandler(true),
+                  () -> Lane.interpret(new InternalProtocol.IncomingCommand<>(in.message)),
+                  () -> PersistenceLane.awaitHandler(false),
+                  () -> Notes.writing(event, false),
+                  () ->
+                      Journals.writing(scala.collection.immutable.Nil.$colon$colon(stored(event))),
+                  () -> tell(new JournalProtocol.DeleteMessagesTo("id", 0, null)),
+                  PersistenceLane::beginWrite);
+      for (int at = 0; at < hooks.size() && random.nextInt(25) > 0; at++) {
+        if (random.nextInt(12) == 0) {
+          act(in.message);
+        }
+        usesLane();
+        hooks.get(at).run();
+      }
+    }
+
+    private void setUp(Object timerMessage) {
+      usesLane();
+      long turn = Lane.currentTurn();
+      Lane.startingTimer(random.nextBoolean() ? timerMessage : null);
+      usesLane();
+      SetUp made = random.nextBoolean() ? SetUp.callback() : SetUp.unlessPastless(BuiltIn.TIMER);
+      Lane.startingTimer(null);
+      if (made != null) {
+        note(made);
+        boolean timed = made.extras != null && made.extras.timerMessage() == timerMessage;
+        output.add(
+            List.of(
+                    made.turn == turn,
+                    turns.add(turn),
+                    timed,
+                    made.plain,
+                    made.thread,
+                    made.owner == Lane.runningActor())
+                .toString());
+      }
+    }
+
     private void act(Object inHand) {
       Object message =
           List.of(inHand, Messages.unwrap(inHand), newMessage()).get(random.nextInt(3));
-      switch (random.nextInt(10)) {
-        case 0, 1 -> tellOtherNode(message);
+      switch (random.nextInt(13)) {
+        case 0 -> tellOtherNode(message);
+        case 1, 5 -> setUp(message);
+        case 6 -> tell(new AdaptMessage<Object, Object>(new Load(1), null));
         case 2 -> {
-          Activation running = usesLane() ? Lane.activationUnlessHandling(message) : running();
-          if (running != null) {
-            running.interpret(message);
+          usesLane();
+          if (random.nextInt(4) == 0) {
+            Lane.deliver(message);
           }
-          if (random.nextBoolean() && (running = running()) != null) {
+          Lane.interpret(message);
+          Activation running = random.nextBoolean() ? running() : null;
+          if (running != null) {
             Slot place = new Slot();
             running.stash(message, place);
             note(place);
