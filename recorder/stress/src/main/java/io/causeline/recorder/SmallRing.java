@@ -36,6 +36,15 @@ final class SmallRing {
     return new ActorState("Dock", id, null, () -> "");
   }
 
+  /** A recorder that writes here, and to which the actor is known. */
+  Recorder recorderFor(ActorState actor) {
+    Scribe scribe = new Scribe();
+    scribe.use(new Recording(new Registration(1, 1, 1, 0, clock, ring), ROLE.catalog));
+    actor.generation = 1;
+    actor.reader = ROLE;
+    return new Recorder(scribe, null);
+  }
+
   /** Writes a record whose every part follows from its mark, with an id that overflows its slot. */
   long write(int mark) {
     ActorState actor = actor(idOf(mark));
