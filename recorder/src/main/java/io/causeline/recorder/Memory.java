@@ -103,7 +103,11 @@ abstract class Memory {
     /** A wrong index must never reach the application's memory. */
     @ForceInline
     private long at(int word) {
-      return address + (long) Objects.checkIndex(word, count) * Long.BYTES;
+      // The sender's compiler makes a real call of Objects.checkIndex.
+      if (word < 0 || word >= count) {
+        throw new IndexOutOfBoundsException(word);
+      }
+      return address + (long) word * Long.BYTES;
     }
 
     @Override

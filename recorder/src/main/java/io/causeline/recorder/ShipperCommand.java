@@ -26,6 +26,9 @@ final class ShipperCommand {
           // The optimizing compiler would take one of the application's cores for long spells.
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
+          // By default that compiler inlines next to nothing, and leaves it to the other.
+          "-XX:C1InlineStackLimit=40",
+          "-XX:C1MaxInlineSize=70",
           // Most of the code runs ten times a second, and would stay interpreted for a long time.
           "-XX:Tier3InvocationThreshold=20",
           "-XX:Tier3MinInvocationThreshold=10",

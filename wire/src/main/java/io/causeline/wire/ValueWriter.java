@@ -55,6 +55,9 @@ final class ValueWriter {
   private final ByteWriter digits = new ByteWriter();
   private final ByteReader in = new ByteReader(new byte[0]);
 
+  /** What the whole numbers that are too wide for their column take among the bytes. */
+  private int wideBytes;
+
   /** Numbers the distinct runs of bytes that it is given. */
   private static final class Recent {
     final WordTable byHash = new WordTable();
@@ -105,23 +108,23 @@ final class ValueWriter {
 
   /** What the distinct values that are no small whole numbers take, spelt out. */
   int otherBytes() {
-    return others.all.size();
+    return others.all.size() + wideBytes;
   }
 
   void add(long whole) {
-    if (whole < 0 || whole > WHOLE_MAX) {
-      value.clear();
-      Values.write(value, whole);
-      addOther();
-      return;
-    }
     int place = columns.sources.count;
     int last = lastOfWhole.put(whole, place);
-    if (last == WordTable.ABSENT) {
+    if (last != WordTable.ABSENT) {
+      columns.sources.add(place - last + 1L);
+    } else if (whole >= 0 && whole <= WHOLE_MAX) {
       columns.sources.add(NEW_WHOLE);
       columns.wholes.add(whole);
     } else {
-      columns.sources.add(place - last + 1L);
+      columns.sources.add(NEW_OTHER);
+      columns.templates.add(NO_TEMPLATE);
+      int before = bytes.size();
+      Values.write(bytes, whole);
+      wideBytes += bytes.size() - before;
     }
   }
 
@@ -193,6 +196,7 @@ final class ValueWriter {
   void finish(ByteWriter out) {
     out.raw(bytes);
     bytes.clear();
+    wideBytes = 0;
     lastOfWhole.clear();
     others.clear();
     templates.clear();

@@ -11,8 +11,12 @@ final class WordTable {
 
   private int count;
 
+  /** Whether the slots have yet to be emptied. */
+  private boolean stale;
+
   int get(long key) {
-    return (int) slots[slotOf(key) + 1] - 1;
+    int slot = slotOf(key);
+    return (int) slots[slot + 1] - 1;
   }
 
   /** Returns the number that the key had. */
@@ -27,7 +31,13 @@ final class WordTable {
     return old;
   }
 
+  /** The work waits for the next use, since it also brings the slots back into the cache. */
   void clear() {
+    stale = true;
+  }
+
+  private void empty() {
+    stale = false;
     if (slots.length > 64 * (count + 1)) {
       slots = new long[slots.length / 2];
     } else {
@@ -37,6 +47,9 @@ final class WordTable {
   }
 
   private int slotOf(long key) {
+    if (stale) {
+      empty();
+    }
     long[] all = slots;
     int mask = all.length - 2;
     int slot = (int) ((key ^ key >>> 32) * 0x9E3779B97F4A7C15L >>> 36) & mask;
