@@ -6,7 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
-import java.util.Objects;
 
 /** Words of 64 bits, all 0 at first, on the heap or in a file that two processes map. */
 abstract class Memory {

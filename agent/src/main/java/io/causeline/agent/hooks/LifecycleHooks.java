@@ -312,10 +312,10 @@ public final class LifecycleHooks {
 
   /** A shard runs the application's entity factory while it delivers the first message. */
   @Hook(in = "cluster.sharding.Shard", method = "getOrCreateEntity")
-  public static final class EntityFactory extends Leaves {
+  public static final class EntityFactory extends LeavesTransport {
     @OnMethodEnter
     public static Frame enter() {
-      return Frame.originateInActor();
+      return Lane.originateInActor();
     }
   }
 

@@ -81,11 +81,12 @@ public final class Authors {
   /** Whether running this function runs any of the application's code. */
   static boolean isApplication(Object function) {
     int known = AUTHORSHIP.of(function);
-    return known == DEPENDS_ON_CONTENT ? isApplications(of(function)) : known == APPLICATIONS;
+    return known == DEPENDS_ON_CONTENT ? holdsApplications(function) : known == APPLICATIONS;
   }
 
-  private static boolean isApplications(@Nullable Class<?> author) {
-    return author != null && !Framework.owns(author);
+  private static boolean holdsApplications(Object wrapper) {
+    Object found = innermost(wrapper);
+    return found != null && AUTHORSHIP.of(found) == APPLICATIONS;
   }
 
   private static int authorshipOf(Class<?> type) {
@@ -95,7 +96,7 @@ public final class Authors {
     }
     return layer.author() == null
         ? NOBODYS
-        : isApplications(layer.author()) ? APPLICATIONS : FRAMEWORKS;
+        : Framework.owns(layer.author()) ? FRAMEWORKS : APPLICATIONS;
   }
 
   @DontInline

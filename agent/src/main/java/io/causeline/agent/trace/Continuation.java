@@ -295,7 +295,9 @@ public final class Continuation {
     } else if (passedOn) {
       // The reply has gone its way. What waits for this run follows it, but does not receive it.
       return new Completion(input.record, input.tick, 0, null, input.thread, input.also);
-    } else if (!frame.hasPast() && input.reply == null && input.also == null) {
+    } else if ((!frame.hasPast() || isRelayed(input))
+        && input.reply == null
+        && input.also == null) {
       return input;
     } else if (Messages.valueOf(argument) == Messages.valueOf(result) && !isApplications()) {
       notePassedOn();
@@ -310,6 +312,11 @@ public final class Continuation {
       notePassedOn();
     }
     return null;
+  }
+
+  /** Whether the framework works on a relayed message, whose stamp the input has already. */
+  private boolean isRelayed(Completion input) {
+    return frame.isFrameworks() && input.record == frame.record && input.tick == frame.tick;
   }
 
   /** It will not receive the future's value now, but may still receive what that waited for. */

@@ -29,7 +29,7 @@ public abstract class Lane extends ShortStep {
   private static final int PERCENT =
       Privileged.get(() -> Integer.getInteger("causeline.test.lane-percent", 100));
 
-  // The bits of the state. It has at most one beside TRANSPORT.
+  // The bits of the state. It has at most one beside TRANSPORT or ORIGINATES.
   private static final int TRANSPORT = 1;
   private static final int RELAY = 2;
   static final int STEP = 4;
@@ -45,6 +45,9 @@ public abstract class Lane extends ShortStep {
 
   /** A record does. */
   private static final int AFTER_WRITE = 64;
+
+  /** A relay does work of its own, as a shard does when it looks for an entity. */
+  private static final int ORIGINATES = 128;
 
   private static final int IN_STEP = STEP | COMMAND;
   private static final int IN_ACTOR = IN_STEP | REPLY | BACK_AT_WRITE | AFTER_WRITE;
@@ -459,14 +462,25 @@ public abstract class Lane extends ShortStep {
     return lane.frameAt(1);
   }
 
-  /** Ends what {@link #sendAway} or {@link #arrive} began. */
+  /** As {@link Frame#originateInActor}. */
+  @DontInline
+  public static Frame originateInActor() {
+    Lane lane = forHook();
+    if (lane.state != RELAY) {
+      return Frame.originateInActor();
+    }
+    lane.state |= ORIGINATES;
+    return lane.frameAt(2);
+  }
+
+  /** Ends what {@link #sendAway}, {@link #arrive} or {@link #originateInActor} began. */
   @DontInline
   public static void leaveTransport(@Nullable Frame frame) {
     Lane lane = forHook();
     if (lane.state == 0 || frame == null) {
       Frame.leave(frame);
     } else {
-      lane.state &= ~TRANSPORT;
+      lane.state &= ~(TRANSPORT | ORIGINATES);
       lane.forgetOutgoing();
     }
   }
@@ -491,6 +505,8 @@ public abstract class Lane extends ShortStep {
       frame.causelineCarry(record, tick, outgoingPayload);
       frame.wrapped = outgoing;
       frame.push(Mode.FRAMEWORK, Relays.ANY);
+    } else if ((state & ORIGINATES) != 0) {
+      frameAt(2).push(Mode.FRAMEWORK, Relays.NOTHING).cell = cell;
     }
     clear();
   }

@@ -272,8 +272,16 @@ class LaneTest {
     private void act(Object inHand) {
       Object message =
           List.of(inHand, Messages.unwrap(inHand), newMessage()).get(random.nextInt(3));
-      switch (random.nextInt(13)) {
+      switch (random.nextInt(14)) {
         case 0 -> tellOtherNode(message);
+        case 7 -> {
+          Frame own = usesLane() ? Lane.originateInActor() : Frame.originateInActor();
+          if (random.nextBoolean()) {
+            tell(message);
+          }
+          output.add("in an actor: " + (Lane.runningCell() != null));
+          leaveTransport(own);
+        }
         case 1, 5 -> setUp(message);
         case 6 -> tell(new AdaptMessage<Object, Object>(new Load(1), null));
         case 2 -> {
