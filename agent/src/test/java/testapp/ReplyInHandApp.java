@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.apache.pekko.actor.AbstractActor;
+import org.apache.pekko.actor.AbstractActorWithStash;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.Props;
@@ -56,6 +57,7 @@ public final class ReplyInHandApp {
         system.getWhenTerminated().toCompletableFuture().join();
         REACHED.release();
       }
+      case "stasher" -> system.actorOf(Props.create(Stasher.class)).tell(new Other(), echo);
       default -> throw new IllegalArgumentException(arguments[0]);
     }
     CALLBACK_SET.countDown();
@@ -73,6 +75,13 @@ public final class ReplyInHandApp {
     REACHED.release();
     new Semaphore(0).acquireUninterruptibly();
     return false;
+  }
+
+  static final class Stasher extends AbstractActorWithStash {
+    @Override
+    public Receive createReceive() {
+      return receiveBuilder().matchAny(message -> block()).build();
+    }
   }
 
   static final class Echo extends AbstractActor {

@@ -56,7 +56,14 @@ class OwedIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"breaker, ALL", "zip, ALL", "unnamed, OWED", "sent, OWED", "passed, OWED"})
+  @CsvSource({
+    "breaker, ALL",
+    "zip, ALL",
+    "unnamed, OWED_EVENTS",
+    "sent, OWED_EVENTS",
+    "passed, OWED_EVENTS",
+    "stasher, OWED"
+  })
   void aKillLosesReceivesOnlyWithANamedReplyInHand(String scene, Notice.Scope lost)
       throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {

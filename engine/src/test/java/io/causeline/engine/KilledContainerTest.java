@@ -42,18 +42,42 @@ class KilledContainerTest {
 
   @Test
   void anUnorderedEventIsReportedIfNoNewActorOnTheWayHadLivedThere() throws RuleException {
-    assertThat(raceAfterWestRanDock(8).reports()).hasSize(1);
+    assertThat(raceAfterWestRanDock(8, true).reports()).hasSize(1);
   }
 
   @Test
   void anActorThatLivedThereMayHaveTakenAStepWhichOrdersIt() throws RuleException {
-    Scene scene = raceAfterWestRanDock(9);
+    Scene scene = raceAfterWestRanDock(9, true);
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.suspects()).hasSize(1);
   }
 
-  private static Scene raceAfterWestRanDock(long id) throws RuleException {
+  @Test
+  void aNodeThatWroteEachStepFirstHidesNoOrder() throws RuleException {
+    Scene scene = raceAfterWestRanDock(9, false);
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void anOrderStillLeavesAnActorWhoseStopIsMissing() throws RuleException {
     Scene scene = cluster(PAID);
+    scene.west.start("Dock", 9).wakes().sends(new Ack(1));
+    scene.west.isKilledAndShipped(
+        ofSeconds(2),
+        () -> {
+          scene.pass(ofMillis(300));
+          scene.east.start("Dock", 9).wakes().sends(new Release(1));
+        });
+    scene.pass(ofSeconds(6));
+    assertThat(scene.reports()).isEmpty();
+  }
+
+  private static Scene raceAfterWestRanDock(long id, boolean owesSteps) throws RuleException {
+    Scene scene = cluster(PAID);
+    if (owesSteps) {
+      scene.west.owesSteps();
+    }
     scene.west.start("Dock", id).wakes();
     scene.pass(ofSeconds(20));
     scene.west.isKilledAndShipped(

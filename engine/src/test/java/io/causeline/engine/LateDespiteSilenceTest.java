@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Node;
+import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,47 @@ class LateDespiteSilenceTest {
         .filteredOn(gap -> gap.reason().contains("put aside") && gap.from().isBefore(lost))
         .isNotEmpty()
         .allMatch(gap -> gap.checkedLate().isEmpty() == statedLate);
+  }
+
+  @Test
+  void aSilenceIsCheckedLateThoughAnotherNodeWasKilledInIt() {
+    Node job = scene.join("job");
+    breakRuleUnheard(scene.west, 1, 2);
+    job.isKilledAndShipped(ofSeconds(2), () -> {});
+    scene.pass(ofSeconds(3));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.gaps()).isNotEmpty().noneMatch(gap -> gap.checkedLate().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKillInSkippedTimeLeavesOnlyItsOwnGapUnchecked(boolean shipped) throws RuleException {
+    Scene skipping = new Scene("rule r { never Payment fails }");
+    skipping.pass(ofSeconds(2));
+    skipping.judgesNothing = true;
+    skipping.pass(ofSeconds(2));
+    Instant lost = skipping.now().plusSeconds(1);
+    if (shipped) {
+      skipping.west.isKilledAndShipped(ofSeconds(2), () -> {});
+    } else {
+      skipping.west.delayed = true;
+      skipping.pass(ofSeconds(2));
+      skipping.west.becomes(Status.GONE);
+    }
+    skipping.skip(ofSeconds(10));
+    skipping.pass(ofMillis(100));
+    skipping.showCheckedThrough();
+    skipping.pass(ofSeconds(20));
+
+    assertThat(skipping.gaps()).anyMatch(gap -> gap.reason().contains("put aside"));
+    assertThat(skipping.gaps())
+        .filteredOn(gap -> gap.checkedLate().isEmpty())
+        .filteredOn(
+            gap -> gap.from().isBefore(lost) && (gap.to() == null || gap.to().isAfter(lost)))
+        .map(Gap::nodes)
+        .containsExactly(List.of("west"));
   }
 
   @Test

@@ -422,6 +422,10 @@ final class Scene {
       becomes(Status.GONE);
     }
 
+    void owesSteps() {
+      agent.recorder().noteOwedStep();
+    }
+
     void losesItsHashKey() {
       agent.dropHashKey();
       takePlan();

@@ -46,6 +46,9 @@ final class Losses {
   /** A count of the running callbacks that hold a reply which a rule names and no record has. */
   private static final int REPLIES_OWED = Segment.LOSSES + 12;
 
+  /** Some handler has run before its step was written. It is never lowered. */
+  private static final int STEPS_OWED = Segment.LOSSES + 13;
+
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
   private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
@@ -157,6 +160,10 @@ final class Losses {
     add(REPLIES_OWED, change);
   }
 
+  void noteOwedStep() {
+    raise(STEPS_OWED);
+  }
+
   boolean owesReplies() {
     return isRaised(REPLIES_OWED);
   }
@@ -260,7 +267,8 @@ final class Losses {
     }
     long killedBy = memory.getVolatile(KILLED);
     if (killedBy != 0 && killedBy >= from) {
-      Scope scope = owesReplies() ? Scope.ALL : Scope.OWED;
+      Scope owed = isRaised(STEPS_OWED) ? Scope.OWED : Scope.OWED_EVENTS;
+      Scope scope = owesReplies() ? Scope.ALL : owed;
       notices.add(new Notice.Loss(from, killedBy, scope, LossCause.KILLED));
     }
     if (present || departed || lostSight) {

@@ -134,6 +134,11 @@ public final class Recorder implements AutoCloseable {
     scribe.losses.countOwedReplies(change);
   }
 
+  /** Call it before a handler runs whose step is not written yet. A kill may then hide an order. */
+  public void noteOwedStep() {
+    scribe.losses.noteOwedStep();
+  }
+
   public boolean owesReplies() {
     return scribe.losses.owesReplies();
   }

@@ -63,7 +63,7 @@ class KilledSegmentTest {
 
     Transcript all = shipped(0);
     assertThat(stepsIn(all)).isEqualTo(stepped);
-    assertThat(losses(all)).isNotEmpty().allMatch(loss -> loss.scope() == Notice.Scope.OWED);
+    assertThat(losses(all)).isNotEmpty().allMatch(loss -> loss.scope() == Notice.Scope.OWED_EVENTS);
     assertThat(last(all).lastSliceCovered()).isGreaterThanOrEqualTo(Slices.of(nanos / 1000 + 1));
   }
 

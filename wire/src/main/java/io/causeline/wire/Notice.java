@@ -99,7 +99,9 @@ public sealed interface Notice {
      * What this node could still owe while all that it had written was shipped: records that no
      * rule names, and events that {@link EventKind#mayBeOwed}.
      */
-    OWED
+    OWED,
+    /** The same, of a node that wrote each step before its handler ran. */
+    OWED_EVENTS
   }
 
   static void write(Notice notice, ByteWriter out) {

@@ -86,6 +86,7 @@ final class Opening {
         writeFrameworksSend(frame.context);
       }
       asReceived = Node.recorder().snapshot(frame.context, cell, payload());
+      Node.recorder().noteOwedStep();
       debt.incur();
     }
   }

@@ -106,7 +106,7 @@ public final class GapBook {
             case MISSING_PIECES, LOST_EVENTS, LOST_OWED, UNMONITORED_PEER -> true;
             default -> false;
           };
-      if (isLoss && (!whole || reachesBack(remark, outline))) {
+      if (isLoss && (!whole || reachesBack(remark, outline) || isOfKilledNode(remark))) {
         addOfNode(remark, outline);
       }
     }
@@ -127,7 +127,8 @@ public final class GapBook {
   private void addOfNode(Remark remark, Outline outline) {
     boolean mayBeNews =
         switch (remark.kind()) {
-          case LOST_EVENTS -> reachesBack(remark, outline);
+          case LOST_EVENTS -> reachesBack(remark, outline) || isOfKilledNode(remark);
+          case LOST_OWED, MISSING_PIECES -> isOfKilledNode(remark);
           case PLAN_USED -> remark.number() < plan.edition().version();
           default -> false;
         };
@@ -135,6 +136,15 @@ public final class GapBook {
       passed.hasNewsOf(roster.nameOf(remark.node()));
     }
     nodeGaps.add(remark);
+  }
+
+  /**
+   * Its last moment always gets a gap of its own, so that others can say they were checked late.
+   */
+  private boolean isOfKilledNode(Remark loss) {
+    NodeState node = roster.get(loss.node());
+    return loss.lossCause().equals(LossCause.KILLED)
+        || (node != null && node.status() == NodeState.Status.GONE);
   }
 
   private static boolean reachesBack(Remark remark, Outline outline) {

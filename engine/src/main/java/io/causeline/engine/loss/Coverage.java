@@ -20,7 +20,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,12 @@ public final class Coverage {
           addLoss(Loss.ofNode(Hidden.EVENTS, remark.node(), from, to));
       case UNMONITORED_PEER -> addLoss(Loss.ofNode(Hidden.EVENTS, Loss.PEER, from, to));
       case LOST_STEPS -> addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
-      case LOST_OWED -> addLoss(Loss.ofNode(Hidden.OWED, remark.node(), from, to));
+      case LOST_OWED -> {
+        addLoss(Loss.ofNode(Hidden.OWED, remark.node(), from, to));
+        if (remark.number() == 0) {
+          addLoss(Loss.ofNode(Hidden.OWED_STEPS, remark.node(), from, to));
+        }
+      }
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
       case CLUSTER -> {
@@ -471,11 +478,10 @@ public final class Coverage {
         || known.losses.hide(Hidden.SLICES, from, to);
   }
 
-  /** Whether a record may be missing of any node but these. */
-  public boolean lacksRecordsOfOthers(IntPredicate nodes, long from, long to) {
-    return known.losses.hide(Hidden.EVENTS, from, to, nodes.negate())
-        || known.losses.hide(Hidden.STEPS, from, to, nodes.negate())
-        || known.losses.hide(Hidden.OWED, from, to, nodes.negate());
+  /** Whether one of the losses of records in this time passes a test. */
+  public boolean lacksRecords(long from, long to, Predicate<Loss> counted) {
+    return Stream.of(Hidden.EVENTS, Hidden.STEPS, Hidden.OWED)
+        .anyMatch(hidden -> known.losses.anyMatch(hidden, from, to, counted));
   }
 
   /** As {@link ClockErrors#fallSince}, and a loss that counts for the viewer may hide a fall. */
@@ -496,13 +502,13 @@ public final class Coverage {
 
   /** Whether a path in this time may have a link that was not seen. */
   public boolean lacksLinks(long from, long to) {
-    return lacksWrittenLinks(from, to) || touches(Hidden.OWED, viewer, from, to);
+    return lacksWrittenLinks(from, to) || touches(Hidden.OWED_STEPS, viewer, from, to);
   }
 
   /** The losses of killed nodes, if what those still owed is all that a path of this time lacks. */
   public List<Loss> onlyOwed(long from, long to) {
-    return known.losses.hide(Hidden.OWED, from, to) && !lacksWrittenLinks(from, to)
-        ? known.losses.ofEachNode(Hidden.OWED, from, to)
+    return known.losses.hide(Hidden.OWED_STEPS, from, to) && !lacksWrittenLinks(from, to)
+        ? known.losses.ofEachNode(Hidden.OWED_STEPS, from, to)
         : List.of();
   }
 
@@ -529,8 +535,11 @@ public final class Coverage {
     if (lacksStepIds(check.steppedKind(), from, to)) {
       return Doubt.ID;
     }
+    if (lacksWrittenRecords(from, to) || touches(Hidden.OWED_STEPS, viewer, from, to)) {
+      return Doubt.LOSS;
+    }
     // Under an older plan an actor may lack the kind or the id by which its steps are found.
-    return lacksRecords(from, to) ? Doubt.LOSS : wasBlind(check, from) ? Doubt.BEFORE_RULE : null;
+    return wasBlind(check, from) ? Doubt.BEFORE_RULE : null;
   }
 
   /** Whether an actor of a kind took a step in this time that no window can tell for its own. */

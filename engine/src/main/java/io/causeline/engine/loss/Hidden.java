@@ -23,7 +23,9 @@ public enum Hidden {
   /**
    * What a killed node still owed: steps that no rule names, and events recorded after the fact.
    */
-  OWED;
+  OWED,
+  /** Beside {@link #OWED}, if that may include steps. Only they bring an order into an actor. */
+  OWED_STEPS;
 
   /** Whether open matches must be held against a new loss. The others only weaken searches. */
   boolean touchesOpenMatches() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The times of one partition's losses, by what they can hide. */
@@ -24,7 +25,7 @@ final class LossStore {
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
-        case EVENTS, STEPS, OWED -> byNode.put(hidden, new NodeLosses(hidden));
+        case EVENTS, STEPS, OWED, OWED_STEPS -> byNode.put(hidden, new NodeLosses(hidden));
         case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
         default -> fleetWide.put(hidden, new Intervals());
       }
@@ -55,6 +56,10 @@ final class LossStore {
   boolean hide(Hidden hidden, String subject, long from, long to) {
     Intervals times = subjects(hidden).get(subject);
     return times != null && times.overlaps(from, to);
+  }
+
+  boolean anyMatch(Hidden hidden, long from, long to, Predicate<Loss> test) {
+    return ofNodes(hidden).anyMatch(from, to, test);
   }
 
   boolean anyIsOfNode() {

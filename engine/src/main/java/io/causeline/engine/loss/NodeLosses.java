@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The times in which each node may have lost records. */
@@ -111,6 +112,20 @@ final class NodeLosses {
       }
     }
     return latest;
+  }
+
+  boolean anyMatch(long from, long to, Predicate<Loss> test) {
+    for (Loss last : ofEach(from, to)) {
+      Intervals times = of(last.node());
+      for (Map.Entry<Long, Long> span = times.lastBy(to);
+          span != null && span.getValue() >= from;
+          span = times.lastBy(span.getKey() - 1)) {
+        if (test.test(Loss.ofNode(hides, last.node(), span.getKey(), span.getValue()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   List<Loss> ofEach(long from, long to) {

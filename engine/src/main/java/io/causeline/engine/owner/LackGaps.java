@@ -5,8 +5,11 @@ import io.causeline.engine.gap.GapBook;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.loss.Loss;
+import io.causeline.engine.order.Roster;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
+import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -73,7 +76,7 @@ final class LackGaps {
     }
   }
 
-  /** Those in whose time the partition's pass has lacked only the nodes that are still awaited. */
+  /** Those in whose time the partition's pass has lacked only what other gaps stand for. */
   List<Gap> checked(Partition partition, RuleEdition rules, UncheckedTimes left) {
     Coverage late = partition.pass.scope.coverage;
     IntSet awaited = new IntOpenHashSet();
@@ -82,7 +85,9 @@ final class LackGaps {
         partition.copies().stream().mapToLong(copy -> copy.gaps.latestOpening()).max().orElse(0);
     return byId.values().stream()
         .filter(
-            gap -> isWhole(gap, late, awaited) && !standsInForSilence(gap, late, silenceStatedFrom))
+            gap ->
+                isWhole(gap, partition.pass, awaited)
+                    && !standsInForSilence(gap, late, silenceStatedFrom))
         .filter(gap -> gap.rules().stream().allMatch(rule -> isUnchanged(rule, gap, rules, late)))
         .map(gap -> gap.checkedLateIn(partition.number, left.under(gap)))
         .toList();
@@ -100,12 +105,27 @@ final class LackGaps {
     return false;
   }
 
-  private static boolean isWhole(Gap gap, Coverage late, IntSet awaited) {
+  private static boolean isWhole(Gap gap, Pass pass, IntSet awaited) {
+    Coverage late = pass.scope.coverage;
     Instant end = gap.to();
     long from = Times.micros(gap.from());
     return end != null
-        && !late.lacksRecordsOfOthers(awaited::contains, from, Times.micros(end))
+        && !late.lacksRecords(
+            from, Times.micros(end), loss -> standsFor(gap, loss, pass.roster, awaited))
         && !late.lacksState(from, Times.micros(end));
+  }
+
+  /** A silence that lasts has a gap of its own, and so has a killed node's last moment. */
+  private static boolean standsFor(Gap gap, Loss loss, Roster roster, IntSet awaited) {
+    NodeState node = roster.get(loss.node());
+    if (awaited.contains(loss.node())) {
+      return false;
+    } else if (node == null) {
+      return true;
+    } else if (gap.nodes() != null) {
+      return gap.nodes().contains(node.name());
+    }
+    return node.status() != NodeState.Status.GONE || loss.to() < node.since();
   }
 
   private long latestOpening() {
@@ -122,8 +142,8 @@ final class LackGaps {
     return gap.nodes() == null
         && gap.keys() == null
         && end != null
-        && late.lacksRecordsOfOthers(
-            node -> false, Times.micros(gap.from()), Math.min(latestStart - 1, Times.micros(end)));
+        && late.lacksRecords(
+            Times.micros(gap.from()), Math.min(latestStart - 1, Times.micros(end)));
   }
 
   /** Writes all, or those that have changed since the last call. */

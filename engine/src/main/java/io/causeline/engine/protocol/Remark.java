@@ -38,7 +38,10 @@ public record Remark(
     LOST_EVENTS,
     /** A node has lost only records that no rule names. */
     LOST_STEPS,
-    /** A node has lost only what it could still owe: see {@link Notice.Scope#OWED}. */
+    /**
+     * A node has lost only what it could still owe: see {@link Notice.Scope#OWED}. The number is 1
+     * if it owed no step.
+     */
     LOST_OWED,
     /** Anything may have happened on a peer that has no agent. */
     UNMONITORED_PEER,
@@ -133,11 +136,13 @@ public record Remark(
         switch (loss.scope()) {
           case STEPS -> Kind.LOST_STEPS;
           case ALL -> Kind.LOST_EVENTS;
-          case OWED -> Kind.LOST_OWED;
+          case OWED, OWED_EVENTS -> Kind.LOST_OWED;
           case PEER -> Kind.UNMONITORED_PEER;
         };
     long from = Math.max(1, loss.from());
-    return of(kind, node, from, Math.max(from, loss.to()), loss.cause());
+    long number = loss.scope() == Notice.Scope.OWED_EVENTS ? 1 : 0;
+    return new Remark(
+        kind, node, from, Math.max(from, loss.to()), "", "", number, List.of(), loss.cause());
   }
 
   /** The cause, for a kind that has one. */

@@ -271,7 +271,7 @@ final class Agents {
       boolean bySuccessor = killed && watermark > container.shippedThrough();
       if (bySuccessor && since <= container.foundAt()) {
         writer.notice(
-            new Notice.Loss(since, container.foundAt(), Notice.Scope.OWED, LossCause.KILLED));
+            new Notice.Loss(since, container.foundAt(), container.scope(), LossCause.KILLED));
       }
       byte[] batch = writer.finish(watermark, error, version, watermark == end && !killed);
       long leaves = Math.max(watermark, bySuccessor ? container.foundAt() : 0);

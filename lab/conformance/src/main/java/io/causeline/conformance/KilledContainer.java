@@ -9,6 +9,7 @@ import io.causeline.rules.RuleSet;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
+import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
@@ -33,6 +34,15 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
 
   private static final Set<Twist> OWN_TWISTS = Set.of(Twist.REMOVED_NODE, Twist.KILLED_CONTAINER);
 
+  /** A send that is owed stands for a confirmed write or an unhandled message. */
+  private static final Set<RecordKind> AFTER_THE_FACT =
+      Set.of(
+          RecordKind.START,
+          RecordKind.STOP,
+          RecordKind.FAIL,
+          RecordKind.DEAD_LETTER,
+          RecordKind.SEND);
+
   static KilledContainer draw(Recording recording, long diedBy, long tickMicros, Dice dice) {
     int node = recording.nodes.size();
     List<Entry> entries = recording.nodes.get(node - 1);
@@ -40,6 +50,8 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
     long shippedThrough = last - 1 - tickMicros * dice.pick(0, 10, 40);
     Map<Entry, Integer> names = new HashMap<>();
     recording.nodes.forEach(all -> all.forEach(entry -> count(recording, entry, 1, names)));
+    // An agent writes an actor's start before the actor does anything else.
+    names.replaceAll((entry, count) -> entry.kind == RecordKind.START ? count + 1 : count);
     Set<Entry> owed = new HashSet<>();
     for (int at = entries.size() - 1; at >= 0; at--) {
       Entry entry = entries.get(at);
@@ -76,6 +88,12 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
     }
     return event != EventKind.RECEIVE
         || (entry.shape.types().isEmpty() && entry.kind != RecordKind.TENTATIVE);
+  }
+
+  Notice.Scope scope() {
+    return owed.stream().allMatch(entry -> entry.onStrand || AFTER_THE_FACT.contains(entry.kind))
+        ? Notice.Scope.OWED_EVENTS
+        : Notice.Scope.OWED;
   }
 
   /** If its successor is prompt, no rule on sends and receives may lack an event. */
