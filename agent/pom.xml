@@ -109,6 +109,35 @@
               <jvmArgs><jvmArg>-XX:TieredStopAtLevel=1</jvmArg></jvmArgs>
             </configuration>
           </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>pekko-for-scala-3</id>
+                <phase>package</phase>
+                <goals><goal>copy</goal></goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}/scala-3</outputDirectory>
+                  <artifactItems>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-actor_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-actor-typed_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-pki_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-protobuf-v3_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-remote_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-slf4j_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.apache.pekko</groupId><artifactId>pekko-stream_3</artifactId><version>1.1.5</version></artifactItem>
+                    <artifactItem><groupId>org.scala-lang</groupId><artifactId>scala3-library_3</artifactId><version>3.3.6</version></artifactItem>
+                    <artifactItem><groupId>org.scala-lang</groupId><artifactId>scala-library</artifactId><version>2.13.18</version></artifactItem>
+                    <artifactItem><groupId>com.typesafe</groupId><artifactId>config</artifactId><version>1.4.3</version></artifactItem>
+                    <artifactItem><groupId>com.typesafe</groupId><artifactId>ssl-config-core_3</artifactId><version>0.6.1</version></artifactItem>
+                    <artifactItem><groupId>org.agrona</groupId><artifactId>agrona</artifactId><version>1.22.0</version></artifactItem>
+                    <artifactItem><groupId>org.reactivestreams</groupId><artifactId>reactive-streams</artifactId><version>1.0.4</version></artifactItem>
+                    <artifactItem><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId><version>2.0.16</version></artifactItem>
+                  </artifactItems>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
         </plugins>
       </build>
     </profile>

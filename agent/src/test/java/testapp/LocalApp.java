@@ -18,7 +18,9 @@ public final class LocalApp {
           ActorSystem<Note> typed = ActorSystem.create(guardian, "typed", Scene.config(""));
           Scene.play("guardian", 1, () -> typed.tell(Note.root("hello")));
           new TypedScenes(typed).playAll();
-          new PersistenceScenes(new TypedScenes(typed)).playAll();
+          if (!Scene.skips("persistence")) {
+            new PersistenceScenes(new TypedScenes(typed)).playAll();
+          }
         });
   }
 }

@@ -102,7 +102,8 @@ record RemoteScenes(ActorSystem left, ActorSystem right) {
   record Addressed(String entity, Note note) implements Serializable {}
 
   private void ownExtractor() {
-    ShardRegion.MessageExtractor extractor =
+    // Its own type would have this class load sharding, which some runs lack.
+    Object extractor =
         new ShardRegion.HashCodeMessageExtractor(4) {
           @Override
           public String entityId(Object message) {
@@ -115,8 +116,9 @@ record RemoteScenes(ActorSystem left, ActorSystem right) {
           }
         };
     Props entity = Doer.props((got, context) -> {});
-    ClusterSharding.get(right).start("Crate", entity, extractor);
-    ActorRef region = ClusterSharding.get(left).start("Crate", entity, extractor);
+    ClusterSharding.get(right).start("Crate", entity, (ShardRegion.MessageExtractor) extractor);
+    ActorRef region =
+        ClusterSharding.get(left).start("Crate", entity, (ShardRegion.MessageExtractor) extractor);
     Doer.once(
         left,
         "source",

@@ -2,6 +2,7 @@ package testapp;
 
 import com.typesafe.config.Config;
 import com.typesafe.config.ConfigFactory;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs scenarios one after another, and keeps the application's own log of what was received. */
 final class Scene {
   private static final String PROCESS = Long.toString(ProcessHandle.current().pid(), 36);
+  private static final List<String> SKIPPED = List.of(System.getProperty("skip", "").split(","));
   private static final AtomicLong IDS = new AtomicLong();
   private static final Queue<String> LOG = new ConcurrentLinkedQueue<>();
   private static final Semaphore RECEIVES = new Semaphore(0);
@@ -68,9 +70,17 @@ final class Scene {
 
   /** Plays a scenario and waits for its receives. */
   static void play(String name, int receives, Script script) throws Exception {
+    if (skips(name)) {
+      return;
+    }
     current = name;
     script.play();
     await(receives);
+  }
+
+  /** Whether the run is without these scenarios, for want of their module. */
+  static boolean skips(String name) {
+    return SKIPPED.contains(name);
   }
 
   static void await(int receives) throws InterruptedException {

@@ -290,8 +290,7 @@ record TypedScenes(ActorSystem<?> system) {
 
   private void eventSourced() {
     ActorRef<Note> sink = sink("sink");
-    ActorRef<Note> account =
-        spawn("account", Behaviors.setup(context -> new Account(context, sink)));
+    ActorRef<Note> account = spawn("account", Account.create(sink));
     List<String> commands =
         List.of("write", "read", "read", "hold", "write", "write", "read", "release");
     once("source", (got, context) -> commands.forEach(what -> account.tell(got.then(what))));
@@ -300,6 +299,10 @@ record TypedScenes(ActorSystem<?> system) {
   static final class Account extends EventSourcedBehavior<Note, String, String> {
     private final ActorContext<Note> context;
     private final ActorRef<Note> sink;
+
+    static Behavior<Note> create(ActorRef<Note> sink) {
+      return Behaviors.setup(context -> new Account(context, sink));
+    }
 
     Account(ActorContext<Note> context, ActorRef<Note> sink) {
       super(PersistenceId.ofUniqueId(context.getSelf().path().name()));

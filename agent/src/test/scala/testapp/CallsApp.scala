@@ -7,9 +7,11 @@ import org.apache.pekko.actor.ActorSystem
 object CallsApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val shared = new Shared(ActorSystem("calls", Scene.config("")))
-    new HttpCallScenes(shared).playAll()
-    new GrpcScenes(shared).playAll()
-    new HeaderScenes(shared).playAll()
+    if (!Scene.skips("http")) {
+      new HttpCallScenes(shared).playAll()
+      new GrpcScenes(shared).playAll()
+      new HeaderScenes(shared).playAll()
+    }
     if (!CallClaims.linked) new SourceScenes(shared).playAll()
   }
 }

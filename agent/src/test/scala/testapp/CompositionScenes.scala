@@ -51,7 +51,7 @@ final class CompositionScenes(shared: Shared) {
       val failing = Promise[Unit]()
       Future.unit.flatMap(_ => failing.future)
       val marks = new LinkedBlockingQueue[Note]
-      val waiter = new Thread(() => { Try(Await.result(failing.future, patience)); marks.add(mark()) })
+      val waiter = new Thread(() => { Try(Await.result(failing.future, patience)); marks.put(mark()) })
       Scene.startOutside(waiter)
       while (waiter.getState != Thread.State.TIMED_WAITING) Thread.sleep(1)
       Claims.before(step { val sent = mark(); failing.failure(new IllegalStateException); sent }, take(marks))

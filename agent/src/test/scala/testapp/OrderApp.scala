@@ -26,7 +26,7 @@ object OrderApp {
     new PeriodicScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new ElementScenes(shared).playAll()
-    new HttpScenes(shared).playAll()
+    if (!Scene.skips("http")) new HttpScenes(shared).playAll()
   }
 }
 
@@ -50,7 +50,7 @@ final class Shared(val system: ActorSystem) {
   /** The same on a thread with no past. */
   def withNoPast[T](body: => T): T = {
     val result = new LinkedBlockingQueue[T]
-    Scene.startOutside(new Thread(() => result.add(body)))
+    Scene.startOutside(new Thread(() => result.put(body)))
     take(result)
   }
 

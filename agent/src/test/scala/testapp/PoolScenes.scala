@@ -105,9 +105,9 @@ final class PoolScenes(shared: Shared) {
 
   private def helpQuiesce(): Unit = {
     val pool = new ForkJoinPool(1)
-    step(pool.execute(() => marks.add(mark())))
+    step(pool.execute(() => marks.put(mark())))
     val first = take(marks)
-    step(pool.execute { () => ForkJoinTask.helpQuiesce(); marks.add(mark()) })
+    step(pool.execute { () => ForkJoinTask.helpQuiesce(); marks.put(mark()) })
     Claims.precedes(first, take(marks))
   }
 
@@ -136,7 +136,7 @@ final class PoolScenes(shared: Shared) {
       Future(marks.add(mark()))(ExecutionContext.fromExecutor(pool))
       CompletableFuture.runAsync(() => marks.add(mark()), pool)
     }
-    Scene.startOutside(new Thread(() => { pool.submit((() => marks.add(mark())): Callable[Boolean]); marks.add(Note.root("given")) }))
+    Scene.startOutside(new Thread(() => { pool.submit((() => marks.add(mark())): Callable[Boolean]); marks.put(Note.root("given")) }))
     val giver = step { val sent = mark(); pool.execute(() => ()); sent }
     val inside = List.fill(5)(take(marks)).filterNot(_.is("given"))
     val after = step { await(pool); mark() }

@@ -56,7 +56,7 @@ final class ThreadScenes(shared: Shared) {
 
   private def joinOfAnothersThread(): Unit = {
     val replies = new LinkedBlockingQueue[Note]
-    val thread = new Thread(() => replies.add(Await.result(ask(), patience)))
+    val thread = new Thread(() => replies.put(Await.result(ask(), patience)))
     Scene.startOutside(thread)
     Claims.precedes(take(replies), step { thread.join(); mark() })
   }
@@ -72,7 +72,7 @@ final class ThreadScenes(shared: Shared) {
   private def threadAsTask(): Unit = {
     val marks = new LinkedBlockingQueue[Note]
     val pool = Executors.newSingleThreadExecutor()
-    val before = step { val sent = mark(); pool.execute(new Thread(() => marks.add(mark()))); sent }
+    val before = step { val sent = mark(); pool.execute(new Thread(() => marks.put(mark()))); sent }
     Claims.before(before, take(marks))
   }
 

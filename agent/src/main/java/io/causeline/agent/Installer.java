@@ -9,8 +9,10 @@ import io.causeline.agent.trace.Sends;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
 import io.causeline.recorder.Direct;
+import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
+import io.causeline.wire.CapturePlan;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;
@@ -42,8 +44,12 @@ public final class Installer {
     // A hook's thread may lack the permission for this.
     MethodHandles.lookup().ensureInitialized(Direct.class);
     // This must load none of the JDK's futures, which gain a field only when they are loaded.
-    Node.use(ShipperKeeper.prepare(options, ownJar()));
-    Call.stampWith(CallStamps.of(options));
+    if (options.equals(DryRun.OPTION)) {
+      Node.use(new MemoryNode(1, CapturePlan.EMPTY, batch -> {}).recorder());
+    } else {
+      Node.use(ShipperKeeper.prepare(options, ownJar()));
+      Call.stampWith(CallStamps.of(options));
+    }
     Node.recorder().watchesPeers();
     Node.recorder().locateWith(new CallSites());
     Node.recorder().findSendsWith(new Sends());

@@ -35,11 +35,16 @@ public final class ProbeRunner extends ClassLoader {
    * step is taken for exact before then, but not for long.
    */
   public static void probe(Class<?> actorSystem, List<Site> sites) {
+    probe(actorSystem, sites, WAIT_MILLIS);
+  }
+
+  /** A wait of 0 has no limit but the probe's own. */
+  static void probe(Class<?> actorSystem, List<Site> sites, long waitMillis) {
     Thread thread = new Thread(() -> new ProbeRunner(actorSystem).run(sites), "causeline-probe");
     thread.setDaemon(true);
     thread.start();
     try {
-      thread.join(WAIT_MILLIS);
+      thread.join(waitMillis);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

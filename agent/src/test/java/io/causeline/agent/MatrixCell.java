@@ -2,6 +2,8 @@ package io.causeline.agent;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.platform.engine.discovery.ClassNameFilter;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
@@ -9,8 +11,13 @@ import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
-/** Runs every test for {@code agent/matrix}, outside Maven so that several can run at once. */
+/**
+ * Runs tests outside Maven, so that several builds can run at once: each {@code Class#method} that
+ * is given, or else all.
+ */
 public final class MatrixCell {
+  private static final String PACKAGE = "io.causeline.agent";
+
   private MatrixCell() {}
 
   public static void main(String[] arguments) {
@@ -18,7 +25,12 @@ public final class MatrixCell {
     LauncherFactory.create()
         .execute(
             LauncherDiscoveryRequestBuilder.request()
-                .selectors(DiscoverySelectors.selectPackage("io.causeline.agent"))
+                .selectors(
+                    arguments.length == 0
+                        ? List.of(DiscoverySelectors.selectPackage(PACKAGE))
+                        : Stream.of(arguments)
+                            .map(it -> DiscoverySelectors.selectMethod(PACKAGE + "." + it))
+                            .toList())
                 .filters(ClassNameFilter.includeClassNamePatterns(".*IT"))
                 .build(),
             listener);

@@ -55,7 +55,10 @@ class OrderIT {
               .collect(
                   Collectors.groupingBy(
                       claim -> claim[1].split("/")[0], LinkedHashMap::new, Collectors.toList()));
-      assertThat(byScenario).containsKeys("twoSends", "typedProbe", "inputStream", "httpFlow");
+      assertThat(byScenario).containsKeys("twoSends", "inputStream");
+      if (System.getProperty("skip") == null) {
+        assertThat(byScenario).containsKeys("typedProbe", "httpFlow");
+      }
       return byScenario.entrySet().stream()
           .map(
               claims ->

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       AgentFlagCommand.class,
+      AgentCheckCommand.class,
       CatalogCommand.class,
       RulesCommand.class,
       WebhooksCommand.class,

@@ -21,6 +21,8 @@ public final class TypeNames {
 
   private static final Set<String> NEVER_HIDDEN = Set.of("java.lang.Object", "java.lang.String");
 
+  private static final String TOP_LEVEL = "$package";
+
   private TypeNames() {}
 
   /**
@@ -95,6 +97,8 @@ public final class TypeNames {
 
   private static String dotted(String binaryName) {
     int end = binaryName.endsWith("$") ? binaryName.length() - 1 : binaryName.length();
+    // Scala 3 puts what stands at the top of Dock.scala in the class Dock$package.
+    end -= binaryName.startsWith(TOP_LEVEL, end - TOP_LEVEL.length()) ? TOP_LEVEL.length() : 0;
     return binaryName.substring(0, end).replace('$', '.');
   }
 }

@@ -237,6 +237,15 @@ public final class ElementHooks {
     }
   }
 
+  /** In Scala 3 that body is not static. */
+  @Hook(in = SUB_INLET, method = "$anonfun$2", optional = true)
+  public static final class LeaveSubstreamOfScala3 {
+    @OnMethodEnter
+    public static void enter(@This StreamPart inlet) {
+      LeaveSubstream.enter(inlet);
+    }
+  }
+
   @Hook(in = SUB_INLET, method = "grab")
   public static final class GrabFromSubstream {
     @OnMethodExit

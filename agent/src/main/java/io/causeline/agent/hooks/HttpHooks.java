@@ -242,11 +242,17 @@ public final class HttpHooks {
   }
 
   /** The body of the function that takes an inlet's elements and its end. It is static. */
-  @Hook(in = INLET, method = "$anonfun$_sink$1", library = Library.FRAMEWORK_HTTP)
+  @Hook(
+      in = INLET,
+      method = {"$anonfun$_sink$1", "$anonfun$2"},
+      library = Library.FRAMEWORK_HTTP)
   public static final class WriteBody {
     @OnMethodEnter
-    public static void enter(@Argument(0) Holder inlet) {
-      Calls.write(inlet);
+    public static void enter(@Argument(0) Object first) {
+      // Scala 3's body is given the stage instead. Its build of HTTP is not recorded.
+      if (first instanceof Holder inlet) {
+        Calls.write(inlet);
+      }
     }
   }
 }

@@ -154,6 +154,7 @@ public final class MessageHooks {
   @Hook(
       in = {
         "dispatch.Mailboxes$$anon$1$$anon$2",
+        "dispatch.Mailboxes$$anon$2",
         "dispatch.BoundedNodeMessageQueue",
         "dispatch.BoundedQueueBasedMessageQueue",
         "dispatch.BoundedDequeBasedMessageQueue",

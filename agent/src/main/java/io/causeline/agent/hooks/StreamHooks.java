@@ -150,6 +150,15 @@ public final class StreamHooks {
     }
   }
 
+  /** Scala 3 calls that body {@code $init$$$anonfun$3}, and it is not static. */
+  @Hook(in = MERGE, method = "anonfun$3", arity = 1, optional = true)
+  public static final class DrainOfScala3 {
+    @OnMethodEnter
+    public static void enter(@This Carrier hub) {
+      Drain.enter(hub);
+    }
+  }
+
   @Hook(in = STAGE + "$ConcurrentAsyncCallback", method = "invokeWithFeedback")
   public static final class CallStopped {
     @OnMethodExit

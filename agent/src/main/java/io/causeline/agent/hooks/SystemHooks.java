@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.ProbeRunner;
+import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
@@ -20,15 +21,15 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The JVM as a whole: whether this node can be recorded exactly, and the agent's process. */
 public final class SystemHooks {
+  public static final String CLASSIC_REMOTING = "classic remoting is not covered, only Artery";
+
   /** How long the first actor system waits for the rules, so that no step of it goes unchecked. */
   private static final Duration RULES_WAIT = Duration.ofSeconds(3);
 
-  private static final Pattern KNOWN = Pattern.compile("Pekko 1\\.[0-7]\\..*|Akka 2\\.6\\..*");
   private static final AtomicBoolean FIRST = new AtomicBoolean(true);
 
   /** One class for each copy of the framework in this JVM. */
@@ -36,6 +37,14 @@ public final class SystemHooks {
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private SystemHooks() {}
+
+  /** Makes the node a gap unless the hooks cover this class of scheduler. */
+  public static void checkScheduler(Class<?> scheduler) {
+    if (!Framework.isA(scheduler, TimerHooks.SCHEDULER)
+        && !Framework.isA(scheduler, TimerHooks.MANUAL_SCHEDULER)) {
+      Node.blind("the scheduler " + scheduler.getName() + " is not covered");
+    }
+  }
 
   /** An application that waits for all its children would wait for one that waits for it. */
   @Hook(
@@ -67,23 +76,20 @@ public final class SystemHooks {
       // No actor runs before the constructor has ended.
       Node.recorder().connect();
       Class<?> scheduler = Reflect.call(system, "scheduler").getClass();
-      if (!Framework.isA(scheduler, TimerHooks.SCHEDULER)
-          && !Framework.isA(scheduler, TimerHooks.MANUAL_SCHEDULER)) {
-        Node.blind("the scheduler " + scheduler.getName() + " is not covered");
-      }
+      checkScheduler(scheduler);
       Object provider = Reflect.call(system, "provider");
       if (Framework.isA(provider.getClass(), "remote.RemoteActorRefProvider")
           && !(Boolean) Reflect.call(provider, "remoteSettings", "Artery", "Enabled")) {
-        Node.blind("classic remoting is not covered, only Artery");
+        Node.blind(CLASSIC_REMOTING);
       }
       if (CHECKED.add(system.getClass())) {
         ClassFacts.forgetAll();
-        String product = system.getClass().getName().startsWith("akka.") ? "Akka " : "Pekko ";
-        String version = product + Reflect.call(system, "settings", "ConfigVersion");
-        if (KNOWN.matcher(version).matches()) {
+        String version = (String) Reflect.call(system, "settings", "ConfigVersion");
+        String refusal = Privileged.get(() -> Build.of(system.getClass(), version)).refusal();
+        if (refusal == null) {
           Privileged.run(() -> ProbeRunner.probe(system.getClass(), AllHooks.list()));
         } else {
-          Node.blind(version + " is not a version that the agent knows");
+          Node.blind(refusal);
         }
       }
       if (!ProbeRunner.isProbing() && FIRST.getAndSet(false)) {

@@ -14,6 +14,8 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.SerialVersionUIDAdder;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Gives one class its grafts and its hooks. Its other methods are copied without being parsed. */
@@ -39,6 +41,7 @@ final class ClassWeaver extends ClassVisitor {
     cv = writer;
     // Java's serialization must take the class for the same as in a JVM with no agent.
     ClassVisitor first = grafts.contains(Graft.ENVELOPE) ? new SerialVersionUIDAdder(this) : this;
+    first = grafts.contains(Graft.STATUS_GETTER) ? new StatusGetter(first) : first;
     reader.accept(first, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
   }
@@ -75,7 +78,6 @@ final class ClassWeaver extends ClassVisitor {
       if (site.matches(access, name, descriptor)) {
         // The first site is woven last, and so runs outermost.
         matching.add(0, site);
-        unmatched.remove(site);
       }
     }
     if (matching.isEmpty()) {
@@ -84,12 +86,31 @@ final class ClassWeaver extends ClassVisitor {
     return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
       @Override
       public void visitEnd() {
-        for (Site site : matching) {
-          HookedMethod.weave(reader.getClassName(), fields, this, site);
+        if (!onlyCallsItsNamesake(this)) {
+          for (Site site : matching) {
+            HookedMethod.weave(reader.getClassName(), fields, this, site);
+            unmatched.remove(site);
+          }
         }
         accept(out);
       }
     };
+  }
+
+  /**
+   * A hook on such a bridge would fire twice. Scala 3 also calls it a bridge when a class takes a
+   * method from a trait, and that one has no namesake.
+   */
+  private static boolean onlyCallsItsNamesake(MethodNode method) {
+    if ((method.access & Opcodes.ACC_BRIDGE) == 0) {
+      return false;
+    }
+    for (AbstractInsnNode step : method.instructions) {
+      if (step instanceof MethodInsnNode call && call.itf && call.name.equals(method.name + "$")) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

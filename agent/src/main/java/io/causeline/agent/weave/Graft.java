@@ -128,6 +128,12 @@ enum Graft {
       "stream.impl.io.InputStreamSinkStage",
       "testkit.TestKitBase",
       "actor.testkit.typed.internal.TestProbeImpl"),
+  STATUS_GETTER(
+      null,
+      "stream.impl.fusing.SubSink",
+      "stream.impl.fusing.SubSink$$anon$8",
+      "stream.impl.fusing.SubSource",
+      "stream.impl.fusing.SubSource$$anon$9"),
   ADAPTER(
       Adapter.class,
       "java.util.concurrent.ForkJoinTask$RunnableExecuteAction",
@@ -179,7 +185,7 @@ enum Graft {
       }
       case PORT -> type.getter("causelineIndex", "id", int.class);
       case ADAPTER -> type.getter("causelineAdapted", "runnable", Object.class);
-      case FRAME_BUFFER, STAMPED_DEQUE -> {}
+      case FRAME_BUFFER, STAMPED_DEQUE, STATUS_GETTER -> {}
     }
   }
 

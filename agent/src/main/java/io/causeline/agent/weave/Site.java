@@ -13,7 +13,7 @@ import org.objectweb.asm.Type;
 /** One hook: the methods that it matches, its advice, and whether it has been seen to fire. */
 public final class Site {
   @Stable private static final boolean[] FIRED = new boolean[512];
-  private static final int NO_CODE = Opcodes.ACC_BRIDGE | Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
+  private static final int NO_CODE = Opcodes.ACC_ABSTRACT | Opcodes.ACC_NATIVE;
 
   private final int number;
   private final Class<?> code;

@@ -22,7 +22,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
-/** Rewrites the few classes that have hooks as they load. Any other class costs one map look-up. */
+/** Rewrites the few classes that have hooks as they load. Any other costs a look at its name. */
 public final class Weaver implements ClassFileTransformer {
   /** What is done to a class: by its name in the class file. */
   private final Map<String, Target> targets = new HashMap<>();
@@ -78,6 +78,8 @@ public final class Weaver implements ClassFileTransformer {
         loaded.add(type);
       }
     }
+    // A transformer cannot load a class that it needs for every class.
+    var unusedAnswer = Scala3Modules.untested("");
     instrumentation.addTransformer(this);
     if (!loaded.isEmpty()) {
       instrumentation.addTransformer(forLoaded(loaded), true);
@@ -101,10 +103,19 @@ public final class Weaver implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
+    String untested = name == null ? null : Scala3Modules.untested(name);
+    if (untested != null && Scala3Modules.isScala3(bytes)) {
+      Node.blind(Scala3Modules.refusal(untested));
+    }
     Target target = targets.get(name);
     return target == null || name == null
         ? null
         : weave(loader, name, bytes, target.grafts, target.sites);
+  }
+
+  /** The internal names of the classes that it rewrites. */
+  public Set<String> classNames() {
+    return targets.keySet();
   }
 
   private ClassFileTransformer forLoaded(Set<Class<?>> types) {
