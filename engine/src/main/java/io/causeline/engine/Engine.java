@@ -399,6 +399,10 @@ public final class Engine {
     return monitors.stream().mapToLong(monitor -> monitor.keys.questions()).sum();
   }
 
+  public int typesHeld() {
+    return monitors.stream().mapToInt(monitor -> monitor.keys.typesHeld()).sum();
+  }
+
   /** How often a trigger has taken the short path, on the monitors that now run. */
   public long judgedQuickly() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.judgedQuickly()).sum();

@@ -4,7 +4,6 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
-import io.causeline.engine.state.Row;
 import io.causeline.engine.state.RowSurvey;
 import io.causeline.engine.state.Rows;
 import io.causeline.report.OpenSince;
@@ -43,15 +42,8 @@ final class Census {
   }
 
   private static RowSurvey survey(Rows rows, Plan plan) {
-    var survey = new RowSurvey(plan.slots().size());
     long[] keys = lifelong(plan).isEmpty() ? new long[0] : rows.keysWithTrigger();
-    Row row = new Row();
-    for (int at = 0; at < keys.length; at++) {
-      rows.readAhead(keys, at, keys.length);
-      rows.load(keys[at], row);
-      survey.add(row);
-    }
-    return survey;
+    return RowSurvey.of(rows, keys, plan.slots().size());
   }
 
   /** Takes a survey that has just been made of all rows with a trigger. */

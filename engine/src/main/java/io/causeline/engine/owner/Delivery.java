@@ -33,6 +33,7 @@ final class Delivery {
   private final byte[] legendBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Legend legend;
+  private @Nullable Definitions<RecordType> legendReader;
   private @Nullable SteppedActors stepped;
 
   /** Until when its recoveries show a writer with no agent, or 0. */
@@ -93,7 +94,8 @@ final class Delivery {
    */
   boolean readLegend(Definitions<RecordType> types, Plan plan) {
     boolean first = legend == null;
-    if (first) {
+    if (!types.equals(legendReader)) {
+      legendReader = types;
       legend = Legend.read(new ByteReader(legendBytes), types, plan);
     }
     return first;

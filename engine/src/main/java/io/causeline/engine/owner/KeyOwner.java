@@ -15,7 +15,6 @@ import io.causeline.engine.order.Roster;
 import io.causeline.engine.owner.Jobs.Job;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.FiledTrigger;
@@ -28,7 +27,6 @@ import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCost;
 import io.causeline.wire.ByteReader;
-import io.causeline.wire.Definitions;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
@@ -57,7 +55,6 @@ public final class KeyOwner {
   private final Plan plan = new Plan();
   private final RecordTypes types = new RecordTypes();
   private final OwnNames ownNames = new OwnNames(types);
-  private final Definitions<RecordType> typeReader = types.newReader();
   private final Roster roster = new Roster();
   private final Directory directory = new Directory();
   private final GapBook gaps = new GapBook(plan, roster);
@@ -70,6 +67,7 @@ public final class KeyOwner {
   private final JournalWriters writers;
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Partition> partitions = new TreeMap<>();
+  private final TypeSweep typeSweep = new TypeSweep(types, plan, partitions);
   private final Overlaps overlaps = new Overlaps(partitions, toKeys);
 
   private final Passes passes;
@@ -239,6 +237,7 @@ public final class KeyOwner {
     }
     questions.review(situation);
     loans.review(situation);
+    typeSweep.takeTurn();
     List<Partition> all = List.copyOf(partitions.values());
     lateChecking.keepWithinRoom(all);
     pacing.review(all, situation);
@@ -288,6 +287,7 @@ public final class KeyOwner {
     limits.holds(partitions.size());
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();
+      typeSweep.beforeEdit();
       plan.install(situation.rules());
       gaps.rulesChanged();
       tally.rulesChanged();
@@ -301,7 +301,7 @@ public final class KeyOwner {
 
   private void read(Letter letter, long now) {
     ByteReader in = new ByteReader(letter.message);
-    VertexReader vertices = new VertexReader(typeReader);
+    VertexReader vertices = new VertexReader(typeSweep.reader());
     while (in.remaining() > 0) {
       switch (Messages.next(in)) {
         case CELLS -> {
@@ -389,7 +389,7 @@ public final class KeyOwner {
         || Slices.lastMicro(next.outline.extent().lastSlice()) > situation.rosterTime()) {
       return null;
     }
-    if (next.readLegend(typeReader, plan)) {
+    if (next.readLegend(typeSweep.reader(), plan)) {
       directory.add(next.outline.extent(), next.from);
       directory.writes.add(next.outline.extent(), next.outline.writes());
     }
@@ -438,6 +438,11 @@ public final class KeyOwner {
   /** For each rule that is on: its time and questions since the last call, and its state now. */
   public Map<String, RuleCost> takeCosts(long now) {
     return costs.take(partitions.values(), jobs.eventSamples(), now);
+  }
+
+  /** How many types of record it has numbers for. */
+  public int typesHeld() {
+    return types.size();
   }
 
   /** How often a trigger has taken the short path. */

@@ -48,8 +48,7 @@ final class OwnNames {
 
   /** A library's class is among no node's own, so it is known only by its records. */
   private boolean isOwn(@Nullable Object name, @Nullable Object field) {
-    return said.contains(Keys.code(name))
-        || types.anyShape(it -> it.types().contains(name) && it.fields().contains(field));
+    return said.contains(Keys.code(name)) || types.hasMet(name, field);
   }
 
   private static Remark as(Remark.Kind kind, Remark it) {

@@ -2,7 +2,6 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
-import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Legend;
@@ -11,7 +10,6 @@ import io.causeline.engine.state.Row;
 import io.causeline.engine.state.RowSurvey;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import io.causeline.wire.Definitions;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
@@ -27,7 +25,6 @@ final class Snapshots {
 
   private final Plan plan;
   private final RecordTypes types;
-  private final Definitions<RecordType> typeReader;
   private final Row scratch = new Row();
 
   /** Makes an empty pass. */
@@ -52,7 +49,6 @@ final class Snapshots {
   Snapshots(Plan plan, RecordTypes types) {
     this.plan = plan;
     this.types = types;
-    typeReader = types.newReader();
   }
 
   /**
@@ -108,7 +104,7 @@ final class Snapshots {
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
     Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (ByteReader in : readers) {
-      Legend legend = Legend.read(in, typeReader, plan);
+      Legend legend = Legend.read(in, types.newReader(), plan);
       pass.scope.output.counts.read(in, plan);
       in.count(); // The length of the rows, which say themselves where they end.
       pass.rows.read(in, scratch, row -> row.translate(legend, removed), lost);

@@ -156,7 +156,9 @@ public final class Plan {
   public Route[] routes(RecordType type) {
     Route[][] known = routes;
     Route[] found = type.number < known.length ? known[type.number] : null;
-    if (found == null) {
+    if (found == null && type.number == 0) {
+      return fit(type);
+    } else if (found == null) {
       found = fit(type);
       known = Arrays.copyOf(known, Math.max(known.length, type.number + 1));
       known[type.number] = found;

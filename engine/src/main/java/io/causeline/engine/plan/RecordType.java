@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What many records have in common. Each half of an engine keeps one instance of each. */
 public final class RecordType {
-  /** From 1, and only this half's own. */
-  public final int number;
+  /** From 1, and only this half's own. It becomes 0 when {@link RecordTypes} takes it back. */
+  public int number;
 
   public final Role role;
 

@@ -6,9 +6,12 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.WireException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the types of record that one half of an engine has met. Any thread may use it. */
@@ -19,6 +22,12 @@ public final class RecordTypes {
 
   private final Map<Parts, RecordType> byParts = new HashMap<>();
 
+  private final BitSet taken = new BitSet();
+  private final BitSet marked = new BitSet();
+
+  /** Pairs of a message's name and one of its fields, from the types that were freed. */
+  private final Set<List<?>> freedFields = new HashSet<>();
+
   @SuppressWarnings("VolatileArray") // It is written again after each change, which publishes that.
   private volatile RecordType[] byNumber = new RecordType[64];
 
@@ -26,7 +35,7 @@ public final class RecordTypes {
     Parts parts = new Parts(role, shape, kind);
     RecordType type = byParts.get(parts);
     if (type == null) {
-      int number = byParts.size() + 1;
+      int number = taken.nextClearBit(1);
       if (number == 1 << BITS) {
         throw new WireException("there are too many kinds of actor or message");
       }
@@ -35,12 +44,48 @@ public final class RecordTypes {
       all[number] = type;
       byNumber = all;
       byParts.put(parts, type);
+      taken.set(number);
     }
+    marked.set(type.number);
     return type;
   }
 
-  public synchronized boolean anyShape(Predicate<Shape> wanted) {
-    return byParts.keySet().stream().anyMatch(it -> it.shape != null && wanted.test(it.shape));
+  /** Whether any type that it has ever met is of a message with this name and field. */
+  public synchronized boolean hasMet(@Nullable Object name, @Nullable Object field) {
+    return freedFields.contains(Arrays.asList(name, field))
+        || byParts.keySet().stream()
+            .map(Parts::shape)
+            .anyMatch(it -> it != null && it.types().contains(name) && it.fields().contains(field));
+  }
+
+  public synchronized int size() {
+    return byParts.size();
+  }
+
+  /** Keeps a type through the next {@link #freeUnmarked}, as {@link #of} does. */
+  public synchronized void mark(int number) {
+    marked.set(number);
+  }
+
+  /** Lets new types have the numbers of the others. No reader may be used afterwards. */
+  public synchronized void freeUnmarked() {
+    for (RecordType type : byParts.values()) {
+      if (!marked.get(type.number)) {
+        for (String name : type.shape == null ? List.<String>of() : type.shape.types()) {
+          type.fields().forEach(field -> freedFields.add(List.of(name, field)));
+        }
+        type.number = 0;
+      }
+    }
+    byParts.values().removeIf(type -> type.number == 0);
+    taken.and(marked);
+    RecordType[] left = new RecordType[byNumber.length];
+    byParts.values().forEach(type -> left[type.number] = type);
+    byNumber = left;
+  }
+
+  public synchronized void unmarkAll() {
+    marked.clear();
   }
 
   public RecordType get(int number) {

@@ -20,6 +20,17 @@ public final class RowSurvey {
     Arrays.fill(oldest, Rows.NEVER);
   }
 
+  public static RowSurvey of(Rows rows, long[] keys, int slotCount) {
+    var survey = new RowSurvey(slotCount);
+    Row row = new Row();
+    for (int at = 0; at < keys.length; at++) {
+      rows.readAhead(keys, at, keys.length);
+      rows.load(keys[at], row);
+      survey.add(row);
+    }
+    return survey;
+  }
+
   public void add(Row row) {
     long[] words = row.words;
     for (int at = 0; at < row.length; ) {
