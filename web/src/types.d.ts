@@ -19,6 +19,7 @@ interface ChainEvent {
   to?: string[];
   source?: string;
   usualSources?: string[];
+  trace?: { id: string; span: string; sampled: boolean };
   standing?: {
     order: "before" | "after" | "concurrent" | "earlier" | "later";
     fork?: string;

@@ -69,6 +69,21 @@ export function truthTests(given) {
     await page.close();
   });
 
+  test("a report names its traces, and each leads to its reports", async () => {
+    const trace = {
+      id: "0af7651916cd43dd8448eb211c80319c",
+      span: "b7ad6b7169203331",
+      sampled: false,
+    };
+    const events = report(1).events.map((it, at) => (at < 2 ? { ...it, trace } : it));
+    const { page } = await open("reports/r1", { "reports/r1": report(1, { events }) });
+    await page.getByRole("link", { name: `${trace.id} (not sampled)` }).click();
+
+    await page.getByRole("heading", { name: "No report fits" }).waitFor();
+    assert.equal(await page.getByLabel("Trace id").inputValue(), trace.id);
+    await page.close();
+  });
+
   test("a time filter keeps the group", async () => {
     const { page } = await open("reports?group=g");
     await page.getByLabel("From").fill("2027-01-04T10:00");

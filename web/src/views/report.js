@@ -127,6 +127,7 @@ function drawRule(report) {
     html("pre", {}, ...ruleAround(report)),
     facts({
       Variables: variables.length > 0 && html("code", { class: "list" }, ...variables),
+      Traces: traces(report.events),
       Settled: `${utc(report.settledAt)} UTC`,
       Reported: typeof delay === "number" && `${duration(delay)} later`,
       Assumes: report.assumptions?.map((name) => ASSUMPTIONS[name] ?? name).join("; "),
@@ -135,6 +136,22 @@ function drawRule(report) {
       Id: html("a", { href: location.hash, title: "Permanent link" }, html("code", {}, report.id)),
     }),
   );
+}
+
+/** The OpenTelemetry traces that some events were in. @param {ChainEvent[]} events */
+function traces(events) {
+  const sampled = new Map(
+    events.flatMap(({ trace }) => (trace ? [[trace.id, trace.sampled]] : [])),
+  );
+  const links = [...sampled].map(([trace, kept]) =>
+    html(
+      "a",
+      { href: reportsAddress({ trace }), title: "Find reports of this trace" },
+      trace,
+      !kept && " (not sampled)",
+    ),
+  );
+  return links.length > 0 && html("code", { class: "list" }, ...links);
 }
 
 /**
@@ -170,6 +187,8 @@ export function drawEvent(event, ...links) {
       Class: event.actorClass && html("code", {}, event.actorClass),
       Step:
         event.step !== undefined && `${event.step}${event.continuation ? ", in a callback" : ""}`,
+      Trace: traces([event]),
+      Span: event.trace && html("code", {}, event.trace.span),
       Node: event.node,
       Time: event.time.replace("T", " ").replace("Z", " UTC"),
     }),

@@ -101,7 +101,8 @@ function storyQuery({ key, actor, from, to }) {
  */
 async function load(search, status, listingKey) {
   const query = { ...search, limit: PAGE_SIZE, chains: "false" };
-  const wantsSuspects = status.gaps > 0 && ("key" in search || search.actor) && !search.page;
+  const wantsSuspects =
+    status.gaps > 0 && ("key" in search || search.actor || search.trace) && !search.page;
   /** @type {[Group[], ReportPage, ReportPage, Gap[]]} */
   const [groups, page, suspects, gaps] = await Promise.all([
     get("groups", search),
@@ -156,6 +157,7 @@ export function searchForm(search, listing) {
     field("Key", "key", { placeholder: "such as 4711" }),
     field("Actor", "actor", { placeholder: "such as Dock/D-12" }),
     field("Rule", "rule", { placeholder: "any", list: "rules", autocomplete: "off" }),
+    field("Trace id", "trace", { placeholder: "any" }),
     field("From (UTC)", "from", time),
     field("To (UTC)", "to", time),
     html("button", { class: "primary" }, "Search"),
@@ -179,7 +181,10 @@ export function searchForm(search, listing) {
       }
     }
     // The form does not show the group, so only a change of time keeps it.
-    if (search.group && ["key", "actor", "rule"].every((name) => next[name] === search[name])) {
+    if (
+      search.group &&
+      ["key", "actor", "rule", "trace"].every((name) => next[name] === search[name])
+    ) {
       next.group = search.group;
     }
     location.hash = listing.address(next);

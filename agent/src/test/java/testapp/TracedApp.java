@@ -13,7 +13,28 @@ public final class TracedApp {
   private static final String CONTEXT =
       "io.opentelemetry.javaagent.shaded.io.opentelemetry.context.Context";
 
+  private static final String TRACE =
+      "io.opentelemetry.javaagent.shaded.io.opentelemetry.api.trace.";
+
   private TracedApp() {}
+
+  private static AutoCloseable enterSpan() throws ReflectiveOperationException {
+    Class<?> context = Class.forName(TRACE + "SpanContext");
+    Class<?> flags = Class.forName(TRACE + "TraceFlags");
+    Class<?> state = Class.forName(TRACE + "TraceState");
+    Class<?> span = Class.forName(TRACE + "Span");
+    Object ids =
+        context
+            .getMethod("create", String.class, String.class, flags, state)
+            .invoke(
+                null,
+                "0af7651916cd43dd8448eb211c80319c",
+                "b7ad6b7169203331",
+                flags.getMethod("getSampled").invoke(null),
+                state.getMethod("getDefault").invoke(null));
+    return (AutoCloseable)
+        span.getMethod("makeCurrent").invoke(span.getMethod("wrap", context).invoke(null, ids));
+  }
 
   public static void main(String[] arguments) throws Exception {
     Class<?> context = Class.forName(CONTEXT);
@@ -40,7 +61,9 @@ public final class TracedApp {
                     pool.execute(() -> Doer.tell(sink, got.then("task")));
                   });
           AutoCloseable scope = (AutoCloseable) context.getMethod("makeCurrent").invoke(marked);
+          AutoCloseable span = enterSpan();
           Doer.tell(reader, Note.root("traced"));
+          span.close();
           scope.close();
         });
     // A wait by this thread would make the reader a cause of every later scenario.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.TraceFields;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,7 +70,9 @@ class LocalLinksIT {
           Stream.of(
               DynamicTest.dynamicTest(
                   "OpenTelemetry's context still travels",
-                  () -> assertThat(result.value("context")).isEqualTo("kept"))));
+                  () -> assertThat(result.value("context")).isEqualTo("kept")),
+              DynamicTest.dynamicTest(
+                  "only a root in a span has its ids", () -> spans(monitor.records()))));
     }
   }
 
@@ -86,6 +89,17 @@ class LocalLinksIT {
             DynamicTest.dynamicTest("failures", () -> failures(records)),
             DynamicTest.dynamicTest("dead letters", () -> deadLetters(records)),
             DynamicTest.dynamicTest("a root names its thread", () -> roots(records))));
+  }
+
+  private static void spans(Records records) {
+    assertThat(records.all())
+        .filteredOn(entry -> entry.fields().get(TraceFields.TRACE) != null)
+        .singleElement()
+        .satisfies(
+            root -> assertThat(root.kind()).isEqualTo(RecordKind.ROOT),
+            root ->
+                assertThat(root.fields().values())
+                    .contains("0af7651916cd43dd8448eb211c80319c", "b7ad6b7169203331", true));
   }
 
   private static void noLoss(App.Result result, Records records) {
@@ -156,6 +170,7 @@ class LocalLinksIT {
 
   /** Only the shared object and the message that was stashed by a sending step go twice. */
   private static void eachSendOnce(Records records) {
+    assertThat(records.all()).noneMatch(entry -> entry.fields().containsKey(TraceFields.TRACE));
     Map<String, Long> sends =
         Stream.concat(records.of(RecordKind.SEND).stream(), records.of(RecordKind.ROOT).stream())
             .filter(send -> send.message().equals("Note"))

@@ -3,6 +3,7 @@ package io.causeline.api;
 import io.causeline.ledger.Archive;
 import io.causeline.ledger.Archive.Written.Kind;
 import io.causeline.ledger.Search;
+import io.causeline.report.Trace;
 import io.javalin.http.Context;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -25,12 +26,23 @@ final class Query {
 
   static Search search(Context http) {
     return new Search(
-        filter(http, "rule"),
-        filter(http, "key"),
-        filter(http, "actor"),
-        filter(http, "group"),
-        time(http, "from"),
-        time(http, "to"));
+            filter(http, "rule"),
+            filter(http, "key"),
+            filter(http, "actor"),
+            filter(http, "group"),
+            time(http, "from"),
+            time(http, "to"))
+        .inTrace(traceId(filter(http, "trace")));
+  }
+
+  private static @Nullable String traceId(@Nullable String given) {
+    return given == null
+        ? null
+        : Trace.idIn(given)
+            .orElseThrow(
+                () ->
+                    Refusal.badInput(
+                        "a trace is 32 hexadecimal digits, or a whole traceparent header"));
   }
 
   static Search orderedSearch(Context http) {
@@ -47,6 +59,7 @@ final class Query {
         + parameter("key", search.key())
         + parameter("actor", search.actor())
         + parameter("group", search.group())
+        + parameter("trace", search.trace())
         + parameter("from", search.from())
         + parameter("to", search.to())
         + parameter("order", search.earliestFirst() ? "earliest" : null);

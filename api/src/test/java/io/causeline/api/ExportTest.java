@@ -65,6 +65,8 @@ class ExportTest {
     List<Span> dock = trace.getResourceSpans(1).getScopeSpans(0).getSpansList();
 
     assertThat(sender.get(0).getParentSpanId().size()).isZero();
+    assertThat(HexFormat.of().formatHex(sender.get(0).getLinks(0).getTraceId().toByteArray()))
+        .isEqualTo(Samples.traceId(7));
     assertThat(dock.get(0).getParentSpanId()).isEqualTo(sender.get(0).getSpanId()).hasSize(8);
     assertThat(dock.get(1).getParentSpanId()).isEqualTo(dock.get(0).getSpanId());
     assertThat(dock.get(1).getName()).isEqualTo("Dock/" + HOSTILE + " sends DockRelease");

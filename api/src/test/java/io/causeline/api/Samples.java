@@ -7,6 +7,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
+import io.causeline.report.Trace;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,10 @@ final class Samples {
 
   private Samples() {}
 
+  static String traceId(int number) {
+    return "0af7%028x".formatted(number);
+  }
+
   /** A request and its release, and an ack that forks off. The dock's clock is behind. */
   static Report report(int number, String rule, String dock) {
     Map<String, Object> fields = new LinkedHashMap<>();
@@ -29,7 +34,8 @@ final class Samples {
         List.of(
             event("release", Event.Kind.SEND, "Dock/" + dock, "DockRelease", fields, 2),
             event("got", Event.Kind.RECEIVE, "Dock/" + dock, "Request", fields, 1),
-            event("ask", Event.Kind.SEND, "Shipment/" + number, "Request", fields, 5),
+            event("ask", Event.Kind.SEND, "Shipment/" + number, "Request", fields, 5)
+                .within(new Trace(traceId(number), "b7ad6b7169203331", true)),
             event("ack", Event.Kind.SEND, "Shipment/" + number, "CaptureAck", fields, 6)
                 .from("Shipment.scala:41", List.of())
                 .sentTo(List.of("Ledger/" + dock))

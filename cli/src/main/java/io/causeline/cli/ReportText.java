@@ -7,6 +7,7 @@ import io.causeline.report.HangsOn;
 import io.causeline.report.Incident;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
+import io.causeline.report.Trace;
 import io.causeline.report.Triage;
 import io.causeline.wire.Keys;
 import io.causeline.wire.TypeNames;
@@ -51,6 +52,9 @@ final class ReportText {
             : null);
     page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
     page.fact("settled", report.settledAt());
+    Trace.of(report.events()).stream()
+        .limit(LISTED_MOST)
+        .forEach(it -> page.fact("trace", it.id() + (it.sampled() ? "" : " (not sampled)")));
     HangsOn doubt = report.hangsOn();
     page.fact("hangs on", doubt == null ? null : "gap " + doubt.gap() + ": " + doubt.reason());
     report.assumptions().forEach(assumption -> page.fact("assumes", inWords(assumption, report)));

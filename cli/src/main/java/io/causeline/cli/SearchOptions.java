@@ -32,6 +32,12 @@ final class SearchOptions {
       description = "Only those with this actor in the chain.")
   @Nullable String actor;
 
+  @Option(
+      names = "--trace",
+      paramLabel = "ID",
+      description = "Only those whose chain began in this OpenTelemetry trace.")
+  @Nullable String trace;
+
   @Option(names = "--group", paramLabel = "ID", description = "Only those of this group.")
   @Nullable String group;
 
@@ -88,7 +94,7 @@ final class SearchOptions {
     if (from != null && to != null && from.isAfter(to)) {
       throw Refusal.badInput("--from is later than --to");
     }
-    return new Search(rule, key, actor, group, from, to);
+    return new Search(rule, key, actor, group, from, to).inTrace(trace);
   }
 
   /** A misspelt name must not pass for a rule that holds. A removed rule may still have reports. */

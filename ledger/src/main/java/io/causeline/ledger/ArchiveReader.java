@@ -141,7 +141,7 @@ final class ArchiveReader implements Archive {
   @Override
   public List<Group> groupsOf(Search search) {
     List<Group> groups = new ArrayList<>();
-    if (search.key() != null || search.actor() != null) {
+    if (search.isNarrow()) {
       groups.addAll(count(search, this::groupAt));
     } else {
       reading.ascend(
@@ -182,7 +182,7 @@ final class ArchiveReader implements Archive {
     BiFunction<String, String, StoredGroup> describe =
         (id, place) -> StoredGroup.emptyLike(indexes.at(place));
     List<Group> groups = new ArrayList<>();
-    if (search.key() != null || search.actor() != null) {
+    if (search.isNarrow()) {
       groups.addAll(
           count(indexes, search, place -> suspects.groupOf(Layout.idAt(place)), describe));
     } else {

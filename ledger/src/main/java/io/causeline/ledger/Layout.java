@@ -238,6 +238,10 @@ final class Layout {
     return prefix("by/actor/", actor);
   }
 
+  static String byTrace(String id) {
+    return prefix("by/trace/", id);
+  }
+
   static String byGroup(String group) {
     return prefix(BY_GROUP, group);
   }
@@ -255,6 +259,7 @@ final class Layout {
     keys.add(byGroup(group) + place);
     report.keys().forEach(value -> keys.add(byKey(value) + place));
     report.actors().forEach(actor -> keys.add(byActor(actor) + place));
+    report.traces().forEach(trace -> keys.add(byTrace(trace) + place));
     return keys;
   }
 

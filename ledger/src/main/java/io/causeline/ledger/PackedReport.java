@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.Trace;
 import io.causeline.report.Triage;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledAt microseconds of cluster time
  * @param keys the values of its bindings, as text
  * @param actors those of its chain
+ * @param traces the ids of its chain's traces
  * @param assumes whether it takes so much on trust that it does not page
  * @param jsonBytes the size of its JSON
  * @param deflated that JSON, in the zlib format
@@ -33,11 +35,16 @@ record PackedReport(
     String group,
     List<String> keys,
     List<String> actors,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> traces,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean assumes,
     int jsonBytes,
     byte[] deflated) {
   private static final ThreadLocal<Deflater> DEFLATER =
       ThreadLocal.withInitial(() -> new Deflater(Deflater.BEST_SPEED));
+
+  PackedReport {
+    traces = Objects.requireNonNullElse(traces, List.of());
+  }
 
   static PackedReport of(Report report) {
     // The time of its acknowledgement is kept beside it.
@@ -49,6 +56,7 @@ record PackedReport(
         ChainShape.groupId(report),
         report.bindings().values().stream().map(String::valueOf).distinct().toList(),
         report.events().stream().map(Event::actor).filter(Objects::nonNull).distinct().toList(),
+        Trace.of(report.events()).stream().map(Trace::id).toList(),
         !report.pages(),
         json.length,
         deflate(json));

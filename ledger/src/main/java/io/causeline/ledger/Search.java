@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the earliest {@code settledAt}, inclusive
  * @param to the latest {@code settledAt}, inclusive
  * @param earliestFirst in place of latest first
+ * @param trace the id of an OpenTelemetry trace that an event of the chain was in
  */
 public record Search(
     @Nullable String rule,
@@ -20,7 +21,8 @@ public record Search(
     @Nullable String group,
     @Nullable Instant from,
     @Nullable Instant to,
-    boolean earliestFirst) {
+    boolean earliestFirst,
+    @Nullable String trace) {
   public static final Search ALL = new Search(null, null, null, null, null, null);
 
   public Search(
@@ -30,14 +32,23 @@ public record Search(
       @Nullable String group,
       @Nullable Instant from,
       @Nullable Instant to) {
-    this(rule, key, actor, group, from, to, false);
+    this(rule, key, actor, group, from, to, false, null);
+  }
+
+  /** Whether it is likely to find so few reports that each can be looked at. */
+  boolean isNarrow() {
+    return key != null || actor != null || trace != null;
   }
 
   Search inGroup(String id) {
-    return new Search(rule, key, actor, id, from, to, earliestFirst);
+    return new Search(rule, key, actor, id, from, to, earliestFirst, trace);
   }
 
   public Search fromTheEarliest() {
-    return new Search(rule, key, actor, group, from, to, true);
+    return new Search(rule, key, actor, group, from, to, true, trace);
+  }
+
+  public Search inTrace(@Nullable String id) {
+    return new Search(rule, key, actor, group, from, to, earliestFirst, id);
   }
 }

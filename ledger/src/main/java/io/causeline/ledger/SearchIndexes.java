@@ -87,6 +87,7 @@ final class SearchIndexes {
       int limit,
       Predicate<String> fits) {
     List<String> indexes = new ArrayList<>();
+    Optional.ofNullable(search.trace()).map(Layout::byTrace).ifPresent(indexes::add);
     Optional.ofNullable(key).map(Layout::byKey).ifPresent(indexes::add);
     Optional.ofNullable(search.actor())
         .map(actor -> Layout.byActor(withNormalId(actor)))

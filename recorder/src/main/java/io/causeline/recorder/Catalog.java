@@ -40,6 +40,9 @@ final class Catalog {
   /** With no rules, nobody has said which ids are secret, and nothing needs any of them. */
   final boolean noRules;
 
+  /** Null unless there are rules, and a tracer whose ids their reports can carry. */
+  final @Nullable CurrentSpan currentSpan;
+
   private final long idScheme;
   private final boolean hashesByClass;
 
@@ -102,6 +105,7 @@ final class Catalog {
             && plan.shown().isEmpty()
             && plan.kinds().isEmpty()
             && plan.hashedKinds().isEmpty();
+    currentSpan = noRules ? null : CurrentSpan.ifTraced();
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
     }

@@ -28,6 +28,10 @@ final class FieldPath {
     this(path, part -> Members.find(messageClass, part));
   }
 
+  static FieldPath of(String name, Member member) {
+    return new FieldPath(name, only -> member);
+  }
+
   /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
   static FieldPath fromElement(String rest) {
     return new FieldPath(rest, none -> Member.SELF);

@@ -51,6 +51,30 @@ abstract class Member {
     return new Getter(MethodHandles.lookup().unreflect(method));
   }
 
+  /** What a getter with no argument says of the running thread, whatever the owner. */
+  static Member ofThread(MethodHandle getter) {
+    return new OfThread(getter);
+  }
+
+  private static final class OfThread extends Member {
+    private final MethodHandle getter;
+
+    OfThread(MethodHandle getter) {
+      this.getter = getter;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) throws Throwable {
+      return (Object) getter.invokeExact();
+    }
+
+    @Override
+    boolean putPrimitive(Object owner, Payload into) throws Throwable {
+      into.put(into.isOfAnotherThread ? null : object(owner));
+      return true;
+    }
+  }
+
   /** A field of one of the usual types. */
   private static final class Stored extends Member {
     private final StoredField field;

@@ -63,6 +63,9 @@ final class Payload implements Values.Packed {
   /** Set while a rule's method runs, which might itself send. */
   boolean inUse;
 
+  /** Set while a root is recorded for a send that another thread has made. */
+  boolean isOfAnotherThread;
+
   /** The sender's room for a text's characters. */
   private byte @Nullable [] latin;
 

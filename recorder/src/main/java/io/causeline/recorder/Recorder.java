@@ -201,7 +201,7 @@ public final class Recorder implements AutoCloseable {
     Activity activity = context.current();
     ActorState actor = activity.actor;
     if (actor == null) {
-      root(context, Thread.currentThread().getName(), message);
+      root(context, Thread.currentThread().getName(), message, false);
       return;
     }
     if (activity.deferred != null) {
@@ -269,12 +269,20 @@ public final class Recorder implements AutoCloseable {
 
   /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */
   public void root(Context context, String thread, Object message) {
+    // A tracer carries the span of a set-up over to the thread that runs the continuation.
+    root(context, thread, message, message != BuiltIn.TASK && message != BuiltIn.CALLBACK);
+  }
+
+  private void root(Context context, String thread, Object message, boolean ofAnotherThread) {
+    Payload payload = context.payload();
+    payload.isOfAnotherThread = ofAnotherThread;
     context.push();
     try {
       Activity activity = enterStrand(context, thread(thread));
       scribe.record(context, activity, RecordKind.ROOT, message, Stamp.NONE, 0);
       context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
     } finally {
+      payload.isOfAnotherThread = false;
       context.pop();
     }
   }

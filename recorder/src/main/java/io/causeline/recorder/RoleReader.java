@@ -46,6 +46,8 @@ final class RoleReader {
   private final @Nullable Reading[] byWord = new Reading[PLACES];
 
   private final Reading[] builtIns = new Reading[BuiltIn.values().length];
+  private final Reading[] sentBuiltIns;
+  private final @Nullable CurrentSpan currentSpan;
   private final @Nullable Reading[] marked = new Reading[2 * Mark.values().length];
   private final Reading spawned;
   private final Reading started;
@@ -60,6 +62,11 @@ final class RoleReader {
     bare = Reading.withoutFields(this, false, null);
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));
+    }
+    currentSpan = role.nature() == Role.Nature.THREAD ? catalog.currentSpan : null;
+    sentBuiltIns = currentSpan == null ? builtIns : builtIns.clone();
+    for (int at = 0; currentSpan != null && at < builtIns.length; at++) {
+      sentBuiltIns[at] = currentSpan.addTo(builtIns[at]);
     }
     boolean counted = false;
     for (CapturePlan.Capture capture : captures(EventKind.RECEIVE, null)) {
@@ -81,7 +88,7 @@ final class RoleReader {
   @ForceInline
   Reading send(Object message) {
     Reading known =
-        message instanceof BuiltIn builtIn ? builtIns[builtIn.ordinal()] : knownSend(message);
+        message instanceof BuiltIn builtIn ? sentBuiltIns[builtIn.ordinal()] : knownSend(message);
     return known != null ? known : lookUpAndPlace(sends, EventKind.SEND, message);
   }
 
@@ -201,6 +208,9 @@ final class RoleReader {
   private Reading learn(ClassTable<Reading> table, EventKind event, Class<?> type) {
     catalog.sighted(role, event, type);
     Reading reading = catalog.reading(this, type, watches(event, type));
+    if (table == sends && currentSpan != null) {
+      reading = currentSpan.addTo(reading);
+    }
     return table.put(
         type, table == persisted || table == unhandled ? reading.standingFor(event) : reading);
   }

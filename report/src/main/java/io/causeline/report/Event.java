@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param usualSources without a source: the lines from which this kind of actor sent this class of
  *     message, or failed so, at other times
  * @param standing for a match, how it stands to the trigger
+ * @param trace for a root, or another send of no actor, the span that its thread was in
  */
 public record Event(
     String id,
@@ -42,7 +43,8 @@ public record Event(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> to,
     @Nullable String source,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> usualSources,
-    @Nullable Standing standing) {
+    @Nullable Standing standing,
+    @Nullable Trace trace) {
   public Event {
     to = to == null ? List.of() : to;
     usualSources = usualSources == null ? List.of() : usualSources;
@@ -78,6 +80,7 @@ public record Event(
         List.of(),
         null,
         List.of(),
+        null,
         null);
   }
 
@@ -99,6 +102,28 @@ public record Event(
 
   public Event asMatch(Standing how) {
     return marked(causesCutShort, waitsLeftOut, to, source, usualSources, how);
+  }
+
+  public Event within(Trace span) {
+    return new Event(
+        id,
+        kind,
+        node,
+        actor,
+        actorClass,
+        thread,
+        step,
+        continuation,
+        message,
+        fields,
+        time,
+        causesCutShort,
+        waitsLeftOut,
+        to,
+        source,
+        usualSources,
+        standing,
+        span);
   }
 
   private Event marked(
@@ -125,7 +150,8 @@ public record Event(
         recipients,
         line,
         usualLines,
-        how);
+        how,
+        trace);
   }
 
   /** The event's actor, or what stands in for one. */

@@ -7,6 +7,7 @@ import io.causeline.report.Json;
 import io.causeline.report.Link;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
+import io.causeline.report.Trace;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,6 +95,14 @@ final class Otlp {
       } else {
         span.put("parentSpanId", spanId(link.from()));
       }
+    }
+    Trace trace = event.trace();
+    if (trace != null) {
+      ObjectNode traced = span.withArrayProperty("links").addObject();
+      traced
+          .put("traceId", trace.id())
+          .put("spanId", trace.span())
+          .put("flags", trace.sampled() ? 1 : 0);
     }
   }
 

@@ -6,23 +6,27 @@ import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.NotYet;
 import io.causeline.engine.order.ReadSource;
 import io.causeline.engine.order.StepNumber;
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.report.Standing;
 import io.causeline.report.Times;
+import io.causeline.report.Trace;
 import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.TraceFields;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -507,6 +511,7 @@ public final class Chain {
         fields.put(message.type.fields().get(field), value);
       }
     }
+    fields.keySet().removeAll(TraceFields.ALL);
     String name =
         shape != null
             ? shape.name()
@@ -538,12 +543,21 @@ public final class Chain {
             name,
             fields,
             Times.instant(record.clock));
+    Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
+    event = trace == null ? event : event.within(trace);
     // A receive's shape stands in for a send that has no record, and has no lines.
     List<String> lines = shape == null ? List.of() : shape.source().lines();
     if (shape == null || lines.isEmpty()) {
       return event;
     }
     return shape.source().exact() ? event.from(lines.get(0), List.of()) : event.from(null, lines);
+  }
+
+  private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {
+    int place = 1 + Collections.indexOfSubList(type.fields(), TraceFields.ALL);
+    return place > 0 && values[place + 2] instanceof Boolean sampled
+        ? new Trace(String.valueOf(values[place]), String.valueOf(values[place + 1]), sampled)
+        : null;
   }
 
   private static boolean isEvent(Vertex record) {

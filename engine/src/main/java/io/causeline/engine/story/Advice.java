@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.StoryQuery;
 import io.causeline.rules.Spelling;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.TraceFields;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -86,6 +87,7 @@ final class Advice {
               + ". Name one to leave the others out.");
     }
     carriers.removeAll(captured.shown());
+    carriers.removeAll(TraceFields.ALL);
     if (!carriers.isEmpty()) {
       notes.add(
           "With no `show` for "
