@@ -1,8 +1,10 @@
 package io.causeline.wire;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roles, shapes and {@link Form}s that a batch's records name by number. Every batch has its
@@ -14,12 +16,16 @@ import java.util.zip.Inflater;
  * list    shapes, as blobs. They count from 1
  * varint  how many forms there are; then all their bits, all their roles and all their shapes
  * </pre>
+ *
+ * A few further forms may follow a deflated legend, each as its bits, role and shape. A reader that
+ * knows the rest then need not inflate it again.
  */
 final class BatchLegend {
   /** What a form takes in the arrays below. */
-  private static final int FORM_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int FORM_BYTES = 4 * Long.BYTES + Integer.BYTES;
 
   private final byte[] bytes;
+  private final Base base;
 
   /** Their roles and shapes have the reader's own numbers, and shapes still count from 1. */
   final long[] forms;
@@ -27,29 +33,63 @@ final class BatchLegend {
   /** By form: how many values such a record has, with a new actor's id. */
   final int[] valueCounts;
 
-  BatchLegend(byte[] bytes, Definitions<Role> roles, Definitions<Shape> shapes) {
+  /** See {@link BatchReader#formNotes}. */
+  long[] notes = new long[0];
+
+  /** All but the further forms, with the reader's numbers for its roles and shapes. */
+  private static final class Base {
+    int length;
+    final int[] roleNumbers;
+    final int[] shapeNumbers;
+    final long[] forms;
+
+    Base(byte[] bytes, Definitions<Role> roles, Definitions<Shape> shapes) {
+      length = bytes.length;
+      ByteReader in = inflated(new ByteReader(bytes), unread -> length -= unread);
+      roleNumbers = new int[count(in)];
+      Arrays.setAll(roleNumbers, at -> roles.read(in));
+      shapeNumbers = new int[1 + count(in)];
+      Arrays.setAll(shapeNumbers, at -> at == 0 ? 0 : shapes.read(in) + 1);
+      forms = new long[count(in)];
+      Arrays.setAll(forms, at -> in.count());
+      Arrays.setAll(forms, at -> withRole((int) forms[at], in, roles));
+      Arrays.setAll(forms, at -> withShape(forms[at], in));
+    }
+
+    long withRole(int bits, ByteReader in, Definitions<Role> roles) {
+      int role = oneOf(roleNumbers, in);
+      return Form.of(Form.complete(bits, roles.get(role)), role, 0);
+    }
+
+    long withShape(long form, ByteReader in) {
+      return form | Form.of(0, 0, oneOf(shapeNumbers, in));
+    }
+  }
+
+  /** {@code old} is one that the same reader has read, and that this may add to. */
+  BatchLegend(
+      byte[] bytes, @Nullable BatchLegend old, Definitions<Role> roles, Definitions<Shape> shapes) {
     this.bytes = bytes;
-    ByteReader in = inflated(new ByteReader(bytes));
-    int[] roleNumbers = new int[count(in)];
-    Arrays.setAll(roleNumbers, at -> roles.read(in));
-    int[] shapeNumbers = new int[1 + count(in)];
-    Arrays.setAll(shapeNumbers, at -> at == 0 ? 0 : shapes.read(in) + 1);
-    forms = new long[count(in)];
+    base = old != null && old.isBaseOf(bytes) ? old.base : new Base(bytes, roles, shapes);
+    Column all = new Column();
+    all.numbers = Arrays.copyOf(base.forms, base.forms.length + 16);
+    all.count = base.forms.length;
+    for (var in = new ByteReader(bytes).reset(bytes, base.length); in.remaining() > 0; ) {
+      all.add(base.withShape(base.withRole(in.count(), in, roles), in));
+    }
+    forms = Arrays.copyOf(all.numbers, all.count);
     valueCounts = new int[forms.length];
     for (int at = 0; at < forms.length; at++) {
-      forms[at] = in.count();
-    }
-    for (int at = 0; at < forms.length; at++) {
-      int role = oneOf(roleNumbers, in);
-      forms[at] = Form.of(Form.complete((int) forms[at], roles.get(role)), role, 0);
-    }
-    for (int at = 0; at < forms.length; at++) {
-      int shape = oneOf(shapeNumbers, in);
-      forms[at] |= Form.of(0, 0, shape);
+      int shape = Form.shape(forms[at]);
       valueCounts[at] =
           Form.bit(forms[at], Form.NEW_ACTOR)
               + (shape == 0 ? 0 : shapes.get(shape - 1).fields().size());
     }
+  }
+
+  private boolean isBaseOf(byte[] other) {
+    return new ByteReader(bytes).count() > 0
+        && Arrays.equals(bytes, 0, base.length, other, 0, Math.min(base.length, other.length));
   }
 
   boolean isAt(byte[] batch, int from, int to) {
@@ -60,7 +100,7 @@ final class BatchLegend {
     return bytes.length + FORM_BYTES * forms.length;
   }
 
-  private static ByteReader inflated(ByteReader in) {
+  private static ByteReader inflated(ByteReader in, IntConsumer unread) {
     int length = in.count();
     if (length == 0) {
       return in;
@@ -74,6 +114,7 @@ final class BatchLegend {
       if (inflater.inflate(whole) != length || !inflater.finished()) {
         throw new WireException("a batch's legend has another length than it says");
       }
+      unread.accept(inflater.getRemaining());
       return new ByteReader(whole);
     } catch (DataFormatException e) {
       throw new WireException("a batch's legend is malformed: " + e.getMessage());

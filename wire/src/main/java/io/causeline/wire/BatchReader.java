@@ -4,6 +4,7 @@ import static io.causeline.wire.Form.bit;
 import static io.causeline.wire.Form.mask;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class BatchReader {
   private final @Nullable BatchLegend[] legends = new BatchLegend[LEGENDS];
   private final long[] lastCauses = new long[Columns.PEERS];
   private int legendBytes;
+  private @Nullable BatchLegend legendAtHand;
   private @Nullable RowBatches converter;
   private BatchValues values = BatchValues.NONE;
   private long first;
@@ -59,6 +61,7 @@ public final class BatchReader {
     if (count > 0) {
       makeRoom();
       BatchLegend legend = readLegend(header.node());
+      legendAtHand = legend;
       long clock = header.since() + in.signed();
       int valueCount = in.count();
       if (readForms(legend) != valueCount || valueCount > in.bytes().length) {
@@ -107,6 +110,7 @@ public final class BatchReader {
   private void makeRoom() {
     if (clocks.length < count) {
       int room = count + count / 4;
+      forms = new long[room];
       clocks = new long[room];
       steps = new long[room];
       previous = new long[room];
@@ -129,7 +133,7 @@ public final class BatchReader {
       return old;
     }
     var legend =
-        new BatchLegend(Arrays.copyOfRange(in.bytes(), from, from + length), roles, shapes);
+        new BatchLegend(Arrays.copyOfRange(in.bytes(), from, from + length), old, roles, shapes);
     legendBytes += legend.heapBytes() - (old == null ? 0 : old.heapBytes());
     legends[node % LEGENDS] = legend;
     if (legendBytes > LEGEND_BYTES_MAX) {
@@ -143,7 +147,6 @@ public final class BatchReader {
   private long readForms(BatchLegend legend) {
     long[] all = columns.forms.unpack(in, count);
     columns.forms.requireUsed(count);
-    forms = all;
     long[] known = legend.forms;
     int[] valueCounts = legend.valueCounts;
     long place = 0;
@@ -153,7 +156,7 @@ public final class BatchReader {
         throw new WireException("a record's form is not in the legend");
       }
       long form = known[(int) number];
-      all[at] = form;
+      forms[at] = form;
       fieldPlaces[at] = (int) place + bit(form, Form.NEW_ACTOR);
       place += valueCounts[(int) number];
     }
@@ -338,6 +341,31 @@ public final class BatchReader {
 
   public long record(int at) {
     return first + at;
+  }
+
+  /**
+   * The number of the record's form in this batch. Records of one form have the same kind, role and
+   * shape, and their links are alike in being records, absent or unknown.
+   */
+  public int formNumber(int at) {
+    return (int) columns.forms.numbers[at];
+  }
+
+  /**
+   * So many words for each {@link #formNumber}, for the caller's own use. They begin as 0, and last
+   * for as long as the node's batches number their forms alike.
+   */
+  public long[] formNotes(int each) {
+    BatchLegend legend = Objects.requireNonNull(legendAtHand);
+    if (legend.notes.length != each * legend.forms.length) {
+      legend.notes = new long[each * legend.forms.length];
+    }
+    return legend.notes;
+  }
+
+  /** If not, all records of its form have the same {@link #causeIndex}. */
+  public boolean storesCauseIndex(int at) {
+    return bit(forms[at], Form.HAS_INDEX) != 0;
   }
 
   public RecordKind kind(int at) {

@@ -4,7 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The ids and fields of one batch, by their place in it. It never changes. */
 public final class BatchValues {
-  static final BatchValues NONE = new BatchValues(new long[0], new byte[0]);
+  static final BatchValues NONE = new BatchValues(new long[0], new byte[0], false);
+
+  /** A whole number of so many bits takes eight bytes at most. */
+  private static final int SHORT_BITS = 54;
 
   /** A whole number from 0 stands for itself. A negative word says where the value's bytes are. */
   private final long[] words;
@@ -12,7 +15,10 @@ public final class BatchValues {
   /** Each distinct other value as {@link Values} writes it, and then its code. */
   private final byte[] others;
 
-  BatchValues(long[] words, byte[] others) {
+  private final boolean hasUnreadable;
+
+  BatchValues(long[] words, byte[] others, boolean hasUnreadable) {
+    this.hasUnreadable = hasUnreadable;
     this.words = words;
     this.others = others;
   }
@@ -58,6 +64,33 @@ public final class BatchValues {
       Values.write(out, word);
     } else {
       out.raw(others, start(word), (int) word - start(word));
+    }
+  }
+
+  public boolean hasUnreadable() {
+    return hasUnreadable;
+  }
+
+  /**
+   * Appends an id and some fields as {@link #copy} would, eight bytes to a word with the first one
+   * lowest. The last word is filled up with zeros.
+   */
+  public void pack(int idPlace, int fieldsPlace, int fields, WordWriter out) {
+    for (int place = idPlace, next = fieldsPlace; ; place = next++) {
+      long word = words[place];
+      if (word >>> SHORT_BITS == 0) {
+        // Its sign, and then the mark of a whole number, are two zeros.
+        out.shortVarint(word << 2);
+      } else if (word < 0) {
+        out.raw(others, start(word), (int) word);
+      } else {
+        ByteWriter wide = new ByteWriter(3 * Long.BYTES);
+        Values.write(wide, word);
+        out.raw(wide);
+      }
+      if (next == fieldsPlace + fields) {
+        return;
+      }
     }
   }
 

@@ -216,7 +216,18 @@ final class Column {
   private static void unpackBits(
       byte[] bytes, int first, int width, long least, long[] into, int size) {
     long mask = mask(width);
-    for (int at = 0, bit = first; at < size; at++, bit += width) {
+    int at = 0;
+    int bit = first;
+    if (4 * width <= SHIFTED_WIDTH_MAX) {
+      for (; at < size - 3; at += 4, bit += 4 * width) {
+        long bits = bitsAt(bytes, bit);
+        into[at] = least + (bits & mask);
+        into[at + 1] = least + ((bits >>>= width) & mask);
+        into[at + 2] = least + ((bits >>>= width) & mask);
+        into[at + 3] = least + (bits >>> width & mask);
+      }
+    }
+    for (; at < size; at++, bit += width) {
       into[at] = least + (bitsAt(bytes, bit) & mask);
     }
   }

@@ -21,6 +21,9 @@ final class LegendWriter {
   private static final int SPARE_BYTES_MAX = 64 << 10;
   private static final int DEFLATED_BYTES_MIN = 512;
 
+  /** Rare forms go on turning up for minutes, and each would have all readers inflate again. */
+  private static final int FURTHER_FORMS_MAX = 12;
+
   /** A role or a shape. */
   private static final class Text {
     final Object of;
@@ -61,8 +64,13 @@ final class LegendWriter {
   private int usedBytes;
   private int allBytes;
 
-  /** Null if a form has been added since it was written. */
+  /** Null if it must be made anew, since it lacks a role or a shape. */
   private byte @Nullable [] written;
+
+  /** How many forms that has, and how many it may get by adding to its end. */
+  private int writtenForms;
+
+  private int writtenFormsMax;
 
   /** What this batch needs of the legend, before it is deflated. */
   int usedBytes() {
@@ -100,6 +108,7 @@ final class LegendWriter {
     }
     ofItsSort.add(text);
     allBytes += text.bytes.length;
+    written = null;
     return ofItsSort.size() - 1;
   }
 
@@ -140,7 +149,6 @@ final class LegendWriter {
     entry.number = count;
     entries[count++] = entry;
     allBytes += FORM_BYTES;
-    written = null;
   }
 
   private long formOf(Entry entry) {
@@ -153,18 +161,31 @@ final class LegendWriter {
     int spareMax = Math.min(SPARE_BYTES_MAX, (EXCESS_MAX - 1) * usedBytes + batchBytes / 4);
     boolean tooLarge = allBytes - usedBytes > spareMax;
     byte[] legend = written;
-    if (legend == null || tooLarge) {
+    if (legend == null || tooLarge || count > writtenFormsMax) {
       Entry[] old = Arrays.copyOf(entries, count);
       renumber(old.clone(), tooLarge);
       for (int at = 0; at < forms.count; at++) {
         forms.numbers[at] = old[(int) forms.numbers[at]].number;
       }
       legend = write();
-      written = legend;
+      writtenFormsMax = count + (legend[0] == 0 ? 0 : FURTHER_FORMS_MAX);
+    } else if (count > writtenForms) {
+      legend = withFurtherForms(legend);
     }
+    written = legend;
+    writtenForms = count;
     batch++;
     usedBytes = 0;
     return legend;
+  }
+
+  private byte[] withFurtherForms(byte[] legend) {
+    ByteWriter out = new ByteWriter(2 * legend.length).raw(legend, 0, legend.length);
+    for (int at = writtenForms; at < count; at++) {
+      long form = formOf(entries[at]);
+      out.varint(entries[at].bits).varint(Form.role(form)).varint(Form.shape(form));
+    }
+    return out.toArray();
   }
 
   private void renumber(Entry[] old, boolean onlyUsed) {

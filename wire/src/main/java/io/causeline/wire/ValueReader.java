@@ -16,6 +16,8 @@ final class ValueReader {
   /** Three places in the batch for each template: of its start, its first letter and its end. */
   private final Column templates = new Column();
 
+  private boolean hasUnreadable;
+
   ValueReader(Columns columns) {
     this.columns = columns;
   }
@@ -25,7 +27,7 @@ final class ValueReader {
     long[] wholes = columns.wholes.unpack(in, count);
     columns.sources.requireUsed(count);
     long[] others = spellOthers(in, count);
-    return new BatchValues(resolve(sources, wholes, others, count), spelt.toArray());
+    return new BatchValues(resolve(sources, wholes, others, count), spelt.toArray(), hasUnreadable);
   }
 
   /** Whether any value has this code. Each distinct one is stored once, so no source is read. */
@@ -37,7 +39,7 @@ final class ValueReader {
       found |= Keys.code(wholes[at]) == code;
     }
     long[] others = spellOthers(in, count);
-    var spelling = new BatchValues(others, spelt.bytes());
+    var spelling = new BatchValues(others, spelt.bytes(), hasUnreadable);
     for (int at = 0; at < columns.templates.count; at++) {
       found |= spelling.code(at) == code;
     }
@@ -47,6 +49,7 @@ final class ValueReader {
   private long[] spellOthers(ByteReader in, int count) {
     long[] others = columns.templates.unpack(in, count);
     spelt.clear();
+    hasUnreadable = false;
     templates.count = 0;
     for (int at = 0; at < columns.templates.count; at++) {
       others[at] = spell(in, others[at]);
@@ -108,7 +111,9 @@ final class ValueReader {
     if (end > SPELT_BYTES_MAX) {
       throw new WireException("a batch's values may have at most " + SPELT_BYTES_MAX + " bytes");
     }
-    spelt.int64(Values.readCode(again.reset(spelt.bytes(), start)));
+    long code = Values.readCode(again.reset(spelt.bytes(), start));
+    hasUnreadable |= code == Keys.UNREADABLE;
+    spelt.int64(code);
     return BatchValues.wordOf(start, end);
   }
 

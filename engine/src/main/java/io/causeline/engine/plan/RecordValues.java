@@ -14,4 +14,9 @@ public interface RecordValues {
   long code(int place);
 
   @Nullable Object get(int place);
+
+  /** False if every value is known to be readable. */
+  default boolean mayBeUnreadable() {
+    return true;
+  }
 }

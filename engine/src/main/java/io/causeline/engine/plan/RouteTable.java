@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * they compare. What that cannot decide is left to {@link Route#bind}. See journal/many-rules.md.
  */
 public final class RouteTable {
+  /** In place of a set of routes: only {@link #match} can tell. */
+  public static final long NOT_PLAIN = -1;
+
   public final Route[] routes;
 
   /** How many words a set of its routes takes, with a bit for each. */
@@ -97,7 +100,26 @@ public final class RouteTable {
     }
   }
 
+  /** The routes that a record matches, if they fit one word and none is undecided. */
+  public long matchPlainly(RecordValues values) {
+    if (words != 1 || hasElements || !isReadable(values)) {
+      return NOT_PLAIN;
+    }
+    long possible = all[0];
+    for (Ranges subject : subjects) {
+      long[] ruledOut = subject.ruledOutBy(values);
+      if (ruledOut == null) {
+        return NOT_PLAIN;
+      }
+      possible &= ~ruledOut[0];
+    }
+    return (possible & neverDecided[0]) == 0 ? possible : NOT_PLAIN;
+  }
+
   private boolean isReadable(RecordValues values) {
+    if (!values.mayBeUnreadable()) {
+      return true;
+    }
     for (int place : placesRead) {
       if (values.whole(place) == RecordValues.NOT_WHOLE && values.code(place) == Keys.UNREADABLE) {
         return false;

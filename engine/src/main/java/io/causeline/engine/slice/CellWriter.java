@@ -9,10 +9,12 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.WitnessHints;
 import io.causeline.rules.Clause;
+import io.causeline.wire.BatchValues;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.WordWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellWriter {
   private static final int DRAFT_CELL = 2;
+  private static final int WORDS_OF_LINE = 8;
+  private static final int WORDS_WARMED = 8 * WORDS_OF_LINE;
   private static final long NEEDS_PARENT = 1L << 32;
   private static final long NEEDS_SENDERS = 1L << 33;
   private static final long NEEDS_FIRST_RECEIVE = 1L << 34;
@@ -50,7 +54,7 @@ final class CellWriter {
   private final long[][] cells = new long[OPEN + 1][256];
   private final int[] ends = new int[OPEN + 1];
   private final LongArrayList[] incarnations = new LongArrayList[Keys.PARTITIONS];
-  private final ByteWriter values = new ByteWriter();
+  private final WordWriter values = new WordWriter();
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
   private final long[] ahead = new long[CauseWalk.READ_AHEAD];
@@ -73,6 +77,10 @@ final class CellWriter {
 
   private long[] drafts = new long[1024];
   private int draftsEnd;
+
+  // Of the piece at hand: its values, and a record's id less its position.
+  private @SuppressWarnings("NullAway.Init") BatchValues pieceValues;
+  private long idOffset;
 
   /** It keeps the compiler from dropping the reads that warm the cache. */
   long warmth;
@@ -126,58 +134,62 @@ final class CellWriter {
     Edges.add(incarnations[Keys.partition(namesakes)], namesakes, records, position);
   }
 
-  /** {@code fewer}, if given, stands in for the record's values. */
-  void draft(
-      Records records,
-      int position,
-      long key,
-      long[] uses,
-      int useCount,
-      @Nullable ByteWriter fewer) {
-    RecordType type = records.type(position);
-    boolean undecided = type.isUndecided();
+  void beginPiece(BatchValues itsValues, long itsIdOffset) {
+    pieceValues = itsValues;
+    idOffset = itsIdOffset;
+  }
+
+  /** It holds until the next {@link #reset}. */
+  Filing filing(RecordType type, long[] uses, int useCount) {
     long needs =
-        (undecided ? NEEDS_VALUES : 0) | (type.kind.event() == EventKind.SEND ? IS_SEND : 0);
+        (type.isUndecided() ? NEEDS_VALUES : 0)
+            | (type.kind.event() == EventKind.SEND ? IS_SEND : 0);
+    long[] takesStep = new long[useCount];
     for (int use = 0; use < useCount; use++) {
-      needs |= needsOfSlots[Use.slot(uses[use])];
-      needs |= (uses[use] & Use.UNSURE) != 0 ? NEEDS_VALUES : 0;
+      long own = needsOfSlots[Use.slot(uses[use])];
+      takesStep[use] = (own & NEEDS_OWN_STEP) == 0 ? 0 : -1;
+      needs |= own | ((uses[use] & Use.UNSURE) != 0 ? NEEDS_VALUES : 0);
     }
-    needs &= records.onStrand(position) ? ~NEEDS_STEPS : -1L;
+    return new Filing(type, Arrays.copyOf(uses, useCount), takesStep, needs);
+  }
+
+  /** {@code fewer}, if given, stands in for the record's values. */
+  void draft(Records records, int position, long key, Filing filing, @Nullable ByteWriter fewer) {
+    boolean onStrand = records.onStrand(position);
+    long needs = onStrand ? filing.needs & ~NEEDS_STEPS : filing.needs;
+    long[] uses = filing.uses;
     values.clear();
     if ((needs & NEEDS_VALUES) != 0 && fewer != null) {
       values.raw(fewer);
     } else if ((needs & NEEDS_VALUES) != 0) {
-      records.copyValues(position, values);
+      pieceValues.pack(
+          records.idPlace(position), records.fieldsPlace(position), filing.fields, values);
     }
-    int valueWords = Cell.wordsFor(values.size());
-    long flags =
-        Cell.NEW
-            | (records.onStrand(position) ? Cell.ON_STRAND : 0)
-            | (undecided ? Cell.UNDECIDED : 0);
-    long head = Cell.head(records.typeNumber(position), useCount, valueWords, 0, flags);
+    int valueWords = values.wordCount();
     int cell = draftsEnd + DRAFT_CELL;
-    draftsEnd = cell + Cell.length(head);
+    int valuesAt = cell + Cell.USES + uses.length;
+    draftsEnd = valuesAt + valueWords;
     if (draftsEnd > drafts.length) {
       drafts = Arrays.copyOf(drafts, 2 * draftsEnd);
     }
     long[] out = drafts;
     out[cell - 2] = needs | position;
     out[cell - 1] = key;
-    out[cell] = head;
-    out[cell + Cell.ID] = records.id(position);
+    out[cell] = filing.head | Cell.head(0, 0, valueWords, 0, onStrand ? Cell.ON_STRAND : 0);
+    out[cell + Cell.ID] = idOffset + position;
     out[cell + Cell.CLOCK] = records.clock(position);
     out[cell + Cell.ACTOR] = records.actor(position);
-    for (int use = 0; use < useCount; use++) {
-      boolean isTrigger = (needsOfSlots[Use.slot(uses[use])] & NEEDS_OWN_STEP) != 0;
-      out[cell + Cell.USES + use] = Use.withStep(uses[use], isTrigger ? records.step(position) : 0);
+    long step = Use.withStep(0, records.step(position));
+    for (int use = 0; use < uses.length; use++) {
+      out[cell + Cell.USES + use] = uses[use] | step & filing.takesStep[use];
     }
+    System.arraycopy(values.words(), 0, out, valuesAt, valueWords);
     if ((needs & NEEDS_STEPS) != 0) {
       addStepsBack(records, position, cell);
     }
     if ((needs & AWAITS_CARRIER) != 0) {
-      carriers.await(records.hops.effects, position, key, uses, useCount);
+      carriers.await(records.hops.effects, position, key, uses, uses.length);
     }
-    Cell.pack(values.int64(0).bytes(), out, cell + Cell.USES + useCount, valueWords);
   }
 
   /**
@@ -220,6 +232,15 @@ final class CellWriter {
     long read = 0;
     for (int at = 0; at < receiving; at++) {
       read += records.hops.actor(Math.max(0, receivers.firstOf(receivesAhead[at])));
+    }
+    // The processor cannot follow so many streams of writes by itself.
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      long[] out = cells[partition];
+      for (int at = Math.min(out.length - 1, ends[partition] + WORDS_WARMED);
+          at > ends[partition];
+          at -= WORDS_OF_LINE) {
+        read += out[at];
+      }
     }
     warmth += read;
     CauseWalk.readAhead(records.hops, ahead, walking);

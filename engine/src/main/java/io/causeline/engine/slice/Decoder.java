@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Decoder {
   private static final int KINDS = 16;
 
+  /** In a form's word, beside {@link Records#formWord}. */
+  private static final long KEEPS_CAUSE = Long.MIN_VALUE;
+
   private final RecordTypes types;
   private final BatchReader reader = new BatchReader();
 
@@ -87,18 +90,43 @@ final class Decoder {
   }
 
   private void put(Records into, int start, int count, int firstActor) {
-    for (int at = 0; at < count; at++) {
-      int actor = reader.actor(at);
-      RecordType type = Objects.requireNonNull(roles[roleOfActor[actor]]).of(at);
+    long[] formWords = reader.formNotes(2);
+    for (int at = 0; (at = putKnown(into, start, at, count, firstActor, formWords)) < count; ) {
+      RecordType type = Objects.requireNonNull(roles[roleOfActor[reader.actor(at)]]).of(at);
       // An entity starts because a relay needs it, and relays order nothing.
       boolean uncaused = type.kind == RecordKind.START && type.role.nature() == Role.Nature.ENTITY;
-      long cause = uncaused ? Stamp.NONE : reader.cause(at);
-      into.put(start + at, reader, at, cause, type, firstActor + actor);
+      formWords[formOf(at)] =
+          uncaused
+              ? Records.formWord(reader, at, Stamp.NONE, type)
+              : Records.formWord(reader, at, reader.cause(at), type) | KEEPS_CAUSE;
+    }
+  }
+
+  private int formOf(int at) {
+    return 2 * reader.formNumber(at) + (roleOfActor[reader.actor(at)] & 1);
+  }
+
+  /** Stops at a form that has no word yet. With no call, it keeps its arrays in registers. */
+  private int putKnown(
+      Records into, int start, int from, int count, int firstActor, long[] formWords) {
+    for (int at = from; at < count; at++) {
+      long word = formWords[formOf(at)];
+      if (word == 0) {
+        return at;
+      }
+      into.put(
+          start + at,
+          reader,
+          at,
+          reader.cause(at) & word >> 63,
+          word,
+          firstActor + reader.actor(at));
       // With no previous record in the piece this is 0, which says that it has no next one yet.
       long back = reader.record(at) - reader.previous(at);
       back &= back - at - 1 >> 63;
       into.setNext(start + at - (int) back, start + at);
     }
+    return count;
   }
 
   /** Returns the number that the piece's first actor gets. The others follow it. */

@@ -60,7 +60,12 @@ final class ElementCells {
                 own.uses
                     .subList(from, Math.min(own.uses.size(), from + Cell.USES_MAX))
                     .toLongArray();
-            cells.draft(records, position, key, uses, uses.length, kept);
+            cells.draft(
+                records,
+                position,
+                key,
+                cells.filing(records.type(position), uses, uses.length),
+                kept);
           }
         });
     if (!byKey.isEmpty()) {

@@ -4,6 +4,7 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.RouteTable;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the patterns that a record fits. A record is one event for each key that it has. */
 final class Events {
+  /** For one type in one slice. */
+  private static final int FITS_MAX = 256;
+
   private final CellWriter cells;
   private final AtHand atHand = new AtHand();
   private long[] possible = new long[0];
@@ -43,9 +47,13 @@ final class Events {
     private int beforeFields;
 
     void set(Records records, int position) {
-      values = records.valuesOf(position);
       idPlace = records.idPlace(position);
       beforeFields = records.fieldsPlace(position) - 1;
+    }
+
+    @Override
+    public boolean mayBeUnreadable() {
+      return values.hasUnreadable();
     }
 
     private int inPiece(int place) {
@@ -68,8 +76,21 @@ final class Events {
     }
   }
 
+  /**
+   * The cells of any record that fits just so many of its type's routes: one for each way in which
+   * those make a key.
+   */
+  record Fit(Route keyedAs, Filing filing, @Nullable Fit next) {}
+
   Events(CellWriter cells) {
     this.cells = cells;
+  }
+
+  /** Call it before the records of a piece are matched. */
+  void beginPiece(Records records, int piece) {
+    int start = records.table.starts[piece];
+    atHand.values = records.valuesOf(start);
+    cells.beginPiece(atHand.values, records.id(start) - start);
   }
 
   void match(Records records, int position, Handling handling, Remarks remarks) {
@@ -81,9 +102,63 @@ final class Events {
       possible = new long[handling.table.words];
       undecided = new long[handling.table.words];
     }
+    atHand.set(records, position);
+    long fitting = handling.table.matchPlainly(atHand);
+    if (fitting == RouteTable.NOT_PLAIN
+        || (fitting != 0 && !filePlainly(records, position, handling, fitting))) {
+      matchEach(records, position, handling, remarks);
+    }
+  }
+
+  /** Returns false, and has filed nothing, if two of the record's keys happen to be one. */
+  private boolean filePlainly(Records records, int position, Handling handling, long fitting) {
+    Fit first = handling.fits.get(fitting);
+    if (first == null) {
+      if (handling.fits.size() == FITS_MAX) {
+        return false;
+      }
+      first = fitOf(handling, fitting);
+      handling.fits.put(fitting, first);
+    }
+    int filed = 0;
+    for (Fit fit = first; fit != null; fit = fit.next) {
+      long key = fit.keyedAs.keyHash(atHand);
+      for (int before = 0; before < filed; before++) {
+        if (keys[before] == key) {
+          return false;
+        }
+      }
+      keys[filed++] = key;
+    }
+    int at = 0;
+    for (Fit fit = first; fit != null; fit = fit.next) {
+      cells.draft(records, position, keys[at++], fit.filing, null);
+    }
+    records.hops.mark(position, keys, filed);
+    return true;
+  }
+
+  private Fit fitOf(Handling handling, long fitting) {
+    int first = Long.numberOfTrailingZeros(fitting);
+    long others = 0;
+    count = 0;
+    for (long left = fitting; left != 0; left &= left - 1) {
+      int at = Long.numberOfTrailingZeros(left);
+      handling.matched[at] = true;
+      if (handling.table.keying(at) == handling.table.keying(first)) {
+        note(0, handling.table.slot(at));
+      } else {
+        others |= 1L << at;
+      }
+    }
+    Filing filing = cells.filing(handling.type, uses, count);
+    return new Fit(handling.routes[first], filing, others == 0 ? null : fitOf(handling, others));
+  }
+
+  private void matchEach(Records records, int position, Handling handling, Remarks remarks) {
+    Route[] routes = handling.routes;
     count = 0;
     unreadableSlot = 0;
-    atHand.set(records, position);
     if (handling.table.hasElements) {
       ofElements = new ElementCells(values(handling.type));
     }
@@ -187,7 +262,12 @@ final class Events {
             uses[at] = 0;
           }
         }
-        cells.draft(records, position, keys[first], usesOfKey, own, null);
+        cells.draft(
+            records,
+            position,
+            keys[first],
+            cells.filing(records.type(position), usesOfKey, own),
+            null);
         keys[filed++] = keys[first];
       }
     }

@@ -9,6 +9,7 @@ import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 
 /** What is done with the records of one type in one slice, and what has been seen of them. */
@@ -16,12 +17,17 @@ final class Handling {
   // The numbers of the bits of its traits.
   static final int STEP = 0;
   static final int COUNTED_STEP = 1;
-  static final int SETTLED = 2;
-  static final int OUTLIVES = 3;
-  static final int EVENT = 4;
+
+  /** Such a record is not tentative, and so may serve as a first receive. */
+  static final int RECEIVE = 2;
+
+  static final int EVENT = 3;
 
   /** Such records have keys or remarks of their own. */
-  static final int SPECIAL = 5;
+  static final int SPECIAL = 4;
+
+  /** The bits between are {@link PieceScan}'s own. */
+  static final int OUTLIVES = 8;
 
   /** The rest of the traits are the flags of {@link Hops}. */
   static final long HOP_FLAGS = -1L << Integer.SIZE;
@@ -52,6 +58,9 @@ final class Handling {
 
   /** Whether these are undecided records, or outcomes. */
   final boolean tellsFate;
+
+  /** By the set of routes, for those that this slice has had. */
+  final Long2ObjectOpenHashMap<Events.Fit> fits = new Long2ObjectOpenHashMap<>();
 
   long firstClock;
   long lastClock;
@@ -85,7 +94,7 @@ final class Handling {
             | ((namedKind | kindOfAddress) == 0 ? 0 : Hops.NAMED)
             | bit(STEP, type.mayBeStep())
             | bit(COUNTED_STEP, steppedKinds.length > 0 && !hasStepsWithoutId)
-            | bit(SETTLED, !type.isTentative())
+            | bit(RECEIVE, !type.isTentative())
             | bit(OUTLIVES, type.role.outlivesIncarnations())
             | bit(EVENT, routes.length > 0)
             | bit(SPECIAL, isSpecial());
@@ -102,12 +111,13 @@ final class Handling {
         || hidesStart;
   }
 
-  private static long bit(int number, boolean isSet) {
+  static long bit(int number, boolean isSet) {
     return isSet ? 1L << number : 0;
   }
 
   void beginSlice() {
     Arrays.fill(matched, false);
+    fits.clear();
     firstClock = Long.MAX_VALUE;
     lastClock = 0;
   }

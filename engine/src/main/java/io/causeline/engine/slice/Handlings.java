@@ -33,11 +33,12 @@ final class Handlings {
     seen.clear();
   }
 
+  /** 0 until the slice at hand has {@linkplain #meet met} the type. */
   long traits(int type) {
-    return type < traits.length && traits[type] != 0 ? traits[type] : meet(type);
+    return type < traits.length ? traits[type] : 0;
   }
 
-  /** For a type whose {@link #traits} have been read. */
+  /** For a type that has been met. */
   Handling of(int type) {
     return Objects.requireNonNull(all[type]);
   }
@@ -46,7 +47,7 @@ final class Handlings {
     return seen.stream().mapToInt(handling -> handling.type.planVersion()).max().orElse(0);
   }
 
-  private long meet(int type) {
+  void meet(int type) {
     if (type >= all.length) {
       all = Arrays.copyOf(all, 2 * type);
       traits = Arrays.copyOf(traits, 2 * type);
@@ -57,6 +58,5 @@ final class Handlings {
     all[type] = handling;
     traits[type] = handling.traits;
     seen.add(handling);
-    return handling.traits;
   }
 }

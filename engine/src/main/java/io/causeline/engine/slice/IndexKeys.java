@@ -23,16 +23,21 @@ final class IndexKeys {
 
   void add(long key, int position) {
     makeRoom(1);
-    addIf(1, 0, key, position);
+    keys[count] = key;
+    positions[count++] = position;
   }
 
   void addFar(long key, int position) {
-    makeRoom(1);
-    addIf(1, 1, key, position);
+    add(key, position);
+    noteFar(key);
   }
 
-  /** Call it before so many calls of {@link #addIf}. */
-  void makeRoom(int more) {
+  /** For a key that has been added. */
+  void noteFar(long key) {
+    far[farCount++] = key;
+  }
+
+  private void makeRoom(int more) {
     if (count + more > keys.length) {
       int room = (count + more) / 2 * 3;
       keys = Arrays.copyOf(keys, room);
@@ -41,13 +46,15 @@ final class IndexKeys {
     }
   }
 
-  /** Both conditions are 0 or 1, so that it takes no branch. */
-  void addIf(int wanted, int isFar, long key, int position) {
-    keys[count] = key;
-    positions[count] = position;
-    count += wanted;
-    far[farCount] = key;
-    farCount += wanted & isFar;
+  /** Adds some records under their causes. */
+  void addCauses(Records records, Positions effects) {
+    makeRoom(effects.count);
+    int first = count;
+    System.arraycopy(effects.at, 0, positions, first, effects.count);
+    for (int at = 0; at < effects.count; at++) {
+      keys[first + at] = records.cause(effects.at[at]);
+    }
+    count += effects.count;
   }
 
   /** It can be called once. */

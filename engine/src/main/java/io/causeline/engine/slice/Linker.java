@@ -190,6 +190,7 @@ final class Linker {
       int position = scan.lastRecords.at[at];
       index.addFar(Identities.activityKey(records.actor(position)), position);
     }
+    events.beginPiece(records, piece);
     for (int at = scan.events.count - 1; withCells && at >= 0; at--) {
       int position = scan.events.at[at];
       events.match(records, position, handlings.of(records.typeNumber(position)), remarks);

@@ -1,7 +1,7 @@
 package io.causeline.engine.slice;
 
-import io.causeline.wire.Stamp;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The loops that every record of a piece passes through. It writes their {@link Hops}, indexes
@@ -9,21 +9,14 @@ import java.util.Arrays;
  * with 0 and 1 where a branch would be mispredicted. See journal/leaner-linker.md.
  */
 final class PieceScan {
-  /** Positions in the piece, in order. */
-  static final class Positions {
-    int[] at = new int[0];
-    int count;
+  // The numbers of a record's flags, beside those that it has from its type's Handling.
+  private static final int INDEXED_CAUSE = 5;
+  private static final int FAR_CAUSE = 6;
+  private static final int FAR_PREVIOUS = 7;
 
-    private void clear(int room) {
-      at = at.length <= room ? new int[2 * room + 1] : at;
-      count = 0;
-    }
-
-    private void addIf(int wanted, int position) {
-      at[count] = position;
-      count += wanted;
-    }
-  }
+  /** By {@link Records#links}: the traits that those add to the type's. */
+  private static final long[] ADDED =
+      IntStream.range(0, Records.LINKS).mapToLong(PieceScan::addedBy).toArray();
 
   /** The records that a pattern may fit. */
   final Positions events = new Positions();
@@ -44,12 +37,15 @@ final class PieceScan {
   private final IndexKeys index;
   private final NodeRuns runs = new NodeRuns();
 
-  // By the record's place in the piece.
-  private long[] traitsOf = new long[0];
-  private int[] causesAt = new int[0];
+  private final Positions selected = new Positions();
 
-  // By the actor's number in the piece, from 1: a position, or -1. What is not wanted goes to 0.
+  /** By the record's place in the piece. */
+  private byte[] flags = new byte[0];
+
+  /** By the actor's number in the piece: a position, or -1. */
   private int[] lastStepOf = new int[0];
+
+  /** The same by {@link Records#order}. */
   private int[] lastRecordOf = new int[0];
 
   PieceScan(Handlings handlings, IndexKeys index) {
@@ -70,108 +66,128 @@ final class PieceScan {
     int end = records.table.starts[piece + 1];
     int actors = records.actorCount() - firstActor;
     clear(end - start, actors);
-    lookUp(records, start, end);
-    index(records, start, end);
-    link(records, start, end, receivers);
-    list(records, start, end, firstActor - 1);
-    for (int actor = 1; actor <= actors; actor++) {
-      lastSteps.addIf(~lastStepOf[actor] >>> 31, lastStepOf[actor]);
-      lastRecords.addIf(~lastRecordOf[actor] >>> 31, lastRecordOf[actor]);
+    for (int next = start; (next = link(records, next, start, end, firstActor)) < end; ) {
+      handlings.meet(records.typeNumber(next));
     }
+    flagLinks(records, start, end);
+    messages += Positions.count(flags, Handling.STEP, end - start);
+    events.select(flags, Handling.EVENT, start, end - start);
+    special.select(flags, Handling.SPECIAL, start, end - start);
+    selected.select(flags, Handling.RECEIVE, start, end - start);
+    receivers.add(records, selected);
+    index(records, start, end - start);
+    selected.select(flags, Handling.COUNTED_STEP, start, end - start);
+    listLastSteps(records, firstActor, actors);
+    listLastRecords(records, actors);
   }
 
   private void clear(int records, int actors) {
-    if (traitsOf.length < records) {
-      traitsOf = new long[2 * records];
-      causesAt = new int[2 * records];
+    if (flags.length < records + Positions.BLOCK) {
+      flags = new byte[2 * records + Positions.BLOCK];
     }
-    events.clear(records);
-    special.clear(records);
+    Arrays.fill(flags, records, records + Positions.BLOCK, (byte) 0);
     lastSteps.clear(records);
     lastRecords.clear(actors);
-    index.makeRoom(2 * records);
-    if (lastStepOf.length <= actors) {
-      lastStepOf = new int[2 * actors + 1];
-      lastRecordOf = new int[2 * actors + 1];
+    if (lastStepOf.length < actors) {
+      lastStepOf = new int[2 * actors];
+      lastRecordOf = new int[4 * actors];
     }
-    Arrays.fill(lastStepOf, 0, actors + 1, -1);
-    Arrays.fill(lastRecordOf, 0, actors + 1, -1);
+    Arrays.fill(lastStepOf, 0, actors, -1);
+    Arrays.fill(lastRecordOf, 0, 2 * actors, -1);
   }
 
-  /** Only this loop calls anything, so the others keep their arrays in registers. */
-  private void lookUp(Records records, int start, int end) {
-    for (int position = start; position < end; position++) {
-      traitsOf[position - start] = handlings.traits(records.typeNumber(position));
-      causesAt[position - start] = runs.position(records.cause(position));
+  /** Stops at a type that is new to the slice. With no call, it keeps its arrays in registers. */
+  private int link(Records records, int from, int start, int end, int firstActor) {
+    for (int position = from; position < end; position++) {
+      long ofType = handlings.traits(records.typeNumber(position));
+      if (ofType == 0) {
+        return position;
+      }
+      long added = ADDED[records.links(position)];
+      int order = records.order(position);
+      long actor = records.actor(position);
+      int causeAt = runs.position(records.cause(position));
+      int outside = (causeAt - start | end - 1 - causeAt) >> 31;
+      int differs = records.order(causeAt & ~outside) ^ order;
+      long isOwn = (differs - 1 >> 31 & ~outside) & Hops.CAUSE_IS_OWN;
+      records.hops.put(position, (ofType | added) & Handling.HOP_FLAGS | isOwn, causeAt, actor);
+      // A record is a receive only if both its type and its links allow it.
+      flags[position - start] =
+          (byte) ((ofType | added) ^ (ofType ^ added) & 1 << Handling.RECEIVE);
+      lastRecordOf[order - 2 * firstActor] = position;
     }
+    return end;
   }
 
-  private void index(Records records, int start, int end) {
+  private void flagLinks(Records records, int start, int end) {
     long firstId = records.id(start);
     for (int position = start; position < end; position++) {
       long cause = records.cause(position);
       long previous = records.previous(position);
-      int isFar = causesAt[position - start] >>> 31;
-      index.addIf(isRecord(cause) & ~isZero(cause ^ previous), isFar, cause, position);
-      index.addIf(isRecord(previous) & (int) ((previous - firstId) >>> 63), 1, previous, position);
+      long differs = cause ^ previous;
+      // Only the signs count. A record's id is positive.
+      int indexed = (int) ((-cause & (differs | -differs)) >>> 63);
+      int isFar = indexed & Hops.causeAt(records.hops.hop(position)) >>> 31;
+      int followsFar = (int) ((-previous & previous - firstId) >>> 63);
+      flags[position - start] |=
+          (byte) (indexed << INDEXED_CAUSE | isFar << FAR_CAUSE | followsFar << FAR_PREVIOUS);
     }
   }
 
-  private void link(Records records, int start, int end, Receivers receivers) {
-    for (int position = start; position < end; position++) {
-      long traits = traitsOf[position - start];
-      long cause = records.cause(position);
-      int causeAt = causesAt[position - start];
-      int inPiece = ~(causeAt - start | end - 1 - causeAt) >>> 31;
-      int compared = position + (causeAt - position) * inPiece;
-      int isOwn = inPiece & isZero(records.order(compared) ^ records.order(position));
-      int onStrand = records.order(position) & 1;
-      int receivesCause = isZero(records.causeIndex(position));
-      long flags =
-          (traits & Handling.HOP_FLAGS)
-              | onStrand * Hops.ON_STRAND
-              | isRecord(cause) * Hops.HAS_CAUSE
-              | receivesCause * Hops.RECEIVES_CAUSE
-              | isOwn * Hops.CAUSE_IS_OWN;
-      records.hops.put(position, flags, causeAt, records.actor(position));
-      int isReceive = isRecord(cause) & ~isZero(records.causeIndex(position) ^ Stamp.OWN);
-      receivers.addIf(
-          isReceive & ~onStrand & has(traits, Handling.SETTLED), receivesCause, records, position);
+  private static long addedBy(int links) {
+    boolean inOwnOrder = (links & Records.ON_STRAND) == 0;
+    boolean hasCause = (links & Records.HAS_CAUSE) != 0;
+    return (inOwnOrder ? 0 : Hops.ON_STRAND)
+        | (hasCause ? Hops.HAS_CAUSE : 0)
+        | ((links & Records.INDEX_IS_ZERO) == 0 ? 0 : Hops.RECEIVES_CAUSE)
+        | Handling.bit(
+            Handling.RECEIVE, inOwnOrder && hasCause && (links & Records.INDEX_IS_OWN) == 0)
+        | Handling.bit(Handling.SPECIAL, (links & Records.HAS_UNKNOWN) != 0)
+        // A break in an actor's order is listed with the steps.
+        | Handling.bit(Handling.COUNTED_STEP, inOwnOrder && (links & Records.HAS_PREVIOUS) == 0);
+  }
+
+  private void index(Records records, int start, int count) {
+    selected.select(flags, INDEXED_CAUSE, start, count);
+    index.addCauses(records, selected);
+    selected.select(flags, FAR_CAUSE, start, count);
+    for (int at = 0; at < selected.count; at++) {
+      index.noteFar(records.cause(selected.at[at]));
+    }
+    selected.select(flags, FAR_PREVIOUS, start, count);
+    for (int at = 0; at < selected.count; at++) {
+      index.addFar(records.previous(selected.at[at]), selected.at[at]);
     }
   }
 
-  private void list(Records records, int start, int end, int actorBefore) {
-    int steps = 0;
-    for (int position = start; position < end; position++) {
-      long traits = traitsOf[position - start];
-      long previous = records.previous(position);
-      int hasUnknownLink = (int) ((records.cause(position) | previous) >>> 63);
-      steps += has(traits, Handling.STEP);
-      events.addIf(has(traits, Handling.EVENT), position);
-      special.addIf(has(traits, Handling.SPECIAL) | hasUnknownLink, position);
-      int actor = records.actorNumber(position) - actorBefore;
-      int inOwnOrder = ~records.order(position) & 1;
-      if ((inOwnOrder & ~isRecord(previous) & ~lastStepOf[actor] >>> 31) != 0) {
+  private void listLastSteps(Records records, int firstActor, int actors) {
+    for (int at = 0; at < selected.count; at++) {
+      int position = selected.at[at];
+      int actor = records.actorNumber(position) - firstActor;
+      int links = records.links(position) & (Records.ON_STRAND | Records.HAS_PREVIOUS);
+      if ((links | lastStepOf[actor] >>> 31) == 0) {
         // Steps are found by going back from the last, so those before a break need their own.
         lastSteps.addIf(1, lastStepOf[actor]);
         lastStepOf[actor] = -1;
       }
-      lastStepOf[actor * has(traits, Handling.COUNTED_STEP)] = position;
-      lastRecordOf[actor * (has(traits, Handling.OUTLIVES) & inOwnOrder)] = position;
+      lastStepOf[actor] +=
+          (position - lastStepOf[actor]) * has(records, position, Handling.COUNTED_STEP);
     }
-    messages += steps;
+    for (int actor = 0; actor < actors; actor++) {
+      lastSteps.addIf(~lastStepOf[actor] >>> 31, lastStepOf[actor]);
+    }
   }
 
-  private static int has(long traits, int trait) {
-    return (int) traits >>> trait & 1;
+  private void listLastRecords(Records records, int actors) {
+    for (int actor = 0; actor < actors; actor++) {
+      int last = lastRecordOf[2 * actor];
+      if (last >= 0) {
+        lastRecords.addIf(has(records, last, Handling.OUTLIVES), last);
+      }
+    }
   }
 
-  private static int isZero(long bits) {
-    return (int) (~(bits | -bits) >>> 63);
-  }
-
-  /** As {@link Stamp#isRecord}. */
-  private static int isRecord(long link) {
-    return (int) ((-link & ~link) >>> 63);
+  private int has(Records records, int position, int trait) {
+    return (int) handlings.traits(records.typeNumber(position)) >>> trait & 1;
   }
 }

@@ -30,18 +30,16 @@ final class Receivers {
     latest = sliceEnd + Cell.FIRST_RECEIVE_WITHIN / 2;
   }
 
-  /**
-   * Both conditions are 0 or 1.
-   *
-   * @param isReceive whether it receives a message in its actor's own order, and is not tentative
-   * @param receivesCause as {@link Hops#RECEIVES_CAUSE}
-   */
-  void addIf(int isReceive, int receivesCause, Records records, int position) {
-    receives[count] = position;
-    count +=
-        isReceive
-            & (receivesCause | withEffects)
-            & (int) (~(latest - records.clock(position)) >>> 63);
+  /** Takes the records that receive a message in their actor's own order, and are not tentative. */
+  void add(Records records, Positions candidates) {
+    int end = count;
+    for (int at = 0; at < candidates.count; at++) {
+      int position = candidates.at[at];
+      int receivesCause = records.causeIndex(position) - 1 >>> 31;
+      receives[end] = position;
+      end += (receivesCause | withEffects) & (int) (~(latest - records.clock(position)) >>> 63);
+    }
+    count = end;
   }
 
   /** Call it when all pieces are read. The receives of earlier slices' sends go to {@code open}. */

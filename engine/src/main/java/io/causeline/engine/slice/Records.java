@@ -21,16 +21,24 @@ import org.jspecify.annotations.Nullable;
  * 0  clock (52 bits) | cause's index (12)      0 where a piece could not be read
  * 1  cause
  * 2  previous
- * 3  type (20) | actor's number (28) | kind (4) | on a strand
+ * 3  type (20) | actor's number (28) | kind (4) | {@link #links} (6)
  * </pre>
  */
 final class Records {
+  // The flags of a record's links. The index is that of its cause.
+  static final int ON_STRAND = 1;
+  static final int HAS_CAUSE = 2;
+  static final int HAS_PREVIOUS = 4;
+  static final int HAS_UNKNOWN = 8;
+  static final int INDEX_IS_ZERO = 16;
+  static final int INDEX_IS_OWN = 32;
+  static final int LINKS = 64;
+
   private static final int WORDS = 4;
   private static final int ACTOR_SHIFT = RecordTypes.BITS;
   private static final int ACTOR_MASK = (1 << 28) - 1;
   private static final int KIND_SHIFT = 48;
-  private static final int STRAND_SHIFT = 52;
-  private static final long ON_STRAND = 1L << STRAND_SHIFT;
+  private static final int LINKS_SHIFT = 52;
   private static final int OFFSET_BITS = 23;
   private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
   private static final RecordKind[] KINDS = RecordKind.values();
@@ -118,16 +126,26 @@ final class Records {
     return actorCount++;
   }
 
-  void put(int position, BatchReader from, int place, long cause, RecordType type, int actor) {
+  /** The part of a record's last word that all records of its form have in common. */
+  static long formWord(BatchReader from, int place, long cause, RecordType type) {
+    long previous = from.previous(place);
+    boolean hasIndex = from.storesCauseIndex(place);
+    long links =
+        (from.onStrand(place) ? ON_STRAND : 0)
+            | (Stamp.isRecord(cause) ? HAS_CAUSE : 0)
+            | (Stamp.isRecord(previous) ? HAS_PREVIOUS : 0)
+            | (cause == Stamp.UNKNOWN || previous == Stamp.UNKNOWN ? HAS_UNKNOWN : 0)
+            | (!hasIndex && from.causeIndex(place) == 0 ? INDEX_IS_ZERO : 0)
+            | (!hasIndex && from.causeIndex(place) == Stamp.OWN ? INDEX_IS_OWN : 0);
+    return type.number | (long) type.kind.ordinal() << KIND_SHIFT | links << LINKS_SHIFT;
+  }
+
+  void put(int position, BatchReader from, int place, long cause, long formWord, int actor) {
     int at = (position - first) * WORDS;
     words[at] = Stamp.tick(from.clock(place), from.causeIndex(place));
     words[at + 1] = cause;
     words[at + 2] = from.previous(place);
-    words[at + 3] =
-        type.number
-            | (long) actor << ACTOR_SHIFT
-            | (long) type.kind.ordinal() << KIND_SHIFT
-            | (from.onStrand(place) ? ON_STRAND : 0);
+    words[at + 3] = formWord | (long) actor << ACTOR_SHIFT;
     stepsAndOffsets[position - first] = from.step(place) << OFFSET_BITS | from.fieldsPlace(place);
     nexts[position - first] = 0;
   }
@@ -183,12 +201,16 @@ final class Records {
   }
 
   boolean onStrand(int position) {
-    return (word(position, 3) & ON_STRAND) != 0;
+    return (links(position) & ON_STRAND) != 0;
+  }
+
+  int links(int position) {
+    return (int) (word(position, 3) >>> LINKS_SHIFT) & LINKS - 1;
   }
 
   /** Its actor's number, above a bit that is set if it is on a strand. */
   int order(int position) {
-    return actorNumber(position) << 1 | (int) (word(position, 3) >>> STRAND_SHIFT) & 1;
+    return actorNumber(position) << 1 | links(position) & ON_STRAND;
   }
 
   /** An actor has a number in each piece that it has records in. */
