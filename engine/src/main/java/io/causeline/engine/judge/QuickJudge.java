@@ -24,7 +24,7 @@ final class QuickJudge {
   static final long UNSURE = -2;
 
   /** A clause with more events in one key is left to the general path, which has a budget. */
-  private static final int EVENTS_MAX = 6;
+  static final int EVENTS_MAX = 6;
 
   /** Threads share a clause's {@link Effort}, so it is told of so many triggers at once. */
   private static final int TRIGGERS_TOLD_TOGETHER = 32;
@@ -37,13 +37,15 @@ final class QuickJudge {
   private final UseIndex index;
   private final Limits limits;
   private final TriggerLifecycle lifecycle;
-  private final EncodedValues values;
+  final EncodedValues values;
   private final Orders orders;
   private final Trials trials;
   private final RelationCounter counter;
   private final Judge judge;
   private final Ruling ruling = new Ruling();
-  private @Nullable Trial reused;
+
+  /** By check. Storing another check in one trial would cost the collector's barrier. */
+  private @Nullable Trial[] reused = new Trial[0];
 
   /** The uses of the target that may count for the trigger at hand, the last one first. */
   private final int[] events = new int[EVENTS_MAX];
@@ -83,12 +85,17 @@ final class QuickJudge {
     return found < check.clause.count() ? withTooFew(trial, found) : prove(trial, layout, found);
   }
 
-  private Trial trialOf(Check check, int use) {
-    if (reused == null) {
-      reused = new Trial(row, check, use, Trial.NO_VALUES, List.of());
+  Trial trialOf(Check check, int use) {
+    if (check.index >= reused.length) {
+      reused = new Trial[key.plan.checksEver().size()];
     }
-    reused.turnTo(row, check, use);
-    return reused;
+    Trial trial = reused[check.index];
+    if (trial == null || trial.check != check) {
+      trial = new Trial(row, check, use, Trial.NO_VALUES, List.of());
+      reused[check.index] = trial;
+    }
+    trial.turnTo(row, use);
+    return trial;
   }
 
   private boolean isUsual(Check check, int use) {
@@ -142,11 +149,16 @@ final class QuickJudge {
   private boolean matches(Trial trial, @Nullable Layout ofTrigger, Slot slot, int use) {
     if (row.useIs(use, Use.UNSURE)) {
       return false;
-    } else if (ofTrigger == null) {
+    }
+    return agrees(trial.cell, ofTrigger, slot, use);
+  }
+
+  boolean agrees(int trigger, @Nullable Layout ofTrigger, Slot slot, int use) {
+    if (ofTrigger == null) {
       return true;
     }
     Layout layout = values.layout(slot, row.cellOf(use));
-    return layout != null && values.agree(row.cellOf(use), layout, trial.cell, ofTrigger);
+    return layout != null && values.agree(row.cellOf(use), layout, trigger, ofTrigger);
   }
 
   private long prove(Trial bare, @Nullable Layout layout, int found) {
@@ -208,24 +220,27 @@ final class QuickJudge {
     } else if (ruling.verdict != Ruling.Verdict.OPEN) {
       return UNSURE;
     }
-    confirm(trial);
+    confirm(check, trial.use);
     row.setUseFlag(trial.use, Use.UNMATCHED, found == 0);
     return judge.dueAt(trial, ruling);
   }
 
   private long hold(Trial trial, long settledAt) {
-    confirm(trial);
-    key.scope.output.counts.add(settledAt, trial.check, Counts.Kind.HELD, 1);
+    return hold(trial.check, trial.use, settledAt);
+  }
+
+  long hold(Check check, int use, long settledAt) {
+    confirm(check, use);
+    key.scope.output.counts.add(settledAt, check, Counts.Kind.HELD, 1);
     return TriggerLifecycle.DONE;
   }
 
-  private void confirm(Trial trial) {
-    Check check = trial.check;
+  void confirm(Check check, int use) {
     judged++;
-    if (TriggerState.of(row.use(trial.use)) != TriggerState.NEW) {
+    if (TriggerState.of(row.use(use)) != TriggerState.NEW) {
       return;
     }
-    lifecycle.change(check, trial.use, TriggerState.Change.CONFIRMED);
+    lifecycle.change(check, use, TriggerState.Change.CONFIRMED);
     if (check.index >= untoldTriggers.length) {
       untoldTriggers = new int[key.plan.checksEver().size()];
     }

@@ -29,6 +29,10 @@ final class Tidying {
   private final Row row;
   final Waypoints waypoints;
   private final int endedHistoriesMax;
+
+  /** Whether nothing is left to do but to drop all the row, at the time that was returned. */
+  boolean expiresWhole;
+
   private int rulesVersion = -1;
 
   /** By slot, with one for the uses that have been dropped. */
@@ -124,55 +128,81 @@ final class Tidying {
     long recent = frontier - RECENT;
     long first = FAR;
     long lastSoon = 0;
-    long soughtAt = FAR;
-    NotYet asked = null;
+    long last = 0;
+    boolean seeksReceive = false;
+    Slot historyAtHand = null;
+    long freedThrough = 0;
+    long freedAt = FAR;
     for (int use = 0; use < row.useCount; use++) {
       OfSlot slot = slots[row.slot(use)];
       int cell = row.cellOf(use);
-      long clock = row.clock(cell);
-      long early = readEarlyBy(slot.withPersists, clock);
-      // A trigger's clock can be later than that of an event which follows it.
-      long expires = clock + slot.keptFor + early + (clock >= recent ? recentSkew : worstSkew);
-      long unneededAt = expires < oldestTriggers[slot.check] ? expires : FAR;
-      if (hasEnd && slot.history != null) {
-        Key.Lifetime history = key.lifetime(slot.history);
-        long skew = early + (history.endedAt >= recent ? recentSkew : worstSkew);
-        unneededAt = Math.min(unneededAt, freedAt(history, clock, skew));
-      }
-      if (unneededAt < frontier || (clock < forgetBefore && slot.isEvent)) {
-        if (slot.endKeptFor != 0 && slot.history != null) {
-          rememberEnd(slot.history, slot.endKeptFor);
+      if (slot.isEvent) {
+        long clock = row.clock(cell);
+        long early = readEarlyBy(slot.withPersists, clock);
+        // A trigger's clock can be later than that of an event which follows it.
+        long expires = clock + slot.keptFor + early + (clock >= recent ? recentSkew : worstSkew);
+        long unneededAt = expires < oldestTriggers[slot.check] ? expires : FAR;
+        if (hasEnd && slot.history != null) {
+          if (slot.history != historyAtHand || early != 0) {
+            Key.Lifetime history = key.lifetime(slot.history);
+            freedThrough = history.endedAt;
+            freedAt = freedAt(history, early + (freedThrough >= recent ? recentSkew : worstSkew));
+            historyAtHand = early == 0 ? slot.history : null;
+          }
+          unneededAt = clock <= freedThrough && freedAt < unneededAt ? freedAt : unneededAt;
         }
-        row.drop(use);
-        continue;
-      }
-      first = Math.min(first, unneededAt);
-      lastSoon = Math.max(lastSoon, unneededAt < frontier + SOON ? unneededAt : 0);
-      if (FirstReceives.isLacking(row, cell) && slot.needsFirstReceive) {
-        try {
-          soughtAt = Math.min(soughtAt, FirstReceives.complete(key, cell));
-        } catch (NotYet question) {
-          asked = question;
+        if (unneededAt < frontier || clock < forgetBefore) {
+          if (slot.endKeptFor != 0 && slot.history != null) {
+            rememberEnd(slot.history, slot.endKeptFor);
+          }
+          row.drop(use);
+          continue;
+        } else if (unneededAt < FAR) {
+          first = Math.min(first, unneededAt);
+          lastSoon = Math.max(lastSoon, unneededAt < frontier + SOON ? unneededAt : 0);
         }
+        last = Math.max(last, slot.withPersists == null ? clock + slot.keptFor : FAR);
       }
+      seeksReceive |= slot.needsFirstReceive && FirstReceives.isLacking(row, cell);
     }
     long pathsEndAt = waypoints.keep();
-    if (asked != null) {
-      throw asked;
-    }
+    long soughtAt = seeksReceive ? seekFirstReceives() : FAR;
     boolean mayWait = !hasEnd && row.useCount <= FEW_USES;
+    expiresWhole =
+        mayWait && openCount == 0 && last < frontier + SOON && soughtAt >= FAR && pathsEndAt >= FAR;
+    if (expiresWhole) {
+      // The frontier can lie a skew behind its slice's end, and an event is kept for another.
+      return (last / DELAY + 1) * DELAY + 4 * Timing.CLOCK_ERROR_MAX;
+    }
     long next =
         Math.min(Math.min(soughtAt, pathsEndAt), mayWait ? Math.max(first, lastSoon) : first);
     return next >= FAR ? Rows.NEVER : (next / DELAY + 2) * DELAY;
   }
 
-  /** When the end of its history frees an event. While a trigger holds it back, that one is due. */
-  private static long freedAt(Key.Lifetime history, long clock, long skew) {
+  private long seekFirstReceives() {
+    long soughtAt = FAR;
+    NotYet asked = null;
+    for (int use = 0; use < row.useCount; use++) {
+      if (slots[row.slot(use)].needsFirstReceive) {
+        try {
+          soughtAt = Math.min(soughtAt, FirstReceives.complete(key, row.cellOf(use)));
+        } catch (NotYet question) {
+          asked = question;
+        }
+      }
+    }
+    if (asked != null) {
+      throw asked;
+    }
+    return soughtAt;
+  }
+
+  /** When an end frees the events up to it. While a trigger holds it back, that one is due. */
+  private static long freedAt(Key.Lifetime history, long skew) {
     boolean frees =
         history.endedAt != Long.MAX_VALUE
             && history.starts <= 1
             && !history.isUndecided
-            && clock <= history.endedAt
             && history.endedAt + skew < history.oldestTrigger;
     return frees ? history.endedAt + skew : FAR;
   }

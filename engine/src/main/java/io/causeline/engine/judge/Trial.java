@@ -15,7 +15,7 @@ final class Trial {
   /** In place of bindings, for a clause that needs none. */
   static final Object[] NO_VALUES = new Object[0];
 
-  Check check;
+  final Check check;
   int use;
   int cell;
   long record;
@@ -45,12 +45,12 @@ final class Trial {
   Trial(Row row, Check check, int use, @Nullable Object[] bindings, List<Integer> earlier) {
     this.bindings = bindings;
     this.earlier = earlier;
-    turnTo(row, check, use);
+    this.check = check;
+    turnTo(row, use);
   }
 
-  /** The short path has one trial for all its triggers. */
-  void turnTo(Row row, Check ofCheck, int ofUse) {
-    check = ofCheck;
+  /** The short path has one trial for all of a clause's triggers. */
+  void turnTo(Row row, int ofUse) {
     use = ofUse;
     closingDoubt = null;
     cell = row.cellOf(use);

@@ -25,7 +25,7 @@ final class UndecidedCells {
     Row row = key.row;
     long due = Rows.NEVER;
     key.hasUndecided = false;
-    for (int number = 0; number < row.cellCount; number++) {
+    for (int number = 0; row.anyWas(Cell.UNDECIDED) && number < row.cellCount; number++) {
       int cell = row.cellAt(number);
       Fate fate = row.is(cell, Cell.UNDECIDED) ? key.coverage.fates().of(row.id(cell)) : null;
       if (fate != null && fate.isOpen()) {

@@ -6,11 +6,10 @@ import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
-import java.util.Arrays;
 
 /**
  * A row's uses by slot and by part, as they were when a visit began. Some may have been dropped
- * since. No two rows are alike, so it is made with no branch that depends on a slot.
+ * since.
  */
 final class UseIndex {
   static final int NO_USE = -1;
@@ -32,41 +31,48 @@ final class UseIndex {
   /** By slot: its part as one of the bits above, or for a target as {@link Use#THINNED}. */
   private int[] parts = new int[0];
 
-  private int[] lastUses = new int[0];
-  private boolean[] hasNews = new boolean[0];
+  /**
+   * By slot: its last use, and the last that is news. Uses are counted on from visit to visit, so
+   * nothing need be cleared.
+   */
+  private long[] lastUses = new long[0];
+
+  private long[] lastNews = new long[0];
+
+  /** The count of this visit's first use, and of the next visit's. */
+  private long first;
+
+  private long next = 1;
 
   /** By use. */
-  private int[] slots = new int[0];
-
-  private int[] previousUses = new int[0];
-  private int useCount;
+  private long[] previousUses = new long[0];
 
   void read(Row row, Plan plan, long frontier) {
-    for (int use = 0; use < useCount; use++) {
-      lastUses[slots[use]] = NO_USE;
-      hasNews[slots[use]] = false;
+    if (parts.length <= plan.slots().size() || triggers.length < row.useCount) {
+      makeRoom(plan, row.useCount);
     }
-    useCount = row.useCount;
-    makeRoom(plan);
+    first = next;
+    next += row.useCount;
     int triggersFound = 0;
     int historiesFound = 0;
     long flags = 0;
-    for (int use = 0; use < useCount; use++) {
+    for (int use = 0; use < row.useCount; use++) {
       long word = row.use(use);
       int slot = Use.slot(word);
-      int cell = row.cellOf(use);
       int part = parts[slot];
-      slots[use] = slot;
-      previousUses[use] = lastUses[slot];
-      lastUses[slot] = use;
-      boolean isNew = row.is(cell, Cell.NEW);
-      boolean isDue = row.clock(cell) <= frontier;
-      hasNews[slot] |= isNew && isDue;
-      triggers[triggersFound] = use;
-      triggersFound += part & TRIGGER;
-      ofHistories[historiesFound] = use;
-      historiesFound += (part & OF_HISTORY) / OF_HISTORY;
-      flags |= word & part;
+      if (part == TRIGGER) {
+        triggers[triggersFound++] = use;
+      } else if (part == OF_HISTORY) {
+        ofHistories[historiesFound++] = use;
+      } else {
+        int cell = row.cellOf(use);
+        previousUses[use] = lastUses[slot];
+        lastUses[slot] = first + use;
+        if (row.is(cell, Cell.NEW) && row.clock(cell) <= frontier) {
+          lastNews[slot] = first + use;
+        }
+        flags |= word & part;
+      }
     }
     triggerCount = triggersFound;
     historyCount = historiesFound;
@@ -74,20 +80,14 @@ final class UseIndex {
   }
 
   /** A plan only ever gains slots, and a slot keeps its part. */
-  private void makeRoom(Plan plan) {
-    if (parts.length <= plan.slots().size()) {
-      parts = new int[plan.slots().size() + 1];
-      plan.slots().forEach(slot -> parts[slot.id] = partOf(slot));
-      hasNews = new boolean[parts.length];
-      lastUses = new int[parts.length];
-      Arrays.fill(lastUses, NO_USE);
-    }
-    if (slots.length < useCount) {
-      slots = new int[2 * useCount];
-      previousUses = new int[slots.length];
-      triggers = new int[slots.length];
-      ofHistories = new int[slots.length];
-    }
+  private void makeRoom(Plan plan, int useCount) {
+    parts = new int[plan.slots().size() + 1];
+    plan.slots().forEach(slot -> parts[slot.id] = partOf(slot));
+    lastUses = new long[parts.length];
+    lastNews = new long[parts.length];
+    triggers = new int[Math.max(triggers.length, 2 * useCount)];
+    ofHistories = new int[triggers.length];
+    previousUses = new long[triggers.length];
   }
 
   private static int partOf(Slot slot) {
@@ -99,20 +99,29 @@ final class UseIndex {
     };
   }
 
+  /** For a slot of a clause's events. Triggers and histories have their own lists. */
   int last(Slot slot) {
-    return lastUses[slot.id];
+    return useOf(lastUses[slot.id]);
   }
 
   /** The use of the same slot that comes before this one in the row. */
   int previous(int use) {
-    return previousUses[use];
+    return useOf(previousUses[use]);
+  }
+
+  private int useOf(long count) {
+    return count < first ? NO_USE : (int) (count - first);
+  }
+
+  private boolean hasNews(Slot slot) {
+    return lastNews[slot.id] >= first;
   }
 
   /** Whether a clause has an event that its open triggers have not been held against. */
   boolean hasNews(Check check) {
-    boolean any = hasNews[check.target.id] || (check.unless != null && hasNews[check.unless.id]);
+    boolean any = hasNews(check.target) || (check.unless != null && hasNews(check.unless));
     for (int at = 0; at < check.earlier.size(); at++) {
-      any |= hasNews[check.earlier.get(at).id];
+      any |= hasNews(check.earlier.get(at));
     }
     return any;
   }

@@ -44,6 +44,8 @@ public final class Visit {
   private final UseIndex index = new UseIndex();
   private final @Nullable QuickJudge quick;
 
+  private final @Nullable AgendaJudge byAgenda;
+  private final Agendas agendas;
   private final Tidying tidying;
 
   /** Whether the row has the end of any history. */
@@ -60,6 +62,9 @@ public final class Visit {
   /** When the key must be looked at again. */
   public long due;
 
+  /** Whether the row can then be dropped with no visit, unless it has had news. */
+  public boolean expires;
+
   /** Events older than this are dropped to make room; 0 for none. */
   public long forgetBefore;
 
@@ -71,6 +76,8 @@ public final class Visit {
     tidying = new Tidying(key, limits);
     lifecycle = new TriggerLifecycle(key, limits);
     quick = limits.judgesQuickly ? new QuickJudge(key, index, limits, lifecycle) : null;
+    byAgenda = quick == null ? null : new AgendaJudge(key, quick, lifecycle);
+    agendas = new Agendas(key, limits);
   }
 
   /** How often a trigger has taken the short path. */
@@ -90,12 +97,19 @@ public final class Visit {
       thinOut();
     }
     due = UndecidedCells.settle(key, clearsSuspects);
+    tidying.begin();
+    hasEnd = false;
+    hasTrigger = false;
+    expires = false;
+    heldBackTo = Rows.NEVER;
+    Agenda agenda = byAgenda == null || reasons != 0 ? null : agendas.find();
+    if (byAgenda != null && agenda != null) {
+      return finish(follow(agenda, byAgenda));
+    }
     noteNews();
     if (index.isThinned || row.useCount >= crowd) {
       key.noteCrowds(crowd);
     }
-    hasTrigger = false;
-    heldBackTo = Rows.NEVER;
     if (fetched != null && !fetched.findOutcomes()) {
       keepAll();
       row.compact();
@@ -109,9 +123,37 @@ public final class Visit {
     } else {
       waits = judgeAll(asked, false, reasons);
     }
+    return finish(waits);
+  }
+
+  /** Returns whether any trigger must wait. */
+  private boolean follow(Agenda agenda, AgendaJudge judge) {
+    judge.begin();
+    for (int use : agenda.ofHistories) {
+      noteHistory(use);
+    }
+    boolean isIndexed = false;
+    boolean waits = false;
+    for (Agenda.Item item : agenda.triggers) {
+      key.lookFrom(row.cellOf(item.use));
+      long next = isIndexed && !row.notes.isEmpty() ? QuickJudge.UNSURE : judge.advance(item);
+      if (next != QuickJudge.UNSURE) {
+        keepOrDrop(item.check, item.use, next);
+        continue;
+      } else if (!isIndexed) {
+        isIndexed = true;
+        index.read(row, key.plan, key.moment.frontier());
+      }
+      waits |= judgeOne(item.check, item.use, 0);
+    }
+    return waits;
+  }
+
+  private @Nullable Graph finish(boolean triggerWaits) {
+    boolean waits = triggerWaits;
     if (!waits) {
       try {
-        scope.heldBack.set(row.key, heldBackTo);
+        key.scope.heldBack.set(row.key, heldBackTo);
         tidy();
       } catch (NotYet question) {
         waits = true;
@@ -131,17 +173,23 @@ public final class Visit {
       int use = index.triggers[at];
       Check check = triggerOf(use);
       if (check != null && (!asked.isEmpty() && asked.contains(code(use))) == thoseThatAsked) {
-        long next = Rows.NEVER;
-        try {
-          next = judge(key.slot(use), check, use, reasons);
-        } catch (NotYet question) {
-          // The other triggers go on, so that all the key's questions are asked in one round.
-          key.graph().addAsker(code(use));
-          waits = true;
-        }
-        keepOrDrop(check, use, next);
+        waits |= judgeOne(check, use, reasons);
       }
     }
+    return waits;
+  }
+
+  private boolean judgeOne(Check check, int use, int reasons) {
+    long next = Rows.NEVER;
+    boolean waits = false;
+    try {
+      next = judge(key.slot(use), check, use, reasons);
+    } catch (NotYet question) {
+      // The other triggers go on, so that all the key's questions are asked in one round.
+      key.graph().addAsker(code(use));
+      waits = true;
+    }
+    keepOrDrop(check, use, next);
     return waits;
   }
 
@@ -249,6 +297,9 @@ public final class Visit {
     Slot slot = key.slot(use);
     long clock = row.clock(row.cellOf(use));
     scope.coverage.forget(slot.name, clock, clock);
+    if (byAgenda != null) {
+      byAgenda.forgetAll();
+    }
     Check check = slot.check;
     if (slot.part == Slot.Part.TRIGGER && check != null) {
       scope.output.addUnjudged(
@@ -316,6 +367,9 @@ public final class Visit {
     }
     if (due <= frontier) {
       due = quick == null ? QuickJudge.UNSURE : quick.advance(check, use);
+      if (due == QuickJudge.UNSURE && byAgenda != null) {
+        byAgenda.forget(check);
+      }
       due = due == QuickJudge.UNSURE ? lifecycle.advance(check, use, woken) : due;
     }
     if (due != TriggerLifecycle.DONE
@@ -344,7 +398,9 @@ public final class Visit {
   }
 
   private void tidy() {
-    due = Math.min(due, tidying.run(hasEnd, forgetBefore));
+    long tidiedAt = tidying.run(hasEnd, forgetBefore);
+    expires = tidying.expiresWhole && due == Rows.NEVER && !key.hasUndecided;
+    due = Math.min(due, tidiedAt);
     for (int number = 0; number < row.cellCount; number++) {
       int cell = row.cellAt(number);
       if (row.clock(cell) <= key.moment.frontier()) {

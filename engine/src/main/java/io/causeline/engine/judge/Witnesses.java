@@ -53,7 +53,8 @@ final class Witnesses {
 
   /** Whether {@code a} is sure to have happened before {@code b}. */
   boolean showOrder(int a, int b, @Nullable Through through) {
-    return anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor, through))
+    return (through == null && row.words[b + Cell.PARENT] == row.id(a))
+        || anyLeadsTo(a, b, through, (record, actor) -> follows(a, record, actor, through))
         || (row.hasUnusedCell() && anyEffectLeadsTo(a, b, through));
   }
 

@@ -13,6 +13,12 @@ public final class ClockErrors {
 
   private final LongArrayList errors = new LongArrayList();
 
+  // The ends of those lists, which are read for every trigger.
+  private long lastButOneTime = Long.MIN_VALUE;
+  private long lastError;
+  private long firstTime = Long.MAX_VALUE;
+  private long firstError;
+
   /** After this time no clock falls along a path. */
   private long fallsThrough;
 
@@ -47,6 +53,7 @@ public final class ClockErrors {
       times.removeLong(0);
       errors.removeLong(1);
     }
+    noteEnds();
   }
 
   public ClockErrors copy() {
@@ -54,6 +61,9 @@ public final class ClockErrors {
     copy.times.addAll(times);
     copy.errors.addAll(errors);
     copy.fallsThrough = fallsThrough;
+    if (!times.isEmpty()) {
+      copy.noteEnds();
+    }
     return copy;
   }
 
@@ -81,11 +91,21 @@ public final class ClockErrors {
   }
 
   long worstSince(long time) {
+    // Most callers ask about all time, or about the last moments.
+    return time > lastButOneTime ? lastError : time <= firstTime ? firstError : find(time);
+  }
+
+  private void noteEnds() {
+    lastButOneTime = times.size() < 2 ? Long.MIN_VALUE : times.getLong(times.size() - 2);
+    lastError = errors.topLong();
+    firstTime = times.getLong(0);
+    firstError = errors.getLong(0);
+  }
+
+  private long find(long time) {
     long[] all = times.elements();
     int high = times.size() - 1;
-    // Most callers ask about all time, or about the last moments.
     int low = high > 1 && all[high - 2] < time ? high - 1 : 0;
-    high = high > 0 && time <= 0 && all[0] >= time ? 0 : high;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (all[middle] >= time) {
@@ -94,6 +114,6 @@ public final class ClockErrors {
         low = middle + 1;
       }
     }
-    return high < 0 ? 0 : errors.getLong(high);
+    return errors.getLong(high);
   }
 }

@@ -457,7 +457,8 @@ final class Pass {
 
   private void store(Visit visit, long due) {
     Row row = visit.row;
-    if (!rows.store(row, visit.hasTrigger, due)) {
+    boolean expires = visit.expires && due != Rows.AS_BEFORE;
+    if (!(expires ? rows.storeUntil(row, due) : rows.store(row, visit.hasTrigger, due))) {
       visit.forgetRow(scope, "there was no room for more open matches");
       outOfRoom |= row.length <= Rows.WORDS_MAX;
     }

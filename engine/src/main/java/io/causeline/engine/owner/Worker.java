@@ -10,6 +10,11 @@ import java.util.Arrays;
 /** One thread's tools for a partition's turn. */
 final class Worker {
   private static final int KEYS_SAMPLED = 4;
+  private static final int FEW_KEYS = 16;
+  private static final int LIKENESSES = 64;
+
+  /** A busy key's cells are not worth sorting. */
+  private static final int CELLS_PASSED_MAX = 12;
 
   final Visit visit;
 
@@ -27,6 +32,9 @@ final class Worker {
 
   /** By a cell's place: where the next cell of its key is, or 0. */
   int[] nexts = new int[1024];
+
+  /** By key: a hash of the types of its cells. */
+  private int[] likenesses = new int[256];
 
   private int[] table = new int[512];
 
@@ -55,6 +63,7 @@ final class Worker {
     if (keys.length < most) {
       keys = new long[2 * most];
       firsts = new int[2 * most];
+      likenesses = new int[2 * most];
     }
     int size = HashCommon.nextPowerOfTwo(2 * most);
     table = table.length < size ? new int[size] : table;
@@ -70,13 +79,54 @@ final class Worker {
       if (table[slot] == 0) {
         keys[keyCount] = key;
         firsts[keyCount] = 0;
+        likenesses[keyCount] = 0;
         table[slot] = ++keyCount;
       }
-      nexts[cell] = firsts[table[slot] - 1];
-      firsts[table[slot] - 1] = cell;
+      insert(cell, table[slot] - 1);
+      likenesses[table[slot] - 1] += HashCommon.mix((int) words[cell]);
     }
     sampleEvents();
+    if (keyCount > FEW_KEYS) {
+      putLikeKeysTogether();
+    }
     return end;
+  }
+
+  /**
+   * Cells come node by node. In the order of their clocks, like flows make like rows, which share
+   * an agenda and take the same branches.
+   */
+  private void insert(int cell, int group) {
+    long clock = words[cell + Cell.CLOCK];
+    int before = 0;
+    int after = firsts[group];
+    nexts[0] = after;
+    for (int passed = 0;
+        after != 0 && passed != CELLS_PASSED_MAX && words[after + Cell.CLOCK] < clock;
+        passed++) {
+      before = after;
+      after = nexts[after];
+    }
+    nexts[cell] = after;
+    nexts[before] = cell;
+    firsts[group] = nexts[0];
+  }
+
+  /** The processor foresees a visit's branches if the visit before took the same ones. */
+  private void putLikeKeysTogether() {
+    int[] starts = new int[LIKENESSES + 1];
+    for (int key = 0; key < keyCount; key++) {
+      starts[(likenesses[key] & LIKENESSES - 1) + 1]++;
+    }
+    for (int at = 1; at < LIKENESSES; at++) {
+      starts[at] += starts[at - 1];
+    }
+    System.arraycopy(firsts, 0, table, 0, keyCount);
+    for (int key = 0; key < keyCount; key++) {
+      int to = starts[likenesses[key] & LIKENESSES - 1]++;
+      firsts[to] = table[key];
+      keys[to] = words[table[key] - 1];
+    }
   }
 
   private void sampleEvents() {

@@ -116,7 +116,7 @@ public final class Cell {
   }
 
   public static int sendersAt(long head) {
-    return firstReceiveAt(head) + ((head & HAS_FIRST_RECEIVE) == 0 ? 0 : 2);
+    return firstReceiveAt(head) + 2 * Long.bitCount(head & HAS_FIRST_RECEIVE);
   }
 
   public static int namesAt(long head) {
@@ -124,7 +124,7 @@ public final class Cell {
   }
 
   public static int valuesAt(long head) {
-    return namesAt(head) + ((head & NAMES_SENDERS) == 0 ? 0 : senders(head));
+    return namesAt(head) + senders(head) * Long.bitCount(head & NAMES_SENDERS);
   }
 
   public static int length(long head) {

@@ -59,6 +59,10 @@ public final class Use {
     return (int) (use >>> Slot.BITS) & STATE_MASK;
   }
 
+  public static long slotAndState(long use) {
+    return use & (SLOT_MASK | (long) STATE_MASK << Slot.BITS);
+  }
+
   public static long withState(long use, int state) {
     return use & ~((long) STATE_MASK << Slot.BITS) | (long) state << Slot.BITS;
   }

@@ -36,6 +36,8 @@ public final class Row {
   private final Long2IntOpenHashMap cellById = new Long2IntOpenHashMap(0);
   private boolean mapped;
   private boolean hasUnusedCell;
+  private long anyHead;
+  private long latestClock;
   private final ByteReader in = new ByteReader(new byte[0]);
   private byte[] valueBytes = new byte[64];
 
@@ -61,33 +63,68 @@ public final class Row {
 
   /** Finds the cells, their uses and the notes. Call it before any of those are read. */
   public void parse() {
-    cellCount = 0;
-    useCount = 0;
     mapped = false;
-    hasUnusedCell = false;
     notes.clear();
+    if (useWords.length < length) {
+      cells = new int[2 * length / Cell.USES];
+      useWords = new int[2 * length];
+      useCells = new int[useWords.length];
+    }
+    if (findCells()) {
+      for (int at = 0; at < length; ) {
+        at = Notes.isNote(words[at]) ? notes.read(words, at) : at + Cell.length(words[at]);
+      }
+    }
+  }
+
+  /** Returns whether there are notes. With no call, it keeps all that it needs in registers. */
+  private boolean findCells() {
+    int cellsFound = 0;
+    int usesFound = 0;
+    int unused = 0;
+    long heads = 0;
+    long latest = 0;
+    boolean hasNotes = false;
     for (int at = 0; at < length; ) {
       long head = words[at];
       if (Notes.isNote(head)) {
-        at = notes.read(words, at);
+        hasNotes = true;
+        at += Notes.length(head);
         continue;
       }
       int uses = Cell.uses(head);
-      hasUnusedCell |= uses == 0;
-      if (cellCount == cells.length) {
-        cells = Arrays.copyOf(cells, 2 * cellCount);
+      unused |= uses - 1;
+      heads |= head;
+      latest = Math.max(latest, clock(at));
+      cells[cellsFound++] = at;
+      // Most cells have one use or two, for which a loop would cost more than a needless write.
+      useWords[usesFound] = at + Cell.USES;
+      useWords[usesFound + 1] = at + Cell.USES + 1;
+      useCells[usesFound] = at;
+      useCells[usesFound + 1] = at;
+      for (int use = 2; use < uses; use++) {
+        useWords[usesFound + use] = at + Cell.USES + use;
+        useCells[usesFound + use] = at;
       }
-      if (useCount + uses > useWords.length) {
-        useWords = Arrays.copyOf(useWords, 2 * (useCount + uses));
-        useCells = Arrays.copyOf(useCells, useWords.length);
-      }
-      cells[cellCount++] = at;
-      for (int use = 0; use < uses; use++) {
-        useWords[useCount] = at + Cell.USES + use;
-        useCells[useCount++] = at;
-      }
+      usesFound += uses;
       at += Cell.length(head);
     }
+    cellCount = cellsFound;
+    useCount = usesFound;
+    hasUnusedCell = unused < 0;
+    anyHead = heads;
+    latestClock = latest;
+    return hasNotes;
+  }
+
+  /** Whether a cell had this flag when the row was parsed. */
+  public boolean anyWas(long flag) {
+    return (anyHead & flag) != 0;
+  }
+
+  /** 0 if there is no cell. */
+  public long latestClock() {
+    return latestClock;
   }
 
   /** Whether a cell had no use when the row was parsed. */
@@ -125,18 +162,23 @@ public final class Row {
   private int moveKept(int cell, int to) {
     long[] all = words;
     long head = all[cell];
-    for (int word = 1; word < Cell.USES; word++) {
-      all[to + word] = all[cell + word];
-    }
-    int end = to + Cell.USES;
     int rest = cell + Cell.firstReceiveAt(head);
-    for (int at = cell + Cell.USES; at != rest; at++) {
+    int at = cell + Cell.USES;
+    while (at != rest && Use.slot(all[at]) == 0) {
+      at++;
+    }
+    if (at == rest && (head & Cell.KEPT) == 0) {
+      return to;
+    }
+    all[to + Cell.ID] = all[cell + Cell.ID];
+    all[to + Cell.CLOCK] = all[cell + Cell.CLOCK];
+    all[to + Cell.ACTOR] = all[cell + Cell.ACTOR];
+    all[to + Cell.PARENT] = all[cell + Cell.PARENT];
+    int end = to + Cell.USES;
+    for (; at != rest; at++) {
       long use = all[at];
       all[end] = use;
       end += Math.min(1, Use.slot(use));
-    }
-    if (end == to + Cell.USES && (head & Cell.KEPT) == 0) {
-      return to;
     }
     all[to] = Cell.withUses(head, end - to - Cell.USES);
     int restWords = cell + Cell.length(head) - rest;

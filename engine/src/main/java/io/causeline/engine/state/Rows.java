@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One partition's rows, and when to look at each next. A block begins with one word:
  *
  * <pre>
- * slice at which it is due (32 bits) | length (22) | size (6) | is saved | has changed | has a trigger
+ * slice at which it is due (32 bits) | expires then | length (22) | size (6) | is saved
+ *   | has changed | has a trigger
  * </pre>
  */
 public final class Rows {
@@ -34,6 +35,7 @@ public final class Rows {
   private static final long SAVED = 4;
   private static final int SIZE_SHIFT = 3;
   private static final int LENGTH_SHIFT = 9;
+  private static final long EXPIRES = 1L << 31;
   private static final int DUE_SHIFT = 32;
   private static final long FLAGS = CHANGED | SAVED;
 
@@ -45,9 +47,11 @@ public final class Rows {
 
   private static final int READ_AHEAD = 32;
   private static final int WORDS_READ_AHEAD = 128;
+  private static final int WORDS_OF_LINE = 8;
 
   private final Arena arena;
   private final int[] ahead = new int[READ_AHEAD];
+  private final int[] lines = new int[READ_AHEAD * (WORDS_READ_AHEAD / WORDS_OF_LINE + 1)];
 
   /** By key: its row's length, and in the low half its block's address. */
   private final HashTable blocks = new HashTable();
@@ -95,36 +99,31 @@ public final class Rows {
    */
   public void readAhead(long[] keys, int next, int count) {
     if (next % READ_AHEAD == 0) {
-      warm(keys, next, Math.min(count, next + READ_AHEAD));
+      warm(keys, next, Math.min(count, next + READ_AHEAD), WORDS_READ_AHEAD);
     }
   }
 
-  private void warmHeaders(long[] keys, int from, int to) {
+  private void warm(long[] keys, int from, int to, int wordsMax) {
     for (int at = from; at < to; at++) {
       blocks.warm(keys[at]);
     }
+    int count = 0;
     for (int at = from; at < to; at++) {
-      ahead[at - from] = blockOf(keys[at]);
-    }
-    long sum = 0;
-    for (int at = 0; at < to - from; at++) {
-      sum += ahead[at] == Arena.NONE ? 0 : arena.get(ahead[at]);
-    }
-    warmth += sum;
-  }
-
-  private void warm(long[] keys, int from, int to) {
-    warmHeaders(keys, from, to);
-    long sum = 0;
-    for (int at = 0; at < to - from; at++) {
-      for (int word =
-              ahead[at] == Arena.NONE
-                  ? 0
-                  : Math.min(WORDS_READ_AHEAD, length(arena.get(ahead[at])));
-          word > 0;
-          word -= 8) {
-        sum += arena.get(ahead[at] + word);
+      long entry = blocks.get(keys[at]);
+      int block = (int) entry;
+      ahead[at - from] = block;
+      if (block != Arena.NONE) {
+        lines[count++] = block;
+        for (int word = Math.min(wordsMax, (int) (entry >>> Integer.SIZE));
+            word > 0;
+            word -= WORDS_OF_LINE) {
+          lines[count++] = block + word;
+        }
       }
+    }
+    long sum = 0;
+    for (int at = 0; at < count; at++) {
+      sum += arena.get(lines[at]);
     }
     warmth += sum;
   }
@@ -188,6 +187,10 @@ public final class Rows {
    * @param dueAt the time by which to look at it again
    */
   public boolean store(Row row, boolean hasTrigger, long dueAt) {
+    return store(row, hasTrigger ? HAS_TRIGGER : 0, dueAt);
+  }
+
+  private boolean store(Row row, long flags, long dueAt) {
     int block = row.block;
     long header = block == Arena.NONE ? 0 : arena.get(block);
     int oldSize = (int) (header >>> SIZE_SHIFT) & 63;
@@ -201,7 +204,9 @@ public final class Rows {
       }
       block = fits ? arena.allocate(size) : Arena.NONE;
       if (block == Arena.NONE) {
-        remove(row, header);
+        if (row.block != Arena.NONE) {
+          remove(row.key, header);
+        }
         return row.length == 0;
       }
     }
@@ -213,21 +218,27 @@ public final class Rows {
     arena.write(block + 1, row.words, row.length);
     arena.put(
         block,
-        schedule(row.key, header, dueAt) << DUE_SHIFT
+        (flags == EXPIRES
+                    ? scheduleExpiry(row.key, header, dueAt)
+                    : schedule(row.key, header, dueAt))
+                << DUE_SHIFT
             | (long) row.length << LENGTH_SHIFT
             | (long) size << SIZE_SHIFT
             | header & SAVED
             | CHANGED
-            | (hasTrigger ? HAS_TRIGGER : 0));
+            | flags);
     return true;
   }
 
-  private void remove(Row row, long header) {
-    if (row.block != Arena.NONE) {
-      blocks.remove(row.key);
-      if (tracksChanges && (header & SAVED) != 0) {
-        removed.add(row.key);
-      }
+  /** The same for a row that is dropped unseen soon after a time, unless it is stored again. */
+  public boolean storeUntil(Row row, long time) {
+    return store(row, EXPIRES, time);
+  }
+
+  private void remove(long key, long header) {
+    blocks.remove(key);
+    if (tracksChanges && (header & SAVED) != 0) {
+      removed.add(key);
     }
   }
 
@@ -249,9 +260,20 @@ public final class Rows {
     } else if (dueAt == NEVER) {
       return 0;
     }
-    long at = slice + ahead - (ahead > NEAR_SLICES ? (slice + ahead) % FAR_SLICES_TOGETHER : 0);
+    return setTimer(
+        key, slice + ahead - (ahead > NEAR_SLICES ? (slice + ahead) % FAR_SLICES_TOGETHER : 0));
+  }
+
+  /** Such a timer is never early. A far one is late, so that a busy key seldom needs a new one. */
+  private long scheduleExpiry(long key, long header, long time) {
+    long at = Math.max(slice + 1, Slices.of(time));
+    at |= at - slice > NEAR_SLICES ? FAR_SLICES_TOGETHER - 1 : 1;
+    return (int) at == (int) (header >>> DUE_SHIFT) ? header >>> DUE_SHIFT : setTimer(key, at);
+  }
+
+  private long setTimer(long key, long wanted) {
     // A word of 0 means that there is no timer.
-    at += (int) at == 0 ? 1 : 0;
+    long at = wanted + ((int) wanted == 0 ? 1 : 0);
     due.add(at, key);
     return at & 0xFFFF_FFFFL;
   }
@@ -279,7 +301,10 @@ public final class Rows {
     slice = lastSlice;
   }
 
-  /** The next keys whose timers have gone off, or null. One may be there twice. */
+  /**
+   * The next keys whose timers have gone off, or null. One may be there twice. It drops the rows
+   * that have expired.
+   */
   public @Nullable LongArrayList pollDue() {
     LongArrayList polled = due.poll(slice);
     if (polled == null) {
@@ -290,10 +315,17 @@ public final class Rows {
     int kept = 0;
     for (int from = 0; from < polled.size(); from += READ_AHEAD) {
       int to = Math.min(polled.size(), from + READ_AHEAD);
-      warmHeaders(keys, from, to);
+      warm(keys, from, to, 0);
       for (int at = from; at < to; at++) {
         keys[kept] = keys[at];
-        kept += isDue(keys[at]) ? 1 : 0;
+        int block = blockOf(keys[at]);
+        long header = block == Arena.NONE ? 0 : arena.get(block);
+        if (hasGoneOff(header) && (header & EXPIRES) != 0) {
+          arena.free(block, (int) (header >>> SIZE_SHIFT) & 63);
+          remove(keys[at], header);
+        } else if (hasGoneOff(header)) {
+          kept++;
+        }
       }
     }
     polled.size(kept);
@@ -302,7 +334,11 @@ public final class Rows {
 
   public boolean isDue(long key) {
     int block = blockOf(key);
-    long dueAt = block == Arena.NONE ? 0 : arena.get(block) >>> DUE_SHIFT;
+    return block != Arena.NONE && hasGoneOff(arena.get(block));
+  }
+
+  private boolean hasGoneOff(long header) {
+    long dueAt = header >>> DUE_SHIFT;
     return dueAt != 0 && (int) dueAt - (int) slice <= 0;
   }
 
@@ -385,6 +421,6 @@ public final class Rows {
   }
 
   private static int length(long header) {
-    return (int) header >>> LENGTH_SHIFT;
+    return (int) (header & ~EXPIRES) >>> LENGTH_SHIFT;
   }
 }

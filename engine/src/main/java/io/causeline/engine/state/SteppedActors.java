@@ -26,7 +26,16 @@ public final class SteppedActors {
   }
 
   int print(int at) {
-    return (int) (pairs[at / 2] >>> (at % 2 * Integer.SIZE));
+    return (int) (pairs[at >> 1] >>> ((at & 1) * Integer.SIZE));
+  }
+
+  /** The next print whose low six bits are in a set, or else the {@link #count}. */
+  int next(int from, long lowBits) {
+    int at = from;
+    while (at < count() && (lowBits >>> (print(at) & 63) & 1) == 0) {
+      at++;
+    }
+    return at;
   }
 
   boolean mayHave(int print) {

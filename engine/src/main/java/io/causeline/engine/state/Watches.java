@@ -3,6 +3,7 @@ package io.causeline.engine.state;
 import io.causeline.engine.protocol.Outline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.function.Supplier;
@@ -21,11 +22,15 @@ public final class Watches {
       return;
     }
     SteppedActors actors = stepped.get();
-    if (keysByPrint.size() < actors.count()
-        && keysByPrint.keySet().intStream().noneMatch(actors::mayHave)) {
-      return;
+    // Most watchers are ruled out by the filter, and most of the prints then by their low bits.
+    long lowBits = keysByPrint.size() < actors.count() ? 0 : -1;
+    for (IntIterator all = keysByPrint.keySet().iterator(); lowBits != -1 && all.hasNext(); ) {
+      int print = all.nextInt();
+      lowBits |= actors.mayHave(print) ? 1L << (print & 63) : 0;
     }
-    for (int at = 0; at < actors.count() && !keysByPrint.isEmpty(); at++) {
+    for (int at = 0;
+        lowBits != 0 && !keysByPrint.isEmpty() && (at = actors.next(at, lowBits)) < actors.count();
+        at++) {
       LongArrayList keys = keysByPrint.remove(actors.print(at));
       if (keys != null) {
         woken.addAll(keys);
