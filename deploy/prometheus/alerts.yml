@@ -103,7 +103,7 @@ groups:
       # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
         expr: >
-          (min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 5
+          (min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 4
           unless max(causeline_monitor_work_lag_seconds) < 3) or absent(causeline_ready == 1)
         for: 30s
         labels: {severity: page}

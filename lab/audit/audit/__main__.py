@@ -43,7 +43,7 @@ SCENARIOS = {
         loads.edited,
         loads.hashed,
         loads.odd_values,
-        abuse.burst,
+        capacity.burst,
         capacity.triple_burst,
         capacity.tenfold_burst,
         abuse.flood,

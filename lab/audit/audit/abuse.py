@@ -1,7 +1,6 @@
 """Too much load, too little room, and clients that misbehave."""
 
 import math
-import os
 import random
 import resource
 import socket
@@ -10,8 +9,6 @@ from pathlib import Path
 
 from .client import tls_context
 from .cluster import Cluster
-from .new_keys import gaps_of_new_keys
-from .overload import messages_a_second, triggers_a_second
 from .timing import CLOSE_CALL
 from .trial import Trial
 
@@ -24,34 +21,6 @@ rule flood {
   must be preceded by any sends Delivered(shipment: s) within 1s
 }
 """
-
-
-def burst(trial: Trial) -> None:
-    """Ten times the load for 30 s, on five monitors that share four cores."""
-    cores = sorted(os.sched_getaffinity(0))[:4]
-    trial.cluster.launcher = ["taskset", "-c", ",".join(map(str, cores))]
-    shape = ["--burst", "10", "--burst-start", "40", "--burst-seconds", "30"]
-    trial.load(100, *shape, "--threads", "4")
-    trial.fault(40, 70)
-    trial.judge_after_late_checking()
-    trial.expect("overloaded", bool(trial.history.gaps), "the monitors were not too small")
-    late = {gap["reason"] for gap in gaps_of_new_keys(trial.history, trial.began + 80, math.inf)}
-    trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
-    opened = [sightings[0].got - trial.began for sightings in trial.history.gaps.values()]
-    trial.outcome.figures |= {
-        "gapsAfterSecond80": sum(second > 80 for second in opened),
-        "lastGapAtSecond": round(max(opened, default=0)),
-    }
-    rate = trial.last_line("sim.log")["messagesPerSecond"]
-    planned = 150_000 * (70 + 10 * 30) / 100
-    trial.expect("traffic-unaffected", rate >= 0.95 * planned, f"{rate} of {planned} a second")
-
-    for unit, measure in (("messages", messages_a_second), ("triggers", triggers_a_second)):
-        history, began = trial.history, trial.began
-        during = measure(history, began + 40, began + 70)
-        best = max(measure(history, began + at, began + at + 10) for at in range(0, 90, 2))
-        trial.outcome.figures |= {f"{unit}InBurst": during, f"{unit}AtBest": best}
-        trial.expect(f"{unit}-go-on", during >= 0.8 * best, f"{during} a second against {best}")
 
 
 def flood(trial: Trial) -> None:

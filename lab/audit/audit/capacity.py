@@ -1,17 +1,22 @@
 """Bursts that are a set multiple of what the monitors can check on this machine.
 
 The five monitors share one core, since one machine's simulator could not outrun more. A cluster of
-its own first finds their capacity, under a load that climbs until they check no more.
+its own first finds their capacity, under a load that climbs until they check no more. CAPACITY, in
+messages a second, gives what an earlier run on the same machine has found.
 """
 
+import math
 import os
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass
 
 from .cluster import Cluster
 from .history import History
-from .overload import triggers_a_second
-from .trial import Trial
+from .new_keys import gaps_of_new_keys
+from .overload import messages_a_second, triggers_a_second
+from .timing import CLOSE_CALL
+from .trial import NODES, Trial
 
 WARM_UP_SECONDS = 25
 """For so long the monitors have every core, as five cold compilers would fill the one."""
@@ -29,56 +34,80 @@ MESSAGES_PER_TRIGGER = 4.5
 @dataclass(frozen=True)
 class Capacity:
     messages: int
-    triggers: int
+
+    @property
+    def triggers(self) -> int:
+        return round(self.messages / MESSAGES_PER_TRIGGER)
+
+
+def burst(trial: Trial) -> None:
+    """Ten times the load for 30 s, which is twice the monitors' capacity."""
+    overload(trial, 2, times_the_load=10)
+    trial.judge_after_late_checking()
+    expect_load_was_held(trial)
+    history, began = trial.history, trial.began
+    late = {gap["reason"] for gap in gaps_of_new_keys(history, began + BURST_END + 10, math.inf)}
+    trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
+    for unit, rate in (("messages", messages_a_second), ("triggers", triggers_a_second)):
+        starts = range(WARM_UP_SECONDS, LOAD_END - STRETCH_SECONDS, 2)
+        best = max(rate(history, began + at, began + at + STRETCH_SECONDS) for at in starts)
+        expect_work_goes_on(trial, unit, rate, best)
 
 
 def triple_burst(trial: Trial) -> None:
     """For 30 s the load is three times the monitors' capacity. All of it is checked in the end."""
-    overload(trial, 3)
+    capacity = overload(trial, 3, times_the_load=9)
     trial.judge_after_late_checking()
     expect_load_was_held(trial)
+    expect_work_goes_on(trial, "triggers", triggers_a_second, capacity.triggers)
 
 
 def tenfold_burst(trial: Trial) -> None:
     """For 30 s the load is ten times their capacity, and they keep 80% of their best rate."""
-    capacity = overload(trial, 10)
+    capacity = overload(trial, 10, times_the_load=30)
     trial.judge()
     expect_load_was_held(trial)
-    start, end = trial.began + BURST_START, trial.began + BURST_END
-    during = triggers_a_second(trial.history, start, end)
-    trial.outcome.figures |= {"triggersInBurst": during, "triggersAtBest": capacity.triggers}
-    enough = during >= 0.8 * capacity.triggers
-    trial.expect("triggers-go-on", enough, f"{during} a second against {capacity.triggers}")
+    expect_work_goes_on(trial, "triggers", triggers_a_second, capacity.triggers)
 
 
-def overload(trial: Trial, multiple: int) -> Capacity:
-    """Before and after the burst, the load is a third of the capacity."""
-    capacity = measure(trial.cluster)
+def overload(trial: Trial, multiple: int, times_the_load: int) -> Capacity:
+    """A tape holds the load, since the simulator could not make the burst in real time."""
+    given = os.environ.get("CAPACITY")
+    capacity = Capacity(int(given)) if given else measure(trial.cluster)
     trial.figures |= {"capacity": capacity.messages}
-    rate, burst = capacity.messages // 3, BURST_END - BURST_START
+    rate = capacity.messages * multiple // times_the_load
     flows = rate * LOAD_END / MESSAGES_PER_FLOW
-    start(
-        trial,
-        LOAD_END,
+    tape = str(trial.cluster.folder / "tape")
+    trial.cluster.run(
+        *("tape", "record", tape, "--seconds", str(LOAD_END), "--nodes", str(NODES)),
         *("--rate", str(rate), "--bug-rate", f"{PLANTED_BUGS / flows:.5f}"),
-        *("--burst", str(3 * multiple), "--burst-start", str(BURST_START)),
-        *("--burst-seconds", str(burst)),
+        *("--burst", str(times_the_load), "--burst-start", str(BURST_START)),
+        *("--burst-seconds", str(BURST_END - BURST_START)),
     )
+    start(trial, "tape", "play", tape)
     trial.fault(BURST_START, BURST_END)
     return capacity
 
 
 def expect_load_was_held(trial: Trial) -> None:
     held = trial.last_line("sim.log")["heldRate"]
-    trial.expect("load-was-held", held, "the simulator fell behind, so the run shows nothing")
+    trial.expect("load-was-held", held, "the player fell behind, so the run shows nothing")
     trial.expect("overloaded", bool(trial.history.gaps), "the monitors kept up")
 
 
-def start(trial: Trial, seconds: int, *options: str) -> None:
+def expect_work_goes_on(
+    trial: Trial, unit: str, rate: Callable[[History, float, float], int], best: int
+) -> None:
+    during = rate(trial.history, trial.began + BURST_START, trial.began + BURST_END)
+    trial.outcome.figures |= {f"{unit}InBurst": during, f"{unit}AtBest": best}
+    trial.expect(f"{unit}-go-on", during >= 0.8 * best, f"{during} a second against {best}")
+
+
+def start(trial: Trial, *command: str) -> None:
     """Starts the load, and after the warm-up gives the monitors one core and the rest the others."""
     first, *others = sorted(os.sched_getaffinity(0))
     trial.cluster.jvm_options = "-XX:ActiveProcessorCount=2"
-    trial.load(seconds, "--threads", str(max(1, len(others) - 1)), *options)
+    trial.load_with(*command, "--threads", str(max(1, len(others) - 1)))
     trial.at(WARM_UP_SECONDS)
     for process in trial.cluster.monitors.values():
         trial.cluster.pin(process, [first])
@@ -91,7 +120,8 @@ def measure(model: Cluster) -> Capacity:
     folder.mkdir()
     with closing(Cluster(model.causeline, folder, model.port)) as cluster:
         trial = Trial(cluster)
-        start(trial, 1, "--rate", str(RAMP_TOP), "--ramp", str(RAMP_SECONDS), "--actors", "200000")
+        ramp = ("--rate", str(RAMP_TOP), "--ramp", str(RAMP_SECONDS), "--seconds", "1")
+        start(trial, "sim", *ramp, "--actors", "200000")
         best, best_at, second = 0, WARM_UP_SECONDS, WARM_UP_SECONDS
         while second < best_at + PLATEAU_SECONDS:
             if (second := second + 5) > RAMP_SECONDS + PLATEAU_SECONDS:
@@ -101,7 +131,7 @@ def measure(model: Cluster) -> Capacity:
             if (rate := triggers_a_second(history, since, since + STRETCH_SECONDS)) > best:
                 best, best_at = rate, second
         trial.recorder.stopping.set()
-    capacity = Capacity(round(best * MESSAGES_PER_TRIGGER), best)
+    capacity = Capacity(round(best * MESSAGES_PER_TRIGGER))
     # A collapse would pass for a small capacity, and make the burst too easy.
     if capacity.messages < RAMP_TOP * WARM_UP_SECONDS / RAMP_SECONDS:
         raise AssertionError(f"the monitors checked only {capacity.messages} messages a second")

@@ -39,16 +39,18 @@ class Trial:
         """The recorder reads every report five times, so in a flood it is itself far behind."""
 
     def load(self, seconds: int, *options: str, recorded: bool = True) -> None:
+        self.load_with("sim", "--seconds", str(seconds), *options, recorded=recorded)
+
+    def load_with(self, *command: str, recorded: bool = True) -> None:
         """Starts what is not running, and returns when the simulator's nodes are live."""
         cluster = self.cluster
         cluster.start(*(i for i in cluster.members if i not in cluster.monitors))
         cluster.await_members()
         if recorded and not self.recorder.threads:
             self.recorder.start()
-        command = ["sim", "--truth", self.truth, "--seconds", str(seconds), "--json", *options]
         self.simulator = cluster.spawn(
             "sim.log",
-            [str(cluster.causeline), *command],
+            [str(cluster.causeline), *command, "--truth", self.truth, "--json"],
             f"-Xmx{SIMULATOR_HEAP} {self.simulator_options}",
         )
         cluster.memory.watch_simulator(self.simulator, SIMULATOR_HEAP, NODES)

@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -42,25 +41,6 @@ final class LackGaps {
     if (stated.awaitsLateCheck(gap, partition)) {
       keep(gap);
     }
-  }
-
-  boolean isEmpty() {
-    return byId.isEmpty();
-  }
-
-  void clear() {
-    byId.clear();
-    unsaved.clear();
-  }
-
-  /** The latest end of those that have one. */
-  long end() {
-    return byId.values().stream()
-        .map(Gap::to)
-        .filter(Objects::nonNull)
-        .mapToLong(Times::micros)
-        .max()
-        .orElse(0);
   }
 
   void addAll(LackGaps later) {

@@ -48,6 +48,7 @@ final class Answerer {
       Records records = slice.records;
       if (records == null) {
         int piece = slice.table.pieceOf(position);
+        slice.piecesWereRead = true;
         records = slice.decodedPieces.get(piece);
         records = records != null ? records : decode(slice, piece);
       }

@@ -48,6 +48,11 @@ final class KeptSlice {
   /** Single pieces, decoded for questions, which several threads may answer at once. */
   final Map<Integer, Records> decodedPieces = new ConcurrentHashMap<>();
 
+  /** Whether a question has read one of them since the last tidying, and when that last was so. */
+  volatile boolean piecesWereRead;
+
+  long piecesReadAt;
+
   byte @Nullable [] outline;
   SliceCells cells = SliceCells.NONE;
   long[][] edges = new long[0][];

@@ -27,6 +27,9 @@ final class KeptSlices {
   /** A takeover replays from a checkpoint, which overload can put off for twice the promise. */
   private static final long CELLS_MICROS = 3 * Timing.PROMISE;
 
+  /** Under load, the rounds of one search can be this far apart. */
+  private static final long PIECES_MICROS = 2 * Timing.RETRY;
+
   private static final long TIDY_EVERY_MICROS = Slices.MICROS;
   private static final long FEW_BYTES = 1 << 16;
   private static final int SPARE_RECORDS_MAX = 2;
@@ -103,6 +106,7 @@ final class KeptSlices {
     decodedSinceTidied = 0;
     long decodedRoom =
         config.sliceBytes * 3 / 8 - spare.stream().mapToLong(Records::heapBytes).sum();
+    decodedRoom -= tidyPieces(now);
     long cellRoom = config.sliceBytes / 4;
     heapIndexBytes = 0;
     long indexRoom = config.sliceBytes / 4;
@@ -116,14 +120,6 @@ final class KeptSlices {
         slice.records = null;
         slice.keysOfUnreceived = Long2LongMaps.EMPTY_MAP;
         giveBack(records);
-      }
-      for (Records piece :
-          slice.decodedPieces.isEmpty() ? List.<Records>of() : slice.decodedPieces.values()) {
-        decodedRoom -= piece.heapBytes();
-      }
-      if (!slice.decodedPieces.isEmpty()
-          && (decodedRoom < 0 || now - slice.usedAt > Timing.RETRY)) {
-        slice.decodedPieces.clear();
       }
       cellRoom -= slice.cellBytes;
       // Cells that were just made may not have been asked for by all their owners yet.
@@ -150,5 +146,31 @@ final class KeptSlices {
       }
     }
     offHeap.entrySet().removeIf(entry -> releaseIfUnused(entry.getKey(), entry.getValue()));
+  }
+
+  /**
+   * Keeps the single pieces that were read last, and returns their bytes. Checking that is behind
+   * asks about the same few slices again and again, and each search reaches most of their pieces.
+   */
+  private long tidyPieces(long now) {
+    List<KeptSlice> lastReadFirst = new ArrayList<>();
+    for (KeptSlice slice : slices.values()) {
+      slice.piecesReadAt = slice.piecesWereRead ? now : slice.piecesReadAt;
+      slice.piecesWereRead = false;
+      if (!slice.decodedPieces.isEmpty()) {
+        lastReadFirst.add(slice);
+      }
+    }
+    lastReadFirst.sort(Comparator.comparingLong(slice -> -slice.piecesReadAt));
+    long kept = 0;
+    for (KeptSlice slice : lastReadFirst) {
+      long bytes = slice.decodedPieces.values().stream().mapToLong(Records::heapBytes).sum();
+      if (kept + bytes > config.sliceBytes / 4 || now - slice.piecesReadAt > PIECES_MICROS) {
+        slice.decodedPieces.clear();
+      } else {
+        kept += bytes;
+      }
+    }
+    return kept;
   }
 }

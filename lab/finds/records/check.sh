@@ -1,0 +1,3 @@
+#!/usr/bin/env bash
+# One of the lab's checks.
+exec lab/check "$1"
