@@ -357,6 +357,7 @@ public final class KeyOwner {
             timeToSpare
                 && next == null
                 && lateChecking.mayGoOn(late, partition.pass)
+                && lateStep.isNearItsSearches(late)
                 && lateStep.mayTake(late.nextSlice, situation.now());
         Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
         if (again != null && !again.noted) {

@@ -20,6 +20,9 @@ final class LateStep {
   /** With room for so many slices' cells, the passes need not know of each other. */
   private static final long SLICES_AMPLE = 3 * Timing.PROMISE / Slices.MICROS;
 
+  /** So many of a partition's keys may be fetching chains, which takes far longer than the rest. */
+  private static final int LONG_SEARCHES = 8;
+
   /** A pass that has come no further for {@link Timing#NODE_SILENT} is not waited for. */
   private record Reached(long slice, long at) {}
 
@@ -41,7 +44,7 @@ final class LateStep {
 
   /** {@code slice} is the earliest that its late passes need, or {@link Long#MAX_VALUE}. */
   void tell(long slice, List<String> monitors, long now) {
-    boolean matters = roomBytes / sliceBytes < SLICES_AMPLE;
+    boolean matters = slicesKept() < SLICES_AMPLE;
     long news = matters ? slice : Long.MAX_VALUE;
     if (news != told.slice && now - told.at >= Slices.MICROS) {
       told = new Reached(news, now);
@@ -55,7 +58,16 @@ final class LateStep {
 
   boolean mayTake(long slice, long now) {
     byMonitor.values().removeIf(other -> now - other.at > Timing.NODE_SILENT);
-    long ahead = Math.max(2, roomBytes / sliceBytes);
-    return byMonitor.values().stream().allMatch(other -> slice - other.slice <= ahead);
+    return byMonitor.values().stream().allMatch(other -> slice - other.slice <= slicesKept());
+  }
+
+  /** Whether it has few searches open in slices whose records may no longer be kept decoded. */
+  boolean isNearItsSearches(Pass late) {
+    return late.keysWaitingBefore(Slices.firstMicro(late.nextSlice - slicesKept()))
+        <= LONG_SEARCHES;
+  }
+
+  private long slicesKept() {
+    return Math.max(2, roomBytes / sliceBytes);
   }
 }
