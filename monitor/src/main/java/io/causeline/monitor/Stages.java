@@ -145,6 +145,7 @@ public final class Stages {
             () -> newKeyOwner(post),
             keeper,
             machine.compilerThread(),
+            () -> standing().loadPercent(),
             bytes);
     exchange = new Exchange(this, machine);
   }

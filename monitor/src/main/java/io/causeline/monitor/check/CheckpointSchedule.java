@@ -14,6 +14,9 @@ final class CheckpointSchedule {
   /** Much state means a high rate, at which a takeover has little time to spare for its replay. */
   private static final long LARGE_CHECKPOINT_MICROS = Timing.PROMISE * 3 / 10;
 
+  /** A monitor that is no busier than this replays fast, so its large ones need come no sooner. */
+  private static final int LIGHT_PERCENT = 25;
+
   /** While checking is late, catching up comes before a large checkpoint for this long. */
   private static final long PUT_OFF_MICROS = LARGE_CHECKPOINT_MICROS;
 
@@ -33,10 +36,12 @@ final class CheckpointSchedule {
   /** {@code putOff} is how long a large checkpoint waits beyond its time. */
   record Pace(boolean idle, long putOff) {
     /** {@code wholeBytes} is the size of all partitions' latest whole checkpoints. */
-    static Pace of(boolean idle, boolean late, boolean overloaded, long wholeBytes) {
+    static Pace of(
+        boolean idle, boolean late, boolean overloaded, long wholeBytes, int loadPercent) {
+      long inTime = loadPercent <= LIGHT_PERCENT ? CHECKPOINT_MICROS - LARGE_CHECKPOINT_MICROS : 0;
       long bySize = Math.min(PUT_OFF_UNDER_OVERLOAD_MICROS, wholeBytes / BYTES_A_MICRO_WHILE_LATE);
       long whileLate = Math.max(PUT_OFF_MICROS, bySize);
-      return new Pace(idle, overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? whileLate : 0);
+      return new Pace(idle, overloaded ? PUT_OFF_UNDER_OVERLOAD_MICROS : late ? whileLate : inTime);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ public final class KeyStage {
   private final Supplier<Assignment> assignment;
   private final Situations situations;
   private final Supplier<KeyOwner> owners;
+  private final IntSupplier loadPercent;
   private final Mailbox mailbox;
   private final Outbox outbox;
   private final Partitions partitions;
@@ -80,10 +82,12 @@ public final class KeyStage {
       Supplier<KeyOwner> owners,
       Keeper keeper,
       Executor ledgerReader,
+      IntSupplier loadPercent,
       long bufferBytes) {
     this.around = around;
     this.assignment = assignment;
     this.owners = owners;
+    this.loadPercent = loadPercent;
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
     outbox = new Outbox(around.ledger(), bufferBytes);
@@ -191,7 +195,7 @@ public final class KeyStage {
       Findings findings = engine.tick(situation);
       outbox.add(findings, around.ledger().view().promisedThrough());
       reviewGaps(engine, view, now);
-      partitions.checkpoint(engine, now, idle, Surroundings.isLate(view));
+      partitions.checkpoint(engine, now, idle, Surroundings.isLate(view), loadPercent.getAsInt());
       outbox.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {

@@ -100,7 +100,7 @@ final class Partitions {
   }
 
   /** Takes the checkpoints that are due. */
-  void checkpoint(KeyOwner engine, long now, boolean idle, boolean late) {
+  void checkpoint(KeyOwner engine, long now, boolean idle, boolean late, int loadPercent) {
     boolean overloaded = now - Slices.firstMicro(engine.skippedTo()) < Timing.PROMISE;
     expectedBytes = 0;
     long wholeBytes =
@@ -113,7 +113,7 @@ final class Partitions {
     List<Integer> due =
         schedule.takeDue(
             now,
-            CheckpointSchedule.Pace.of(idle, late, overloaded, wholeBytes),
+            CheckpointSchedule.Pace.of(idle, late, overloaded, wholeBytes, loadPercent),
             engine.threads(),
             number -> all.get(number).wholeBytes > LARGE_BYTES,
             number -> engine.holds(number) && admit(all.get(number)));

@@ -13,7 +13,7 @@ class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
   private static final CheckpointSchedule.Pace USUAL =
-      CheckpointSchedule.Pace.of(false, false, false, 0);
+      CheckpointSchedule.Pace.of(false, false, false, 0, 26);
 
   @Test
   void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {
@@ -35,6 +35,18 @@ class CheckpointScheduleTest {
       }
     }
     assertThat(sizes).containsExactly(6, 6, 6, 6);
+  }
+
+  @Test
+  void aLargeOneWaitsFiveSecondsOnlyWhileTheLoadIsLight() {
+    var schedule = new CheckpointSchedule();
+    var light = CheckpointSchedule.Pace.of(false, false, false, 0, 25);
+    IntPredicate own = partition -> partition == 0;
+
+    assertThat(schedule.takeDue(10 * SECOND, light, 1, own, own)).containsExactly(0);
+    assertThat(schedule.takeDue(15 * SECOND - 1, light, 1, own, own)).isEmpty();
+    assertThat(schedule.takeDue(15 * SECOND, light, 1, own, own)).containsExactly(0);
+    assertThat(schedule.takeDue(18 * SECOND, USUAL, 1, own, own)).containsExactly(0);
   }
 
   @Test
