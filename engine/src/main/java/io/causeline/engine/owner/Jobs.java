@@ -17,6 +17,9 @@ final class Jobs {
   /** A turn with fewer bytes of cells than this takes less time than waking other threads. */
   private static final int BYTES_WORTH_SHARING = 1 << 20;
 
+  /** Sharing costs a fifth more, so a monitor that is in time does up to this much alone. */
+  private static final int BYTES_ALONE_MAX = 4 << 20;
+
   /** A pass that has something to do in this turn. */
   record Job(Pass pass, @Nullable Delivery delivery) {}
 
@@ -52,7 +55,7 @@ final class Jobs {
         (thread, item) -> task.accept(partitions.get(item), workers[thread].visit));
   }
 
-  void run(List<Job> jobs) {
+  void run(List<Job> jobs, boolean isBehind) {
     Team.Task task =
         (thread, item) -> {
           Job job = jobs.get(item);
@@ -70,7 +73,7 @@ final class Jobs {
                   ? 0
                   : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
     }
-    forEach(jobs.size(), bytes >= BYTES_WORTH_SHARING, task);
+    forEach(jobs.size(), bytes >= (isBehind ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX), task);
   }
 
   private void forEach(int items, boolean isMuch, Team.Task task) {

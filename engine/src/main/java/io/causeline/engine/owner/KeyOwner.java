@@ -242,7 +242,7 @@ public final class KeyOwner {
     lateChecking.keepWithinRoom(all);
     pacing.review(all, situation);
     lateChecking.beforeGivingWay(all, jobs);
-    jobs.run(dueJobs(all, situation));
+    jobs.run(dueJobs(all, situation), pacing.lag() >= Timing.RETRY);
     Findings findings = collector.collect(all, situation, config.checkedThrough.getAsLong());
     overlaps.answerAll(situation.now());
     questions.review(situation);
