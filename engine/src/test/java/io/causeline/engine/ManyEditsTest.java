@@ -19,8 +19,8 @@ class ManyEditsTest {
         must be preceded by Payment(s) sends Ack(shipment: s) within 2s
       }
       rule once {
-        when Dock sends Release(shipment: s) where s < 100
-        must not be preceded by Clerk sends Ack(shipment: s) within 1h
+        when Dock(d) sends Release(shipment: s) where s < 100
+        must not be preceded by Clerk(c) sends Ack(shipment: s) where c + d == 2 within 1h
       }
       """;
 
