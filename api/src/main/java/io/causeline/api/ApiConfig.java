@@ -19,6 +19,9 @@ public record ApiConfig(InetSocketAddress listen, @Nullable Path credentials, Li
     if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
       throw Refusal.badInput("a webhook must be an http or https URL");
     }
+    if (url.getPort() == 0 || url.getPort() > 65_535) {
+      throw Refusal.badInput("a webhook's port must be from 1 to 65535");
+    }
     if (url.getUserInfo() != null) {
       throw Refusal.badInput(
           "a webhook's URL cannot hold a password; put a token in its path or query");

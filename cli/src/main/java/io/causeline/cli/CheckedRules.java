@@ -48,7 +48,7 @@ record CheckedRules(Path file, String text, RuleSet rules) {
   void preview(ApiClient client, String set) throws RuleException {
     List<String> changes = RuleChanges.on(client, set, file.toString(), text);
     Out.line(
-        changes.isEmpty()
+        changes.stream().allMatch(line -> line.startsWith(RuleChanges.UNTOUCHED))
             ? "Nothing was installed. " + file + " would change no rule"
             : "Nothing was installed. With " + file + ":");
     changes.stream().map(Text::safe).forEach(Out::line);

@@ -18,6 +18,9 @@ final class RuleChanges {
   /** The end of the line for a rule that is not installed. */
   static final String NEW = ": new";
 
+  /** The start of the line for the other sets. */
+  static final String UNTOUCHED = "Untouched: ";
+
   private RuleChanges() {}
 
   /** For one set's new text. It throws if that cannot stand beside the other sets. */
@@ -59,7 +62,7 @@ final class RuleChanges {
                     other + " (" + Text.count(installed.of(other).rules().size(), "rule") + ")")
             .toList();
     if (!untouched.isEmpty()) {
-      lines.add("Untouched: " + String.join(", ", untouched));
+      lines.add(UNTOUCHED + String.join(", ", untouched));
     }
   }
 
@@ -82,6 +85,12 @@ final class RuleChanges {
       } else if (!edited.fingerprint().equals(old.fingerprint())) {
         lines.add("%s: edited (open matches: %d)".formatted(old.name(), matches));
         addClauses(old, edited, lines);
+      }
+      if (edited != null && edited.shadow() != old.shadow()) {
+        lines.add(old.name() + (old.shadow() ? ": promoted, so it alerts" : ": now a shadow rule"));
+      }
+      if (edited != null && !edited.labels().equals(old.labels())) {
+        lines.add(old.name() + ": has other labels");
       }
     }
     next.rules().stream()

@@ -25,6 +25,12 @@ class RuleChangesTest {
   }
 
   @Test
+  void aShadowOrALabelCostsNoClause() throws RuleException {
+    assertThat(changes("label team \"docks\" shadow " + FILE))
+        .containsExactly("r: now a shadow rule", "r: has other labels");
+  }
+
+  @Test
   void aDeclarationCostsOnlyTheClausesThatUseIt() throws RuleException {
     assertThat(changes("actor Gate = name \"gate-*\"\n" + FILE))
         .containsExactly(

@@ -100,6 +100,13 @@ class RecoveryTest {
     Ledger ledger = cluster.get(monitor);
     var rules = List.of(new RuleSet.Definition("even", "1"));
     assertThat(ledger.applyRules("text", rules).get().textOf(NamedSet.DEFAULT)).isEqualTo("text");
+    int version = ledger.view().rules().set(NamedSet.DEFAULT).orElseThrow().version();
+    assertThat(ledger.archive().versionsOf(NamedSet.DEFAULT, version))
+        .map(SetVersion::text)
+        .containsExactly("text");
+    var webhook = new StoredWebhook("of-" + monitor, "http://127.0.0.1/", null);
+    ledger.addWebhook(webhook).get();
+    assertThat(ledger.view().webhooks()).contains(webhook);
     int node = ledger.registerNode("run", "node", 0, 0).get().id();
     ledger.submit(Samples.findings(List.of(), List.of(Samples.keyedGap("g", 0, 3)))).get();
     // Together they are longer than any text that the JSON parser takes.

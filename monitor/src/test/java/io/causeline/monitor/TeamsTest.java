@@ -191,6 +191,7 @@ class TeamsTest extends WithMonitors {
     refused.put("the sets are: payments", () -> sets.clear("payment", false));
     refused.put("named 'docks'", () -> sets.addWebhook(url("/docks"), "docks"));
     refused.put("http or https", () -> sets.addWebhook("docks", "payments"));
+    refused.put("port must be", () -> sets.addWebhook("http://127.0.0.1:99999", null));
     refused.put("no webhook has the id", () -> sets.removeWebhook("7"));
     refused.put("cannot change anything", () -> reader.clear("payments", false));
     refused.put("use an admin's", () -> reader.addWebhook(url("/reader"), null));
