@@ -40,7 +40,7 @@ class ManyEditsTest {
     scene.pass(ofSeconds(10));
 
     assertThat(scene.engine.typesHeld()).isLessThan(3 * early);
-    assertThat(scene.reports()).map(Report::bindings).containsExactly(Map.of("s", 7L));
+    assertThat(scene.reports()).map(Report::bindings).containsExactly(Map.of("d", 1L, "s", 7L));
     assertThat(scene.counts("paid").held()).isEqualTo(60);
   }
 
