@@ -12,6 +12,7 @@ import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,47 @@ class BurstTest {
     }
     assertThat(scene.reports()).hasSize(1);
     return slices;
+  }
+
+  @Test
+  void manyWitnessesThatAreSlowToComeDoNotBecomeSearches() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.pass(ofSeconds(1));
+    scene.delayMessages(ofMillis(400));
+    List<Sent> acks = new ArrayList<>();
+    for (int shipment = 0; shipment < 300; shipment++) {
+      Sent ack = scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment));
+      acks.add(scene.west.start("Clerk", shipment).receives(ack).sends("paid"));
+    }
+    scene.pass(ofMillis(100));
+    for (int shipment = 0; shipment < 300; shipment++) {
+      scene.east.start("Dock", shipment).receives(acks.get(shipment)).sends(new Release(shipment));
+    }
+    for (int slice = 0; slice < 100; slice++) {
+      scene.pass(ofMillis(100));
+    }
+
+    assertThat(scene.counts("paid").held()).isEqualTo(300);
+    assertThat(scene.engine.questions()).isZero();
+  }
+
+  @Test
+  void aSliceThatWaitsWhileCheckingIsLateIsArchivedBeforeItsPiecesExpire() throws RuleException {
+    var config = new EngineConfig(64 << 20);
+    config.skipsWhenLate = true;
+    config.recordsOfABurst = 1;
+    config.searchMicros = 6_000_000;
+    // Its checkedThrough is never shown, so checking looks late throughout.
+    Scene scene = new Scene(config, PAID);
+    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    for (int second = 0; second < 80; second++) {
+      scene.pass(ofSeconds(1));
+    }
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   @Test

@@ -61,9 +61,12 @@ final class Answering {
     bytesAtOnce = config.sliceBytes / 8;
   }
 
-  void answer(List<Task> tasks, long now) {
+  /** {@code areSlow} says that those before them took long, so that they are shared at once. */
+  void answer(List<Task> tasks, boolean areSlow, long now) {
     List<Task> left = new ArrayList<>(tasks);
-    left.forEach(task -> advance(task, 0, Math.min(bytesAtOnce, BYTES_WORTH_SHARING)));
+    if (!areSlow) {
+      left.forEach(task -> advance(task, 0, Math.min(bytesAtOnce, BYTES_WORTH_SHARING)));
+    }
     while (true) {
       kept.noteDecoded(decodedBytes.getAndSet(0));
       left.removeIf(Task::isDone);

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class SliceOwner {
 
   /** Cells are drafted and then written, in arrays that double, and are then copied. */
   private static final int COPIES_OF_CELLS = 5;
+
+  private static final long ANSWERING_MICROS_MAX = 20_000;
+  private static final int QUESTIONS_AT_ONCE = 48;
 
   private record Letter(String from, byte[] message) {}
 
@@ -78,7 +82,7 @@ public final class SliceOwner {
   private final Queue<Letter> inbox = new ConcurrentLinkedQueue<>();
   private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
   private final NavigableMap<Long, Map<Asker, Wanted>> requests = new TreeMap<>();
-  private final List<Asked> questions = new ArrayList<>();
+  private final Queue<Asked> questions = new ArrayDeque<>();
   private final NavigableMap<Long, Attempt> failedSeals = new TreeMap<>();
   private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
   private Plan plan = new Plan();
@@ -137,14 +141,14 @@ public final class SliceOwner {
     for (Finished done = finished.poll(); done != null; done = finished.poll()) {
       finish(done, situation);
     }
-    witnesses.tick(now, this::willBeLinked);
+    witnesses.tick(situation, this::willBeLinked);
     serve(situation, purpose -> purpose != Request.Purpose.LATE_CHECKING);
-    answerQuestions(situation);
+    boolean questionsWait = answerQuestions(situation);
     letters.send(post::toKeyOwner);
     serve(situation, purpose -> purpose == Request.Purpose.LATE_CHECKING);
     kept.tidy(now);
     failedSeals.values().removeIf(attempt -> now - attempt.at > WANTED_MICROS);
-    return !finished.isEmpty() || !inbox.isEmpty();
+    return questionsWait || !finished.isEmpty() || !inbox.isEmpty();
   }
 
   private boolean willBeLinked(long number) {
@@ -246,12 +250,26 @@ public final class SliceOwner {
     return true;
   }
 
-  private void answerQuestions(Situation situation) {
-    List<Asked> all = List.copyOf(questions);
+  /**
+   * Returns whether it has left some for the next turn, since cells and witnesses wait meanwhile.
+   */
+  private boolean answerQuestions(Situation situation) {
+    long began = config.stopwatch.getAsLong();
+    int left = questions.size();
+    for (long spent = 0; left > 0 && spent < ANSWERING_MICROS_MAX; ) {
+      List<Asked> some =
+          Stream.generate(questions::remove).limit(Math.min(left, QUESTIONS_AT_ONCE)).toList();
+      answer(some, spent >= ANSWERING_MICROS_MAX / 4, situation);
+      left -= some.size();
+      spent = config.stopwatch.getAsLong() - began;
+    }
+    return left > 0;
+  }
+
+  private void answer(List<Asked> all, boolean areSlow, Situation situation) {
     List<Answering.@Nullable Task> tasks = new ArrayList<>();
     all.forEach(asked -> tasks.add(taskFor(asked, situation)));
-    answering.answer(tasks.stream().filter(Objects::nonNull).toList(), situation.now());
-    questions.clear();
+    answering.answer(tasks.stream().filter(Objects::nonNull).toList(), areSlow, situation.now());
     for (int at = 0; at < all.size(); at++) {
       Asked asked = all.get(at);
       Answering.Task task = tasks.get(at);

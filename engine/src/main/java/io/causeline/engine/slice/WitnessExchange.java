@@ -25,6 +25,14 @@ import java.util.zip.CRC32C;
 final class WitnessExchange {
   private static final long WAIT_MICROS = Timing.RETRY / 2;
 
+  /**
+   * So many missing witnesses would become more searches than a busy monitor has time for, and its
+   * next replies would be later still. They are asked for again, and waited for longer.
+   */
+  private static final int MANY = 256;
+
+  private static final int REPEATS_FOR_MANY = 6;
+
   /** A slice may wait this long for its turn to be linked. After that it is put aside. */
   private static final long LINKING_MICROS = Timing.OVERLOADED;
 
@@ -41,6 +49,7 @@ final class WitnessExchange {
     final ClockFalls falls;
     long since;
     int slicesBack;
+    int repeats;
     long code;
 
     Held(KeptSlice slice, Linked linked, long since) {
@@ -102,7 +111,12 @@ final class WitnessExchange {
   }
 
   private void askNext(Held asking, Situation situation) {
-    long earlier = asking.slice.number() - ++asking.slicesBack;
+    asking.slicesBack++;
+    ask(asking, situation);
+  }
+
+  private void ask(Held asking, Situation situation) {
+    long earlier = asking.slice.number() - asking.slicesBack;
     ByteWriter out = new ByteWriter(64 + 4 * Long.BYTES * asking.open.size());
     Messages.begin(out, Messages.Part.WITNESSES_WANTED).varint(earlier);
     asking.open.writeRequest(out);
@@ -152,12 +166,19 @@ final class WitnessExchange {
   }
 
   /** {@code willBeLinked} says whether a slice is worth waiting for. None is linked for this. */
-  void tick(long now, LongPredicate willBeLinked) {
+  void tick(Situation situation, LongPredicate willBeLinked) {
+    long now = situation.now();
     pending.removeIf(request -> now - request.at > LINKING_MICROS || answer(request, willBeLinked));
     pending.forEach(request -> askToWait(request, now));
     for (Iterator<Held> all = held.iterator(); all.hasNext(); ) {
       Held each = all.next();
-      if (now - each.since > WAIT_MICROS) {
+      if (now - each.since <= WAIT_MICROS) {
+        continue;
+      }
+      if (each.open.size() + each.falls.size() >= MANY && each.repeats++ < REPEATS_FOR_MANY) {
+        each.since = now;
+        ask(each, situation);
+      } else {
         all.remove();
         release(each);
       }
