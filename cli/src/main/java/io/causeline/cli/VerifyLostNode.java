@@ -218,6 +218,13 @@ final class VerifyLostNode {
       double least) {
     List<Verdict.Violated> these =
         planted.stream().filter(violation -> chosen.test(flow(violation))).toList();
+    these.stream()
+        .filter(told.negate())
+        .limit(10)
+        .forEach(
+            it ->
+                System.err.printf(
+                    "Not reported: %s of %s, %s%n", it.rule(), script(it), it.hangsOn()));
     return limit(
         what,
         these.stream().filter(told).count(),

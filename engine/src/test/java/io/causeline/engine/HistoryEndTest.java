@@ -46,6 +46,27 @@ class HistoryEndTest {
   }
 
   @Test
+  void theReportOfASequenceAcrossTheEndStillGainsALateMatch() throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule r {
+              history from any sends Book(shipment: s) until any sends Delivered(shipment: s)
+              when any sends Book(shipment: s) then any sends Release(shipment: s)
+              must be followed by any sends Ack(shipment: s) within 1s
+            }
+            """);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    send(yard, new Book(1), new Delivered(1));
+    send(yard, new Release(1));
+    scene.pass(ofSeconds(4));
+    send(yard, new Ack(1));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).singleElement().matches(it -> it.matches().size() == 1);
+  }
+
+  @Test
   void aWindowThatReachesNoFreedEventIsStillDecided() throws RuleException {
     Scene scene = scene("must be preceded by Yard sends Ack(shipment: s) within 2s");
     Scene.Entity yard = scene.east.start("Yard", 1);

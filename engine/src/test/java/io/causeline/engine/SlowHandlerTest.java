@@ -12,7 +12,6 @@ import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +63,6 @@ class SlowHandlerTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aVerdictThatProvesHeldAfterItsGapIsCountedAsHeld() throws RuleException {
     SlowDock run =
         new SlowDock(
@@ -85,7 +83,6 @@ class SlowHandlerTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aSuspectInAHotKeyIsClearedAfterItsSlicesHaveExpired() throws RuleException {
     assertHotKeyIsDecided("preceded", 600, "Shop", 0);
   }

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,7 +39,6 @@ class WithdrawnStepTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void itsSuspectIsClearedIfAnEarlierEventBindsAVariable() throws RuleException {
     assertSuspectIsCleared(RULE.formatted("Shop(shop)"));
   }

@@ -30,8 +30,8 @@ final class TriggerGaps {
   private static final int TRICKLE_SECONDS = 8;
   private static final int KEYS_PER_LIST = 5_000;
 
-  /** Past this many keys that trickle in for one second, their key ranges stand for them. */
-  private static final int KEYS_PER_SECOND = 1_000;
+  /** Past this many keys that trickle in for one second, another gap takes the rest. */
+  private static final int KEYS_PER_GROWING_GAP = 1_000;
 
   private static final int SPANS_PER_ROUND = 16;
   private static final long GROWS_FOR = 10 * SECOND;
@@ -194,17 +194,15 @@ final class TriggerGaps {
       list(left);
       return;
     }
-    List<Unchecked> surplus = new ArrayList<>();
     for (Unchecked trigger : left) {
       Tally tally =
           keysBySecond.computeIfAbsent(trigger.clock() / SECOND, second -> new Tally(true, second));
-      if (tally.triggers < KEYS_PER_SECOND) {
-        tally.add(trigger);
-      } else {
-        surplus.add(trigger);
+      if (tally.triggers >= KEYS_PER_GROWING_GAP) {
+        tally = new Tally(true, List.of(trigger.clock(), trigger.partition()));
+        keysBySecond.put(trigger.clock() / SECOND, tally);
       }
+      tally.add(trigger);
     }
-    addToSpans(surplus);
   }
 
   private void list(List<Unchecked> keyed) {

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows that a loss in a trigger's window cannot have held the event that its clause looks for. */
@@ -101,9 +102,12 @@ final class Absence {
    */
   @Nullable Doubt beyondCrossing(Trial trial, long from, long to) {
     Check check = trial.check;
-    if (key.coverage.anyNodeLostEvents(check.target, from, to)
-        && mayReachLostNode(trial, from, to)) {
-      return Doubt.LOSS;
+    Doubt lost =
+        key.coverage.anyNodeLostEvents(check.target, from, to)
+            ? wayToLostNode(trial, from, to)
+            : null;
+    if (lost != null) {
+      return lost;
     } else if (check.relation.backward()) {
       return key.unconfirmed(check, check.target, from, trial.cell);
     }
@@ -111,12 +115,12 @@ final class Absence {
     return key.readEarlyBy(check, trial.clock) > Timing.WRITE_AWAITED ? Doubt.CROSSING : null;
   }
 
-  private boolean mayReachLostNode(Trial trial, long from, long to) {
+  private @Nullable Doubt wayToLostNode(Trial trial, long from, long to) {
     Relation relation = trial.check.relation;
     long subject = trial.valuesCode();
     return relation.backward()
-        ? mayFollowLostNode(trial, subject, trial.cell, relation, from, to)
-        : mayLeadToLostNode(trial, subject, trial.cell, relation, from, to);
+        ? wayFromLostNode(trial, subject, trial.cell, relation, from, to)
+        : mayLeadToLostNode(trial, subject, trial.cell, relation, from, to) ? Doubt.LOSS : null;
   }
 
   /** Why an event of a lost node may lie between two of the key's, by crossings; or null. */
@@ -125,19 +129,26 @@ final class Absence {
       return null;
     }
     long pair = Keys.combine(Keys.code(row.id(earlier)), row.id(later));
-    return mayFollowLostNode(trial, pair, later, Relation.PRECEDED_BY, from, to)
+    Doubt back = wayFromLostNode(trial, pair, later, Relation.PRECEDED_BY, from, to);
+    return back != null
             && mayLeadToLostNode(trial, pair + 1, earlier, Relation.FOLLOWED_BY, from, to)
-        ? Doubt.LOSS
+        ? back
         : null;
   }
 
-  private boolean mayFollowLostNode(
+  private @Nullable Doubt wayFromLostNode(
       Trial trial, long subject, int cell, Relation relation, long from, long to) {
-    return key.coverage.crossings().wasAnyRead(from, to + trial.skew)
-        && !shown(
+    if (!key.coverage.crossings().wasAnyRead(from, to + trial.skew)) {
+      return null;
+    }
+    Answer none =
+        prove(
             trial,
             trial.code(Trial.NoteKind.NO_WAY_TO_LOST_NODE, subject),
             () -> LostNodes.wroteNothingBefore(key.graph(), row.id(cell), relation, from, to));
+    return none == Answer.YES
+        ? null
+        : none == Answer.NO || !orders.asks ? Doubt.LOSS : Doubt.UNDECIDED;
   }
 
   private boolean mayLeadToLostNode(
@@ -154,17 +165,19 @@ final class Absence {
     return shown(trial, trial.code(kind, trial.valuesCode()), proof);
   }
 
-  /** Each proof takes questions, so they are rationed, and none is tried in overload. */
   private boolean shown(Trial trial, long code, BooleanSupplier proof) {
+    return prove(trial, code, () -> proof.getAsBoolean() ? Order.YES : Order.NO) == Answer.YES;
+  }
+
+  /** Each proof takes questions, so they are rationed, and none is tried in overload. */
+  private Answer prove(Trial trial, long code, Supplier<Order> proof) {
     return orders.noted(
-            trial,
-            code,
-            () ->
-                key.graph().resume(new Admitted(code), () -> admits(trial.check))
-                        && proof.getAsBoolean()
-                    ? Order.YES
-                    : Order.NO)
-        == Answer.YES;
+        trial,
+        code,
+        () ->
+            key.graph().resume(new Admitted(code), () -> admits(trial.check))
+                ? proof.get()
+                : Order.NO);
   }
 
   private boolean admits(Check check) {

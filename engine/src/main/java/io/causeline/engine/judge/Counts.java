@@ -88,12 +88,12 @@ public final class Counts {
   }
 
   /**
-   * Moves a trigger from the unchecked to the violated. It may have been flagged at a later time
-   * than its violation was settled, so this goes with the latest counts.
+   * Moves a trigger from the unchecked to another verdict. It may have been flagged at a later time
+   * than that was settled, so this goes with the latest counts.
    */
-  void addViolationOfUnchecked(long time, Check check) {
+  void decideUnchecked(long time, Check check, Kind verdict) {
     long latest = bySlice.isEmpty() ? time : Math.max(time, bySlice.lastKey());
-    add(time > since ? latest : time, check, Kind.VIOLATED, 1);
+    add(time > since ? latest : time, check, verdict, 1);
     add(latest, check, Kind.UNCHECKED, -1);
   }
 

@@ -78,7 +78,11 @@ final class Crowd {
 
   /** Whether it is whole, and a trigger can still be held against each event now and then. */
   boolean isSmall() {
-    return uses.size() <= SMALL && uses.intStream().noneMatch(use -> row.useIs(use, Use.THINNED));
+    return uses.size() <= SMALL && isWhole();
+  }
+
+  boolean isWhole() {
+    return uses.intStream().noneMatch(use -> row.useIs(use, Use.THINNED));
   }
 
   /** The use of a cell in this crowd, or -1. */

@@ -7,7 +7,9 @@ import io.causeline.engine.order.Related;
 import io.causeline.engine.order.Search;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class CrowdSearch {
   long heldAt;
 
   @Nullable Doubt doubt;
+
+  /** The one record that may count, if that is undecided and in the key, and the walk was whole. */
+  long onlyAwaited = Stamp.NONE;
+
+  private int related;
 
   /** How many records were looked at. */
   int work;
@@ -49,6 +56,7 @@ final class CrowdSearch {
             trial.to + fall,
             this::settles);
     doubt = Doubt.first(unmet, doubt);
+    onlyAwaited = unmet == null && related == 1 ? onlyAwaited : Stamp.NONE;
   }
 
   private boolean settles(Vertex record) {
@@ -62,6 +70,10 @@ final class CrowdSearch {
       return false;
     }
     int use = crowd.useOf(key.row.find(record.id));
+    related++;
+    if (use >= 0 && key.row.is(key.row.cellOf(use), Cell.UNDECIDED)) {
+      onlyAwaited = record.id;
+    }
     if (use >= 0 && !check.isHeldByOneEvent) {
       candidates.add(use);
       return false;

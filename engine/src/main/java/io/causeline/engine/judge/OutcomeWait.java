@@ -107,6 +107,11 @@ final class OutcomeWait {
     return looksAgain;
   }
 
+  /** Whether the trigger at hand has waited for an outcome, and is in no doubt any more. */
+  boolean hasDecided() {
+    return noted != Notes.ABSENT && !isInDoubt;
+  }
+
   /** Takes a doubt of the trigger, and returns whether its gap can wait for an outcome. */
   boolean putsOff(Doubt doubt) {
     isInDoubt = true;
@@ -134,7 +139,7 @@ final class OutcomeWait {
 
   /** Call it when a trigger has been judged. It takes and returns the time at which that is due. */
   long end(Check check, int use, long due) {
-    if (noted != Notes.ABSENT && !isInDoubt) {
+    if (hasDecided()) {
       clearSuspects(check, use);
     } else if (noted != Notes.ABSENT && !looksAgain) {
       takeSuspects(check, use);

@@ -13,6 +13,7 @@ import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Relation;
+import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.HashSet;
@@ -92,8 +93,19 @@ final class RelationCounter {
     if (key.moment.frontier() < trial.to || row.notes.get(code) != Notes.ABSENT) {
       return false;
     }
+    // A handler can hang for longer than the walk's slices are kept.
+    long onlyCode = trial.code(Trial.NoteKind.ONLY_RELATED, trial.valuesCode());
+    if (row.notes.get(onlyCode) != Notes.ABSENT && crowd.isWhole()) {
+      candidates.clear();
+      candidates.add(crowd.useOf(row.find(row.notes.get(onlyCode))));
+      candidates.removeIf((int use) -> use < 0);
+      return countCandidates(trial, ruling);
+    }
     var search = new CrowdSearch(key, crowd, trials.withValues(trial));
     search.run();
+    if (search.onlyAwaited != Stamp.NONE) {
+      row.notes.put(trial.record, onlyCode, search.onlyAwaited);
+    }
     work += search.work;
     if (search.heldAt != 0) {
       ruling.settledAt = search.heldAt;

@@ -123,7 +123,9 @@ final class Suspicion {
               Math.min(trial.clock, row.clock(row.cellAt(0))) - Timing.PROMISE;
           default -> Long.MAX_VALUE;
         };
-    boolean looksBack = trial.check.relation.backward() && doubt != Doubt.NO_OUTCOME;
+    // A search can read later slices, such as those that tell a write's position.
+    boolean looksBack =
+        trial.check.relation.backward() && doubt != Doubt.NO_OUTCOME && doubt != Doubt.ORDER;
     long to = looksBack ? trial.clock : key.moment.frontier();
     boolean owedToo = (doubt != Doubt.LOSS && doubt != Doubt.HISTORY) || trial.check.looksForOwed();
     int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));

@@ -59,7 +59,8 @@ final class Tidying {
       boolean needsFirstReceive,
       @Nullable Slot history,
       long endKeptFor,
-      @Nullable Check withPersists) {}
+      @Nullable Check withPersists,
+      boolean beginsSequence) {}
 
   Tidying(Key key, Limits limits) {
     this.key = key;
@@ -79,7 +80,7 @@ final class Tidying {
       oldestTriggers = new long[open.length + 1];
       Arrays.fill(oldestTriggers, FAR);
       slots = new OfSlot[key.plan.slots().size() + 1];
-      slots[0] = new OfSlot(FAR, open.length, false, false, null, 0, null);
+      slots[0] = new OfSlot(FAR, open.length, false, false, null, 0, null, false);
       key.plan.slots().forEach(slot -> slots[slot.id] = describe(slot));
     }
   }
@@ -87,9 +88,9 @@ final class Tidying {
   private OfSlot describe(Slot slot) {
     Check check = slot.check;
     if (slot.part == Slot.Part.TRIGGER) {
-      return new OfSlot(FAR, open.length, false, slot.needsFirstReceive, null, 0, null);
+      return new OfSlot(FAR, open.length, false, slot.needsFirstReceive, null, 0, null, false);
     } else if (slot.retired) {
-      return new OfSlot(-FAR, open.length, true, false, null, 0, null);
+      return new OfSlot(-FAR, open.length, true, false, null, 0, null, false);
     }
     Slot history = slot.historyFrom;
     return new OfSlot(
@@ -99,7 +100,8 @@ final class Tidying {
         slot.needsFirstReceive,
         history,
         history != null && slot.part == Slot.Part.HISTORY_UNTIL ? key.endKeptFor(history) : 0,
-        check != null && check.namesPersists ? check : null);
+        check != null && check.namesPersists ? check : null,
+        check != null && check.earlier.contains(slot));
   }
 
   /** Says that a trigger stays open, and so holds back the events that it may need. */
@@ -142,7 +144,10 @@ final class Tidying {
         // A trigger's clock can be later than that of an event which follows it.
         long expires = clock + slot.keptFor + early + (clock >= recent ? recentSkew : worstSkew);
         long unneededAt = expires < oldestTriggers[slot.check] ? expires : FAR;
-        if (hasEnd && slot.history != null) {
+        // A trigger after the end still needs the events that make it one.
+        if (hasEnd
+            && slot.history != null
+            && !(slot.beginsSequence && oldestTriggers[slot.check] != FAR)) {
           if (slot.history != historyAtHand || early != 0) {
             Key.Lifetime history = key.lifetime(slot.history);
             freedThrough = history.endedAt;

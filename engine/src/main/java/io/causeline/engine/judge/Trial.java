@@ -111,6 +111,7 @@ final class Trial {
     AWAITS_OUTCOME,
     UNDECIDED_STEP,
     UNDECIDED_STEP_AT,
-    NO_WAY_TO_LOST_NODE
+    NO_WAY_TO_LOST_NODE,
+    ONLY_RELATED
   }
 }

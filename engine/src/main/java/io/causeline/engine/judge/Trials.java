@@ -2,6 +2,7 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.LostNodes;
+import io.causeline.engine.order.Order;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
@@ -93,6 +94,26 @@ final class Trials {
     return refuted.values();
   }
 
+  /** All that a trigger could have, however its key's events are ordered. It asks no question. */
+  List<Trial> inAnyOrder(Check check, int use) {
+    List<Trial> all = new ArrayList<>();
+    for (@Nullable Object[] bindings : key.bindOwn(check, row.cellOf(use))) {
+      Trial bare = new Trial(row, check, use, bindings, List.of());
+      if (!check.hasEarlierVariables) {
+        all.add(bare);
+        continue;
+      }
+      for (Beginnings.Group group : new Beginnings(key, orders, bare).groups()) {
+        key.forEachMatch(
+            bare.cell,
+            check.trigger,
+            group.bindings,
+            (matches, values) -> all.add(new Trial(row, check, use, values, List.of())));
+      }
+    }
+    return all;
+  }
+
   /** Whether the event fits two alternatives with different values, and not both were found. */
   private boolean hasUnfound(List<@Nullable Object[]> ways) {
     return ways.size() > found.size()
@@ -152,10 +173,11 @@ final class Trials {
       doubt = Doubt.first(doubt, key.unconfirmed(check, slot, from, cell));
       if (doubt == null
           && key.coverage.anyNodeLostEvents(slot, from, row.clock(cell))
-          && key.coverage.crossings().wasAnyRead(from, row.clock(cell) + key.skewSince(from))
-          && !LostNodes.wroteNothingBefore(
-              key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell))) {
-        doubt = Doubt.LOSS;
+          && key.coverage.crossings().wasAnyRead(from, row.clock(cell) + key.skewSince(from))) {
+        Order none =
+            LostNodes.wroteNothingBefore(
+                key.graph(), row.id(cell), Relation.PRECEDED_BY, from, row.clock(cell));
+        doubt = none.answer() == Answer.NO ? Doubt.LOSS : none.doubt();
       }
     }
     doubt = doubt != null ? doubt : key.pastInDoubt(check, row.clock(cell));

@@ -35,6 +35,11 @@ final class TriggerLifecycle {
 
   private static final int WORK_PER_TRIAL = 4;
 
+  /**
+   * A loss that touches all of a clause's triggers for no longer than this still lists their keys.
+   */
+  private static final long BRIEF_LOSS_MICROS = Timing.NODE_SILENT + Timing.PROMISE;
+
   final Judge judge;
   final OutcomeWait outcomes;
 
@@ -319,8 +324,11 @@ final class TriggerLifecycle {
   }
 
   private void conclude(Check check, int use) {
-    if (TriggerState.of(row.use(use)) == TriggerState.OPEN) {
+    TriggerState state = TriggerState.of(row.use(use));
+    if (state == TriggerState.OPEN) {
       count(settledAt, check, Counts.Kind.HELD);
+    } else if (state == TriggerState.UNCHECKED && outcomes.hasDecided()) {
+      key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.HELD);
     }
   }
 
@@ -343,10 +351,10 @@ final class TriggerLifecycle {
           clearSuspect(new Trial(row, check, other, Trial.NO_VALUES, List.of()), cell);
         }
       }
-    } else if (slot == check.trigger && !check.hasEarlierVariables && !row.useIs(use, Use.UNSURE)) {
-      for (@Nullable Object[] values : key.bindOwn(check, cell)) {
-        clearSuspect(new Trial(row, check, use, values, List.of()), Row.NO_CELL);
-      }
+    } else if (slot == check.trigger
+        && !row.useIs(use, Use.UNSURE)
+        && mayHaveSuspect(row.id(cell), row.clock(cell))) {
+      trials.inAnyOrder(check, use).forEach(trial -> clearSuspect(trial, Row.NO_CELL));
     }
   }
 
@@ -386,7 +394,7 @@ final class TriggerLifecycle {
     }
     boolean firstReport = after.isReported() && !before.isReported();
     if (firstReport && before == TriggerState.UNCHECKED) {
-      key.scope.output.counts.addViolationOfUnchecked(settledAt, check);
+      key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.VIOLATED);
     } else if (firstReport) {
       count(settledAt, check, Counts.Kind.VIOLATED);
     } else if (after.hasVerdict() && !before.hasVerdict()) {
@@ -581,7 +589,7 @@ final class TriggerLifecycle {
               trial.clock,
               key.node(trial.cell),
               key.scope.partition,
-              keyOf(trial, doubt),
+              keyOf(trial, doubt, culprit),
               suspect,
               suspect == null && suspicion.isOutdated(culprit, trial) ? null : culprit,
               isNews ? Long.MAX_VALUE : key.moment.frontier()));
@@ -590,13 +598,19 @@ final class TriggerLifecycle {
   }
 
   /** Null in a flood, where naming each key would cost more than checking did. */
-  private @Nullable Map<String, Object> keyOf(Trial trial, Doubt doubt) {
+  private @Nullable Map<String, Object> keyOf(Trial trial, Doubt doubt, @Nullable Loss culprit) {
     Check check = trial.check;
     long now = key.moment.frontier();
+    boolean isBrief =
+        culprit != null
+            && check.hasTime
+            && culprit.to() - culprit.from() < BRIEF_LOSS_MICROS - check.clause.withinMicros();
     // A skip touches every open match, just when the monitors can least afford long lists.
     boolean alike =
         key.coverage.wasSkipped(trial.clock - Timing.RETRY, now)
-            || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN) && check.losesAllKeysAlike());
+            || ((doubt == Doubt.LOSS || doubt == Doubt.FORGOTTEN)
+                && check.losesAllKeysAlike()
+                && !isBrief);
     if (limits.keys.isSpent(now)
         || doubt == Doubt.BUDGET
         || (alike && !limits.of(check).alikeKeys().isRare(now))) {

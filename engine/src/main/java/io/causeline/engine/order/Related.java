@@ -101,6 +101,12 @@ public final class Related {
   /** Whether a record that is sought may be related. It throws while it waits. */
   static boolean mayReach(
       Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> sought) {
+    return whyMayReach(graph, event, relation, from, to, sought) != null;
+  }
+
+  /** Null if none can be. */
+  static @Nullable Doubt whyMayReach(
+      Graph graph, long event, Relation relation, long from, long to, Predicate<Vertex> sought) {
     boolean[] found = {false};
     Doubt doubt =
         Related.offer(
@@ -113,7 +119,7 @@ public final class Related {
               found[0] = graph.hasAskedArchivesEnough() || sought.test(record);
               return found[0];
             });
-    return doubt != null || found[0];
+    return found[0] ? Doubt.ORDER : doubt;
   }
 
   private Walk walk() {
@@ -260,9 +266,10 @@ public final class Related {
       return true;
     } else if (crossings.lacksReads
         || crossings.lacksGuesses()
-        || crossings.mayHaveLostWrite()
         || crossings.hasReachedLoss(from, to)) {
       doubt(Doubt.ORDER);
+    } else if (crossings.mayHaveLostWrite()) {
+      doubt(doubt == null && crossings.mayLearnWrite() ? Doubt.UNDECIDED : Doubt.ORDER);
     }
     return doubt == null && crossings.guess();
   }

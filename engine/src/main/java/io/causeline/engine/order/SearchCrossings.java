@@ -276,6 +276,13 @@ final class SearchCrossings {
     return !unsureLinks.isEmpty() || !unlinked.isEmpty() || mayHaveLostWrite();
   }
 
+  /** Whether an entrance fits a write that may soon have a position. It throws while it waits. */
+  boolean mayLearnWrite() {
+    return side(unlinked, false)
+        .flatMap(entrance -> exits.partnersOf(entrance.fields).stream())
+        .anyMatch(exit -> exits.doubtOf(exit) == Doubt.UNDECIDED);
+  }
+
   /** Whether {@link #guess} may have left out a link. */
   boolean lacksGuesses() {
     return exits.partial;

@@ -1,13 +1,16 @@
 package io.causeline.conformance;
 
 import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
+import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import io.causeline.verifier.Verdict;
 import io.causeline.verifier.Verdict.Violated;
 import io.causeline.wire.BatchHeader;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,18 +35,25 @@ final class LostMachine {
           Twist.KILLED_CONTAINER,
           Twist.RUNS_ON);
 
+  /** These leave a trigger unchecked with or without a loss. */
+  private static final Set<Doubt> NEED_NO_LOSS =
+      EnumSet.of(Doubt.HISTORY, Doubt.CROSSING, Doubt.UNDECIDED, Doubt.SEARCH);
+
   /** By then the node has been declared silent, and each other one has summed up its peers. */
   private static final long CUT_OFF_KNOWN_MICROS = 7_000_000;
 
   private final RuleSet rules;
   private final Agents agents;
   private final Removal removal;
+  private final List<Gap> gaps;
   private final boolean hasCrossings;
 
   /** By the node's name. */
   private final Map<String, Long> heardThrough = new HashMap<>();
 
-  private LostMachine(Set<Twist> twists, RuleSet rules, Agents agents, Recording recording) {
+  private LostMachine(
+      Set<Twist> twists, RuleSet rules, Agents agents, Recording recording, List<Gap> gaps) {
+    this.gaps = gaps;
     removal =
         twists.contains(Twist.RUNS_ON)
             ? Removal.longest(recording, agents.end, agents.clockError)
@@ -60,7 +70,9 @@ final class LostMachine {
   }
 
   static boolean concerns(Set<Twist> twists) {
+    // Nothing shows that a lost node has read an event before it was confirmed.
     return twists.stream().anyMatch(LOSSES::contains)
+        && !twists.contains(Twist.EARLY_READS)
         && twists.stream().allMatch(it -> LOSSES.contains(it) || Twist.HARMLESS.contains(it));
   }
 
@@ -69,11 +81,12 @@ final class LostMachine {
       RuleSet rules,
       Agents agents,
       Recording recording,
+      List<Gap> gaps,
       List<Verdict> verdicts) {
     if (!concerns(twists)) {
       return Optional.empty();
     }
-    var owed = new LostMachine(twists, rules, agents, recording);
+    var owed = new LostMachine(twists, rules, agents, recording, gaps);
     boolean onlyCutOff = twists.stream().filter(LOSSES::contains).count() == 1;
     return verdicts.stream()
         .filter(Violated.class::isInstance)
@@ -89,9 +102,8 @@ final class LostMachine {
 
   private @Nullable String whyOwed(Violated violation, boolean onlyCutOff) {
     HangsOn hangsOn = violation.hangsOn();
-    // The contract leaves a trigger outside its history unchecked, with or without a loss.
-    boolean outsideHistory = hangsOn != null && hangsOn.reason().startsWith(Doubt.HISTORY.text);
-    if (outsideHistory || !violation.ownEvents().stream().allMatch(this::reachedMonitor)) {
+    if (hasOtherDoubt(violation)
+        || !violation.ownEvents().stream().allMatch(this::reachedMonitor)) {
       return null;
     } else if (onlyCutOff && standsDespiteCutOff(violation)) {
       return "not reported after a cut-off";
@@ -115,6 +127,15 @@ final class LostMachine {
         .filter(each -> each.name().equals(violation.rule()))
         .findAny()
         .orElseThrow();
+  }
+
+  private boolean hasOtherDoubt(Violated violation) {
+    Instant time = Times.instant(violation.micros());
+    return gaps.stream()
+        .filter(gap -> gap.rules().contains(violation.rule()) && !gap.from().isAfter(time))
+        .filter(gap -> gap.to() != null && !gap.to().isBefore(time))
+        .anyMatch(
+            gap -> NEED_NO_LOSS.stream().anyMatch(doubt -> gap.reason().startsWith(doubt.text)));
   }
 
   private boolean reachedMonitor(Verdict.OwnEvent event) {

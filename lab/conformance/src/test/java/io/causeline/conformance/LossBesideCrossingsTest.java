@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Rare random cases. See journal/crossings-in-the-engine.md. */
 class LossBesideCrossingsTest {
   @ParameterizedTest
-  @ValueSource(longs = {130020016612L, 130020019105L, 130020077412L})
+  @ValueSource(longs = {130020016612L, 130020019105L, 130020077412L, 100000001181L})
   void theEngineAgreesWithTheVerifier(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
