@@ -250,11 +250,11 @@ class CheckerTest(unittest.TestCase):
 
     def test_faultless_run_may_have_only_close_calls(self) -> None:
         self.expect_of_faultless_run("no-gap")
-        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.versions["g1"] = {"gap": gap(cause=CLOSE_CALL)}
         self.expect_of_faultless_run()
 
     def test_close_calls_must_be_rare(self) -> None:
-        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.versions["g1"] = {"gap": gap(cause=CLOSE_CALL)}
         self.verdict["uncheckedShare"] = 0.99e-5
         self.expect_of_faultless_run()
         self.verdict["uncheckedShare"] = 1e-5
@@ -280,7 +280,7 @@ class CheckerTest(unittest.TestCase):
     def test_gap_needs_a_fault_unless_it_is_a_close_call(self) -> None:
         self.faults = []
         self.expect("new-keys-are-checked")
-        self.versions["g1"] = {"gap": gap(reason=CLOSE_CALL)}
+        self.versions["g1"] = {"gap": gap(cause=CLOSE_CALL)}
         self.expect()
 
     def test_gap_ends_within_10_seconds_of_its_fault(self) -> None:

@@ -32,7 +32,7 @@ def flood(trial: Trial) -> None:
     trial.fault(-math.inf, math.inf)
     trial.judge()
     gaps = trial.history.last_gaps()
-    others = {gap["reason"] for gap in gaps if gap["rules"] != ["flood"]} - {CLOSE_CALL}
+    others = {gap["cause"] for gap in gaps if gap["rules"] != ["flood"]} - {CLOSE_CALL}
     trial.outcome.breaches["other-rules-are-checked"] = sorted(others)
 
 

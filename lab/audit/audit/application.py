@@ -93,7 +93,7 @@ def unrelated_killed(trial: Trial) -> None:
     trial.outcome.breaches["other-triggers-are-checked"] = [
         f"gap {gap['id']} of {', '.join(gap['rules'])}: {gap['reason']}"
         for gap in trial.history.last_gaps()
-        if gap["reason"] != CLOSE_CALL
+        if gap.get("cause") != CLOSE_CALL
         and gap.get("nodes") != [bystander.NAME]
         and not TOUCHED_BY_ANY_LOSS.issuperset(gap["rules"])
     ]

@@ -46,7 +46,7 @@ def burst(trial: Trial) -> None:
     trial.judge_after_late_checking()
     expect_load_was_held(trial)
     history, began = trial.history, trial.began
-    late = {gap["reason"] for gap in gaps_of_new_keys(history, began + BURST_END + 10, math.inf)}
+    late = {gap["cause"] for gap in gaps_of_new_keys(history, began + BURST_END + 10, math.inf)}
     trial.expect("no-close-call-after", CLOSE_CALL not in late, CLOSE_CALL)
     for unit, rate in (("messages", messages_a_second), ("triggers", triggers_a_second)):
         starts = range(WARM_UP_SECONDS, LOAD_END - STRETCH_SECONDS, 2)

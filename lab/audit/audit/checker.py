@@ -73,10 +73,10 @@ def check(timing: Timing, verdict: Json) -> Outcome:
 
 def check_no_gap(history: History, verdict: Json) -> dict[str, list[str]]:
     """Even a faultless run may leave a trigger unchecked that is too close to call."""
-    reasons = {sightings[0].item["reason"] for sightings in history.gaps.values()}
+    gaps = [sightings[0].item for sightings in history.gaps.values()]
     share = verdict["uncheckedShare"]
     return {
-        "no-gap": sorted(reasons - {CLOSE_CALL}),
+        "no-gap": sorted({gap["reason"] for gap in gaps if gap.get("cause") != CLOSE_CALL}),
         "close-calls-are-rare": [] if share < CLOSE_CALL_SHARE else [f"{share:.4%} are unchecked"],
     }
 

@@ -59,7 +59,7 @@ def edited(trial: Trial) -> None:
     trial.outcome.breaches["edits-keep-state"] = [
         f"gap {gap['id']} of {', '.join(gap['rules'])}: {gap['reason']}"
         for gap in trial.history.last_gaps()
-        if gap["reason"] != CLOSE_CALL
+        if gap.get("cause") != CLOSE_CALL
         and (gap["rules"] != ["picked-up"] or trial.history.time(gap["from"]) < trial.began + 29)
     ]
     installed = cluster.client(0).call("rules")[1]["text"]

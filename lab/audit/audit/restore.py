@@ -64,7 +64,7 @@ def restored(trial: Trial) -> None:
     trial.expect("lost-reports-were-prompt", not late, f"{len(late)} came late: {late[:3]}")
     installed = cluster.client(0).call("rules")[1]["text"]
     trial.expect("rules-are-restored", LOST_RULE not in installed, "the lost rule is installed")
-    told = any("recovered" in gap["reason"] for gap in trial.history.last_gaps())
+    told = any(gap.get("cause") == "recovery" for gap in trial.history.last_gaps())
     trial.expect("lost-time-is-told", told, "no gap names the recovery")
 
 

@@ -13,7 +13,7 @@ PROMISED_SECONDS = 10
 IN_FLIGHT_SECONDS = 1
 RECOVERY_SECONDS = 30
 WINDOW_SECONDS = 60
-CLOSE_CALL = "an event lies within the clocks' error of a deadline"
+CLOSE_CALL = "close-call"
 
 
 @dataclass(frozen=True)
@@ -80,7 +80,7 @@ class Timing:
     def new_keys_are_checked(self) -> Iterator[str]:
         for since, until in self.calm_times():
             for gap in gaps_of_new_keys(self.history, since, until):
-                if gap["reason"] != CLOSE_CALL:
+                if gap.get("cause") != CLOSE_CALL:
                     end = self.history.time(gap["to"]) if gap.get("to") else math.inf
                     calm = f"after {since:.1f}" if since > -math.inf else "with no such fault"
                     yield f"gap {gap['id']} covers new keys {calm}, to {end:.1f}: {gap['reason']}"

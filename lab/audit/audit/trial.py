@@ -114,7 +114,7 @@ class Trial:
 
     def expect_one_incident(self) -> None:
         """Stored gaps that name the same `incident` are one gap to the reader."""
-        gaps = [gap for gap in self.history.last_gaps() if gap["reason"] != CLOSE_CALL]
+        gaps = [gap for gap in self.history.last_gaps() if gap.get("cause") != CLOSE_CALL]
         count = len({gap.get("incident", gap["id"]) for gap in gaps})
         self.expect("one-incident-one-gap", count <= 1, f"the reader sees {count} gaps")
 

@@ -104,7 +104,7 @@ class WebhookTest {
 
   @Test
   void suspectsArePostedApartFromReportsOnceAndThenTheirClearing() {
-    var loss = new HangsOn("lost", "west fell silent", "west", Samples.START);
+    var loss = new HangsOn("lost", "west fell silent", "west", Samples.START, null);
     Report suspect = Samples.report(7_100, "paid", "ada").hangingOn(loss);
     monitor.store(
         List.of(), Samples.gap("lost", false, List.of("paid")).withSuspects(List.of(suspect)));

@@ -149,8 +149,8 @@ class CommandsTest {
       List<Map<String, Object>> keys = List.of(Map.of("s", key), Map.of("s", 9L));
       parts.add(
           new Gap(
-              "p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g", Map.of(),
-              false));
+              "p" + key, rule, at, at, "missing", null, keys, null, List.of(), "g", Map.of(), false,
+              null));
     }
     parts.add(node);
 

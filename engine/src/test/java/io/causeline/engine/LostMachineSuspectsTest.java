@@ -9,8 +9,10 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
+import io.causeline.report.Json;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
@@ -96,6 +98,27 @@ class LostMachineSuspectsTest {
 
     assertThat(chain(suspect(scene))).contains("Dock/1 SEND Release");
     assertSettledByItsReturn(scene, true);
+  }
+
+  @Test
+  void aSuspectNamesTheCauseOfItsLossAfterARestartToo() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    scene.east.associatesWith(scene.west);
+    scene.pass(ofSeconds(2));
+    scene.west.declaresLoss("a hook failed");
+    scene.pass(ofSeconds(5));
+    assertThat(Json.MAPPER.valueToTree(scene.gaps().get(0)).get("cause").asText())
+        .isEqualTo("hook-failed");
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    scene.east.start("Dock", 1).wakes().sends(new Release(1));
+    scene.pass(ofSeconds(4));
+
+    assertThat(scene.suspects())
+        .singleElement()
+        .extracting(Report::hangsOn)
+        .extracting(HangsOn::node, HangsOn::lostBy)
+        .containsExactly("west", Cause.HOOK_FAILED);
   }
 
   private static Scene withWestSilent(String rule) throws RuleException {

@@ -30,6 +30,7 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.Keys;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
@@ -388,7 +389,7 @@ final class Scene {
     }
 
     void declaresLoss(String reason) {
-      agent.recorder().loss(reason);
+      agent.recorder().loss(LossCause.Kind.HOOK_FAILED, reason);
     }
 
     void omitsReceiveOf(Class<?> type) {

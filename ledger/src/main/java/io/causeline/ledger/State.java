@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.causeline.ledger.Head.Outcome;
 import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
@@ -281,14 +282,15 @@ final class State {
 
   private static Gap offGap(Installed rule, long from, @Nullable Instant to) {
     return new Gap(
-        "rule-off-" + rule.serial(),
-        List.of(rule.name()),
-        Times.instant(from),
-        to,
-        "the operator switched the rule off",
-        null,
-        null,
-        null,
-        List.of());
+            "rule-off-" + rule.serial(),
+            List.of(rule.name()),
+            Times.instant(from),
+            to,
+            "the operator switched the rule off",
+            null,
+            null,
+            null,
+            List.of())
+        .causedBy(Cause.RULE_OFF);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -88,14 +89,15 @@ final class SubstituteGaps {
 
   private static Gap gap(String id, String rule, Instant from, Instant to, String reason) {
     return new Gap(
-        id,
-        List.of(rule),
-        from.minus(MARGIN),
-        to.plus(MARGIN),
-        reason,
-        null,
-        null,
-        null,
-        List.of());
+            id,
+            List.of(rule),
+            from.minus(MARGIN),
+            to.plus(MARGIN),
+            reason,
+            null,
+            null,
+            null,
+            List.of())
+        .causedBy(Cause.NOT_STORED);
   }
 }

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
@@ -65,17 +66,18 @@ final class UnheardTime {
     if (!rules.isEmpty()) {
       Gap gap =
           new Gap(
-              outage.gapId(),
-              rules,
-              Times.instant(outage.from()),
-              Times.instant(outage.to()),
-              head.losingTime
-                  ? "the monitors were recovered from older data, which lacks this time"
-                  : "the monitors were down, so a JVM may have run and exited unheard",
-              null,
-              null,
-              null,
-              List.of());
+                  outage.gapId(),
+                  rules,
+                  Times.instant(outage.from()),
+                  Times.instant(outage.to()),
+                  head.losingTime
+                      ? "the monitors were recovered from older data, which lacks this time"
+                      : "the monitors were down, so a JVM may have run and exited unheard",
+                  null,
+                  null,
+                  null,
+                  List.of())
+              .causedBy(head.losingTime ? Cause.RECOVERY : Cause.OUTAGE);
       new GapWriter(head, writing).add(narrow ? gap.onlyBeforeJoining() : gap);
     }
     if (head.losingTime) {

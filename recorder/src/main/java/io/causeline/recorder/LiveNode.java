@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Frame;
@@ -315,7 +316,7 @@ final class LiveNode implements Sender.Node, Uplink.Source {
       if (!outOfTime) {
         return;
       }
-      losses.once("it exited while a thread was recording");
+      losses.once(LossCause.Kind.UNCLEAN_EXIT, "it exited while a thread was recording");
     }
     from.finishNow(true);
     goodbye = new Frame.Goodbye(spool.next() - 1, true, from.watermark());

@@ -21,6 +21,9 @@ final class Losses {
   private static final int TEXT_WORDS = 128;
   private static final int GONE_MAX = 1024;
 
+  /** This also loads the class before a thread with no stack left can need it. */
+  private static final LossCause.Kind[] KINDS = LossCause.Kind.values();
+
   private static final int STEPS_DROPPED = Segment.LOSSES;
   private static final int EVENTS_DROPPED = Segment.LOSSES + 1;
   private static final int MISSED = Segment.LOSSES + 2;
@@ -48,6 +51,9 @@ final class Losses {
 
   /** Some handler has run before its step was written. It is never lowered. */
   private static final int STEPS_OWED = Segment.LOSSES + 13;
+
+  /** The ordinal of the {@link LossCause.Kind} of {@link #OTHER}. */
+  private static final int OTHER_KIND = Segment.LOSSES + 15;
 
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
@@ -80,7 +86,7 @@ final class Losses {
       fromNowOn(lasting);
     }
     if (earlier.isRaised(OTHER)) {
-      once(earlier.read(OTHER_TEXT));
+      once(earlier.otherKind(), earlier.read(OTHER_TEXT));
     }
     if (earlier.isRaised(MISSED)) {
       missed();
@@ -107,9 +113,10 @@ final class Losses {
     return memory.getVolatile(flag) != 0;
   }
 
-  void once(String reason) {
+  void once(LossCause.Kind kind, String reason) {
     try {
       if (!isRaised(OTHER)) {
+        memory.setRelease(OTHER_KIND, kind.ordinal());
         write(OTHER_TEXT, reason);
       }
     } finally {
@@ -118,12 +125,12 @@ final class Losses {
   }
 
   /** For what turns out only later to have been lost. */
-  void since(long clock, String reason) {
+  void since(long clock, LossCause.Kind kind, String reason) {
     long known;
     do {
       known = memory.getVolatile(OTHER_SINCE);
     } while ((known == 0 || clock < known) && !memory.compareAndSet(OTHER_SINCE, known, clock));
-    once(reason);
+    once(kind, reason);
   }
 
   void fromNowOn(String reason) {
@@ -206,6 +213,10 @@ final class Losses {
     return new String(words.takeBytes(), UTF_8);
   }
 
+  private LossCause.Kind otherKind() {
+    return KINDS[(int) memory.getVolatile(OTHER_KIND)];
+  }
+
   private boolean lower(int flag) {
     if (!isRaised(flag)) {
       return false;
@@ -258,7 +269,7 @@ final class Losses {
       notices.add(new Notice.Loss(from, to, scope, LossCause.RING_FULL));
     }
     if (other) {
-      LossCause cause = LossCause.of(LossCause.Kind.NOT_RECORDED, read(OTHER_TEXT));
+      LossCause cause = LossCause.of(otherKind(), read(OTHER_TEXT));
       notices.add(new Notice.Loss(takeSince(from), to, Scope.ALL, cause));
     }
     if (blind) {

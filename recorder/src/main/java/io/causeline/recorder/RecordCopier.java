@@ -5,6 +5,7 @@ import io.causeline.wire.BatchWriter;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -177,7 +178,7 @@ final class RecordCopier {
     if (ring.has(Hold.PROVISIONAL)) {
       role = known.provisional(role);
     } else if (ring.has(Hold.KINDLESS)) {
-      losses.once(Undecided.KINDLESS);
+      losses.once(LossCause.Kind.KIND_UNKNOWN, Undecided.KINDLESS);
     }
     boolean namedByFirst =
         role.nature() == Role.Nature.PLAIN || role.nature() == Role.Nature.OPAQUE;
@@ -326,7 +327,7 @@ final class RecordCopier {
 
   /** Fills the seq of a record that cannot be used, and owns up to it. */
   private int replace(String reason) {
-    losses.once(reason);
+    losses.once(LossCause.Kind.RECORD_UNUSABLE, reason);
     return fill(Stamp.UNKNOWN);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.jit.Stable;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
@@ -444,8 +445,8 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Says that something went unrecorded just now. */
-  public void loss(String reason) {
-    scribe.losses.once(reason);
+  public void loss(LossCause.Kind kind, String reason) {
+    scribe.losses.once(kind, reason);
   }
 
   /** Says that this node cannot be recorded exactly, from now until it ends. */

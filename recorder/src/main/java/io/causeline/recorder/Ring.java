@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -248,7 +249,8 @@ final class Ring {
     } while (known <= count(position)
         && !Direct.compareAndSet(
             memory, address, Segment.OUTCOME_LOST, known, count(position) + 1));
-    new Losses(memory).once("it could not say how a slow handler or set-up ended");
+    new Losses(memory)
+        .once(LossCause.Kind.OUTCOME_LOST, "it could not say how a slow handler or set-up ended");
   }
 
   /** Whether the sender has taken this record, so that its slot may hold another by now. */

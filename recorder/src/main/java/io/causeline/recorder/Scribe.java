@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Shape;
@@ -158,7 +159,10 @@ final class Scribe {
       }
       if (since != EarlyRecords.NEVER) {
         String kind = TypeNames.simpleName(Objects.requireNonNull(actor.type).getName());
-        losses.since(since, "a " + kind + " acted before its set-up showed its kind");
+        losses.since(
+            since,
+            LossCause.Kind.KIND_UNKNOWN,
+            "a " + kind + " acted before its set-up showed its kind");
       }
     }
   }

@@ -4,6 +4,7 @@ import io.causeline.wire.Actor;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Values;
@@ -123,7 +124,7 @@ final class Undecided {
 
   private boolean conclude(Entry entry, long clock) {
     if ((entry.flags & Hold.KINDLESS) != 0) {
-      losses.since(entry.clock, KINDLESS);
+      losses.since(entry.clock, LossCause.Kind.KIND_UNKNOWN, KINDLESS);
       return false;
     }
     boolean withdrawn = (entry.flags & Hold.WITHDRAWN) != 0;

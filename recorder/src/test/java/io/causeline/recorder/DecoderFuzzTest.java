@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WireException;
 import io.causeline.wire.protocol.Frame;
@@ -111,7 +112,7 @@ class DecoderFuzzTest {
       node.recorder().step(context, dock, "tick", Stamp.record(1 + step % 2, 0), Stamp.tick(9, 1));
       node.recorder().send(context, new Order(Long.MIN_VALUE >> step, "crate", step / 4.0));
     }
-    node.recorder().loss("a reason");
+    node.recorder().loss(LossCause.Kind.HOOK_FAILED, "a reason");
     node.recorder().peerGone(4);
     node.flush();
     fuzz(batches, DecoderFuzzTest::readBatch);

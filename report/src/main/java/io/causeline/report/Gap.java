@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkedLate the key ranges in which its time has since been checked with all records, each
  *     with the number of triggers that this second pass, too, left unchecked
  * @param beforeJoining whether it is only for triggers on a node that had not joined at their time
+ * @param cause null in a gap that a release before 0.6.0 stored
  */
 public record Gap(
     String id,
@@ -37,7 +38,8 @@ public record Gap(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Report> suspects,
     @Nullable String incident,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> checkedLate,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeJoining) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean beforeJoining,
+    @Nullable Cause cause) {
 
   /** How the id begins for a loss that a node declares, which is open for as long as it does so. */
   public static final String DECLARED_LOSS = "loss-";
@@ -61,7 +63,8 @@ public record Gap(
       @Nullable List<Map<String, Object>> keys,
       @Nullable List<Integer> keyRanges,
       List<Report> suspects) {
-    this(id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false);
+    this(
+        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, null, Map.of(), false, null);
   }
 
   /** What all the parts of one {@link Incident} share. */
@@ -88,7 +91,8 @@ public record Gap(
         List.copyOf(allSuspects.values()),
         incident,
         allChecked,
-        beforeJoining && later.beforeJoining);
+        beforeJoining && later.beforeJoining,
+        cause);
   }
 
   @JsonIgnore
@@ -109,7 +113,8 @@ public record Gap(
         remaining,
         incident,
         checkedLate,
-        beforeJoining);
+        beforeJoining,
+        cause);
   }
 
   public Gap withKeys(@Nullable List<Map<String, Object>> others) {
@@ -125,7 +130,8 @@ public record Gap(
         suspects,
         incident,
         checkedLate,
-        beforeJoining);
+        beforeJoining,
+        cause);
   }
 
   public Gap startingAt(Instant start) {
@@ -149,7 +155,8 @@ public record Gap(
         suspects,
         incident,
         checkedLate,
-        beforeJoining);
+        beforeJoining,
+        cause);
   }
 
   public Gap checkedLateIn(int keyRange, long stillUnchecked) {
@@ -166,7 +173,8 @@ public record Gap(
         suspects,
         incident,
         checked,
-        beforeJoining);
+        beforeJoining,
+        cause);
   }
 
   public Gap partOf(String other) {
@@ -182,12 +190,42 @@ public record Gap(
         suspects,
         other,
         checkedLate,
-        beforeJoining);
+        beforeJoining,
+        cause);
+  }
+
+  public Gap causedBy(@Nullable Cause why) {
+    return new Gap(
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        beforeJoining,
+        why);
   }
 
   public Gap onlyBeforeJoining() {
     return new Gap(
-        id, rules, from, to, reason, nodes, keys, keyRanges, suspects, incident, checkedLate, true);
+        id,
+        rules,
+        from,
+        to,
+        reason,
+        nodes,
+        keys,
+        keyRanges,
+        suspects,
+        incident,
+        checkedLate,
+        true,
+        cause);
   }
 
   private static <T> @Nullable List<T> widen(@Nullable List<T> first, @Nullable List<T> second) {

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param reason that gap's
  * @param node the node whose missing records could change the verdict. Of several, the latest
  * @param lostFrom when that node's loss began
+ * @param lostBy the cause of that loss
  */
 public record HangsOn(
-    String gap, String reason, @Nullable String node, @Nullable Instant lostFrom) {}
+    String gap,
+    String reason,
+    @Nullable String node,
+    @Nullable Instant lostFrom,
+    @Nullable Cause lostBy) {}

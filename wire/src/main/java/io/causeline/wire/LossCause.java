@@ -10,7 +10,7 @@ package io.causeline.wire;
 public record LossCause(Kind kind, String peer, String text) {
   /** The order is part of the wire format. */
   public enum Kind {
-    /** The agent failed to record something, as the text says. */
+    /** An agent before 0.6.0 failed to record something, as the text says. */
     NOT_RECORDED,
     /** The node cannot be recorded exactly until it ends. */
     CANNOT_RECORD,
@@ -31,7 +31,18 @@ public record LossCause(Kind kind, String peer, String text) {
     /** A partition had the events, and no longer has them. */
     FORGOTTEN,
     /** The JVM was killed, and its ring was shipped to the end. */
-    KILLED
+    KILLED,
+    HOOK_FAILED,
+    /** The JVM exited before all that had happened was recorded. */
+    UNCLEAN_EXIT,
+    /** An actor acted while its class or kind was not known. */
+    KIND_UNKNOWN,
+    /** A task or a Kafka record went a way that the agent does not follow. */
+    NOT_FOLLOWED,
+    /** It is not known how a step, a set-up or a write ended. */
+    OUTCOME_LOST,
+    /** A thread left a record that the agent's process could not use. */
+    RECORD_UNUSABLE
   }
 
   public static final LossCause RING_FULL = of(Kind.RING_FULL, "the agent's ring was full");

@@ -4,6 +4,7 @@ import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.LossCause;
 import java.util.ArrayDeque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Consumer;
@@ -61,7 +62,8 @@ final class Backlog {
       return;
     } else if (setUps.size() == WAITING_MAX) {
       setUps.remove();
-      Node.recorder().loss("a task waited in an executor too many times over");
+      Node.recorder()
+          .loss(LossCause.Kind.NOT_FOLLOWED, "a task waited in an executor too many times over");
     }
     setUps.add(setUp);
   }

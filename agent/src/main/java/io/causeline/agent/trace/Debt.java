@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Standstill;
+import io.causeline.wire.LossCause;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -87,14 +88,15 @@ public final class Debt {
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
     if (Node.recorder().owesReplies()) {
-      Node.recorder().loss("it exited while a callback had a reply in hand");
+      Node.recorder()
+          .loss(LossCause.Kind.UNCLEAN_EXIT, "it exited while a callback had a reply in hand");
     }
     for (Debt debt : all) {
       int found = debt.state.compareAndExchange(OPEN, TAKEN_OVER);
       if (found == OPEN) {
         debt.debtor.writeAtExit();
       } else if (found == BEING_PAID) {
-        Node.recorder().loss("it exited while a thread was recording");
+        Node.recorder().loss(LossCause.Kind.UNCLEAN_EXIT, "it exited while a thread was recording");
       }
     }
   }

@@ -7,6 +7,7 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -481,7 +482,10 @@ public final class Frame extends Slot {
       return;
     } else if (mode == Mode.LOST) {
       if (applications) {
-        Node.recorder().loss("a message was sent by an actor whose class was not known yet");
+        Node.recorder()
+            .loss(
+                LossCause.Kind.KIND_UNKNOWN,
+                "a message was sent by an actor whose class was not known yet");
       }
       out.causelineCarry(Stamp.NONE, 0, content);
       return;

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace;
 
+import io.causeline.wire.LossCause;
 import org.jspecify.annotations.Nullable;
 
 /** A thread's call of a producer's {@code send}. A record that it refuses is no write. */
@@ -55,7 +56,8 @@ public final class KafkaSend {
     CURRENT.set(outer);
     if (!recorded && future != null && !future.getClass().getName().endsWith("$FutureFailure")) {
       Library.KAFKA.hookIsSilent("Append");
-      Node.recorder().loss("a Kafka record may have left before it was recorded");
+      Node.recorder()
+          .loss(LossCause.Kind.NOT_FOLLOWED, "a Kafka record may have left before it was recorded");
       recordExit();
     }
   }

@@ -4,6 +4,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,7 +55,10 @@ public final class LateWrites {
     boolean named = cell.writeBegun && Notes.isWritingNamed(cell);
     cell.writing = null;
     if (named) {
-      Node.recorder().loss("an actor was stopped or restarted while it waited for its journal");
+      Node.recorder()
+          .loss(
+              LossCause.Kind.OUTCOME_LOST,
+              "an actor was stopped or restarted while it waited for its journal");
     }
   }
 

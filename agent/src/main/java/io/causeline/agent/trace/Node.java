@@ -3,6 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.Stable;
+import io.causeline.wire.LossCause;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +52,7 @@ public final class Node {
   public static void hookFailed(Throwable failure) {
     try {
       String reason = "a hook failed with " + failure.getClass().getName();
-      recorder.loss(reason);
+      recorder.loss(LossCause.Kind.HOOK_FAILED, reason);
       // The hook that failed may be the one that notices an actor system.
       recorder.connect();
       Frames.current().top().lose();

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.LossCause;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,10 @@ public final class Timers {
   public static void fired(@Nullable Frame frame, boolean handedOver) {
     try {
       if (frame != null && handedOver && frame.continuation.isIdle()) {
-        Node.recorder().loss("a timer gave its task to an executor that the agent does not know");
+        Node.recorder()
+            .loss(
+                LossCause.Kind.NOT_FOLLOWED,
+                "a timer gave its task to an executor that the agent does not know");
       }
     } finally {
       Frame.leave(frame);

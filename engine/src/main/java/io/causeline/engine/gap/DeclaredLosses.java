@@ -27,7 +27,7 @@ final class DeclaredLosses {
   private static final long REMEMBERED_MICROS = 600 * SECOND;
 
   private final LongSupplier reached;
-  private final Map<String, Incident> byReason = new LinkedHashMap<>();
+  private final Map<Reason, Incident> byReason = new LinkedHashMap<>();
   private final List<Incident> replaced = new ArrayList<>();
   private final Set<String> closedForOthers = new HashSet<>();
 
@@ -36,13 +36,13 @@ final class DeclaredLosses {
 
   /** Takes a gap. {@code to} is {@code Long.MAX_VALUE} while it is open. */
   interface Statement {
-    void of(int node, String id, long from, long to, String reason, @Nullable List<String> nodes);
+    void of(int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes);
   }
 
   private final class Incident {
     final int node;
     final String id;
-    final String reason;
+    final Reason reason;
     final @Nullable List<String> nodes;
     long openedAt;
     long from;
@@ -53,7 +53,7 @@ final class DeclaredLosses {
     /** The ledger does not have it as open, so it is stated as a closed gap that grows. */
     boolean closedEarly;
 
-    Incident(int node, String reason, @Nullable List<String> nodes, long from) {
+    Incident(int node, Reason reason, @Nullable List<String> nodes, long from) {
       this.node = node;
       this.id = idOf(reason, from);
       this.reason = reason;
@@ -72,7 +72,7 @@ final class DeclaredLosses {
     closedForOthers.retainAll(openLosses);
   }
 
-  void add(int node, String reason, @Nullable List<String> nodes, long from, long to) {
+  void add(int node, Reason reason, @Nullable List<String> nodes, long from, long to) {
     Incident incident = byReason.get(reason);
     if (incident == null
         || from > incident.to + SECOND
@@ -92,7 +92,7 @@ final class DeclaredLosses {
   }
 
   /** When the loss with this reason was last declared, or null if that is not remembered. */
-  @Nullable Long lastDeclared(String reason) {
+  @Nullable Long lastDeclared(Reason reason) {
     Incident incident = byReason.get(reason);
     return incident == null ? null : incident.to;
   }
@@ -143,11 +143,11 @@ final class DeclaredLosses {
   }
 
   /** The id of an incident that begins at this time. */
-  static String firstId(String reason, long from) {
-    return Gap.DECLARED_LOSS + Ids.of(reason) + "-" + from / SECOND;
+  static String firstId(Reason reason, long from) {
+    return Gap.DECLARED_LOSS + Ids.of(reason.text()) + "-" + from / SECOND;
   }
 
-  private String idOf(String reason, long from) {
+  private String idOf(Reason reason, long from) {
     String own = firstId(reason, from);
     Incident before = byReason.get(reason);
     // Only an engine that has not seen this loss end can be in the middle of the ledger's.

@@ -10,6 +10,7 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.OpenSince;
@@ -167,7 +168,7 @@ public final class GapBook {
         List.of(check.rule.name()),
         remark.from(),
         remark.to(),
-        remark.reason(),
+        new Reason(Cause.UNREADABLE, remark.reason()),
         extent,
         List.of());
   }
@@ -228,7 +229,7 @@ public final class GapBook {
                 rules,
                 from,
                 stretch.to(),
-                stretch.cause().text(),
+                Reason.of(stretch.cause()),
                 Gaps.Extent.ofPartition(partition),
                 List.of());
           }
@@ -270,7 +271,7 @@ public final class GapBook {
           List.of(rule.name()),
           from,
           rule.endedAt(),
-          reason,
+          new Reason(Cause.RULE_CHANGED, reason),
           Gaps.Extent.ofPartition(partition),
           List.of());
     }
@@ -283,7 +284,7 @@ public final class GapBook {
         List.of(rule),
         from,
         to,
-        Doubt.REMOVED.text,
+        new Reason(Cause.RULE_CHANGED, Doubt.REMOVED.text),
         Gaps.Extent.ofPartition(partition),
         List.of());
   }

@@ -45,7 +45,7 @@ final class Gaps {
       List<String> rules,
       long from,
       long to,
-      String reason,
+      Reason reason,
       Extent extent,
       List<Report> suspects) {
     return state(id, null, rules, from, to, reason, extent, suspects);
@@ -58,7 +58,7 @@ final class Gaps {
       List<String> rules,
       long from,
       long to,
-      String reason,
+      Reason reason,
       Extent extent,
       List<Report> suspects) {
     long skew = progress.skewSince(from);
@@ -69,14 +69,15 @@ final class Gaps {
             rules,
             Times.instant(from - skew),
             end,
-            reason,
+            reason.text(),
             extent.nodes,
             extent.keys,
             extent.keyRanges,
             suspects,
             incident,
             Map.of(),
-            false);
+            false,
+            reason.cause());
     unsaid.merge(id, gap, Gap::mergedWith);
     return gap;
   }
@@ -96,7 +97,8 @@ final class Gaps {
             List.of(),
             open.incident(),
             Map.of(),
-            false);
+            false,
+            open.cause());
     unsaid.merge(gap.id(), gap, Gap::mergedWith);
     return gap;
   }

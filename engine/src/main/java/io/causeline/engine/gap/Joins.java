@@ -1,6 +1,7 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -27,16 +28,17 @@ public final class Joins {
         .map(
             rule ->
                 new Gap(
-                    Ids.of("joined", node.id()),
-                    List.of(rule.getKey()),
-                    Times.instant(since(node, rule.getValue()) - skew),
-                    Times.instant(node.joinedAt() + skew),
-                    node.name()
-                        + " joined while checking was put aside, and may have run unheard before",
-                    List.of(node.name()),
-                    null,
-                    null,
-                    List.of()))
+                        Ids.of("joined", node.id()),
+                        List.of(rule.getKey()),
+                        Times.instant(since(node, rule.getValue()) - skew),
+                        Times.instant(node.joinedAt() + skew),
+                        node.name()
+                            + " joined while checking was put aside, and may have run unheard before",
+                        List.of(node.name()),
+                        null,
+                        null,
+                        List.of())
+                    .causedBy(Cause.RAN_UNHEARD))
         .reduce(Gap::mergedWith);
   }
 

@@ -1,6 +1,7 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.order.Roster;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -71,7 +72,14 @@ public final class LeftPeers {
     String reason =
         "a peer with no agent may run on unseen; once all such have stopped, run 'causeline nodes gone %s'"
             .formatted(witness.peer);
-    gaps.state(id, rules, witness.at, NEVER, reason, Gaps.Extent.ALL, List.of());
+    gaps.state(
+        id,
+        rules,
+        witness.at,
+        NEVER,
+        new Reason(Cause.PEER_WITHOUT_AGENT, reason),
+        Gaps.Extent.ALL,
+        List.of());
   }
 
   /** The ledger keeps all else of a gap as it was. */
@@ -85,9 +93,16 @@ public final class LeftPeers {
                 .anyMatch(it -> id.startsWith(idPrefix(it)));
     if (isKnownAgain) {
       stated.remove(id);
-      gaps.state(id, List.of(), since, Math.max(since, present), "", Gaps.Extent.ALL, List.of());
+      gaps.state(
+          id,
+          List.of(),
+          since,
+          Math.max(since, present),
+          Reason.AS_STORED,
+          Gaps.Extent.ALL,
+          List.of());
     } else if (!rules.equals(stated.put(id, rules))) {
-      gaps.state(id, rules, since, NEVER, "", Gaps.Extent.ALL, List.of());
+      gaps.state(id, rules, since, NEVER, Reason.AS_STORED, Gaps.Extent.ALL, List.of());
     }
   }
 }

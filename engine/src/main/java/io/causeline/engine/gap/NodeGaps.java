@@ -1,15 +1,14 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Roster;
-import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Remark;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
-import io.causeline.rules.Rule;
-import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -121,12 +120,13 @@ final class NodeGaps {
 
   /** The ledger keeps all else of a gap as it was. */
   private void close(String id, long from, long to) {
-    gaps.state(id, List.of(), from, to, "", Gaps.Extent.ofNodes(List.of()), List.of());
+    gaps.state(
+        id, List.of(), from, to, Reason.AS_STORED, Gaps.Extent.ofNodes(List.of()), List.of());
   }
 
   private void stateSilence(NodeState node, Silence silence) {
     silences.put(node.id(), silence);
-    String reason = node.name() + " fell silent";
+    Reason reason = Reason.ofSilence(node.name());
     stateLoss(
         node.id(),
         silenceId(node.id(), silence.since),
@@ -137,69 +137,47 @@ final class NodeGaps {
   }
 
   void add(Remark remark) {
-    String node = roster.nameOf(remark.node());
-    switch (remark.kind()) {
-      case MISSING_PIECES -> {
-        addHole(remark, node);
-        peers.addHole(remark);
+    for (Loss loss : Loss.of(remark)) {
+      LossGaps.of(loss, describe(remark.node()), installed).forEach(part -> add(part, remark));
+    }
+    if (remark.kind() == Remark.Kind.PLAN_USED && remark.node() != 0) {
+      String node = roster.nameOf(remark.node());
+      for (InstalledRule rule : installed) {
+        rule.clauses().stream()
+            .filter(
+                clause -> clause.since() > remark.number() && remark.to() >= clause.installedAt())
+            .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, remark));
       }
-      case LOST_EVENTS -> {
-        String reason = reasonOfLoss(node, remark.lossCause());
-        declared.add(remark.node(), reason, List.of(node), remark.from(), remark.to());
-        addTimeBeforeJoining(remark, reason);
-      }
-      case LOST_OWED -> addOwed(remark, node);
-      case UNMONITORED_PEER -> {
-        if (remark.lossCause().kind() != LossCause.Kind.PEER_LEFT_BEHIND) {
-          peers.add(remark);
-        }
-      }
-      case PLAN_USED -> {
-        for (InstalledRule rule : remark.node() == 0 ? List.<InstalledRule>of() : installed) {
-          rule.clauses().stream()
-              .filter(
-                  clause -> clause.since() > remark.number() && remark.to() >= clause.installedAt())
-              .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, remark));
-        }
-      }
-      default -> {}
     }
   }
 
-  static String reasonOfLoss(String node, LossCause cause) {
-    return node + ": " + cause.text();
+  private LossGaps.Node describe(int id) {
+    NodeState node = roster.get(id);
+    return new LossGaps.Node(
+        roster.nameOf(id),
+        node == null ? 0 : node.joinedAt(),
+        roster.endedAt(id) != Long.MAX_VALUE);
   }
 
-  /** Only a rule whose trigger is recorded after the fact can have lost one. */
-  private void addOwed(Remark loss, String node) {
-    List<String> names =
-        installed.stream()
-            .map(InstalledRule::rule)
-            .filter(rule -> Slot.mayBeOwed(rule.trigger()))
-            .map(Rule::name)
-            .toList();
-    if (!names.isEmpty()) {
-      String id = Ids.of("owed", loss.node());
-      String reason = reasonOfLoss(node, loss.lossCause());
-      String incident = incidents.add(loss.node(), id, loss.from(), loss.to(), reason);
-      state(id, incident, names, loss.from(), loss.to(), reason, List.of(node));
+  private void add(LossGaps.Part part, Remark word) {
+    String id = part.id();
+    if (id != null) {
+      String incident =
+          part.nodes() == null
+              ? null
+              : incidents.add(word.node(), id, part.from(), part.to(), part.reason().text());
+      state(id, incident, part.rules(), part.from(), part.to(), part.reason(), part.nodes());
+    } else if (word.kind() == Remark.Kind.MISSING_PIECES) {
+      addHole(word, part);
+      peers.addHole(word);
+    } else if (word.kind() == Remark.Kind.UNMONITORED_PEER) {
+      peers.add(word);
+    } else {
+      declared.add(word.node(), part.reason(), part.nodes(), part.from(), part.to());
     }
   }
 
-  private void addTimeBeforeJoining(Remark loss, String reason) {
-    NodeState node = roster.get(loss.node());
-    if (node == null || loss.from() >= node.joinedAt()) {
-      return;
-    }
-    UnheardRun.startsOnAllNodes(installed, loss.from(), loss.to())
-        .forEach(
-            (rule, from) -> {
-              String id = UnheardRun.idOnAllNodes(loss.node(), rule);
-              state(id, null, List.of(rule), from, loss.to(), reason, null);
-            });
-  }
-
-  private void addHole(Remark hole, String node) {
+  private void addHole(Remark hole, LossGaps.Part part) {
     Silence silence = silences.get(hole.node());
     if (silence != null && hole.from() > silence.since && hole.to() <= silence.to) {
       return;
@@ -211,10 +189,6 @@ final class NodeGaps {
     }
     run[1] = Math.max(run[1], hole.to());
     boolean ended = roster.endedAt(hole.node()) != Long.MAX_VALUE;
-    String reason =
-        ended
-            ? node + " fell silent"
-            : "records of " + node + " are missing: " + hole.lossCause().text();
     long to =
         ended
             ? Math.max(run[1], Math.min(roundUp(run[1]), roster.endedAt(hole.node())))
@@ -226,14 +200,15 @@ final class NodeGaps {
             : Ids.of("missing", hole.node(), run[0] / SECOND),
         run[0],
         to,
-        reason,
-        List.of(node));
+        part.reason(),
+        part.nodes());
   }
 
   /** Flags the time that a node took to start capturing for a new rule. */
   private void addOldPlan(List<String> name, InstalledClause clause, String node, Remark used) {
     if (used.to() > clause.installedAt() + SECOND) {
-      String reason = node + " did not yet run this version of the rule";
+      var reason =
+          new Reason(Cause.RULE_CHANGED, node + " did not yet run this version of the rule");
       state(
           Ids.of("blind", clause.since(), used.node()),
           null,
@@ -243,7 +218,7 @@ final class NodeGaps {
           reason,
           List.of(node));
     } else {
-      String reason = "the rule was being installed or switched on";
+      var reason = new Reason(Cause.RULE_CHANGED, "the rule was being installed or switched on");
       state(
           Ids.of("blind", clause.since()),
           null,
@@ -275,8 +250,8 @@ final class NodeGaps {
   }
 
   private void stateLoss(
-      int node, String id, long from, long to, String reason, @Nullable List<String> nodes) {
-    state(id, incidents.add(node, id, from, to, reason), rules, from, to, reason, nodes);
+      int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes) {
+    state(id, incidents.add(node, id, from, to, reason.text()), rules, from, to, reason, nodes);
   }
 
   private void state(
@@ -285,7 +260,7 @@ final class NodeGaps {
       List<String> names,
       long from,
       long to,
-      String reason,
+      Reason reason,
       @Nullable List<String> nodes) {
     Gap known = latest.get(id);
     // The skew changes from slice to slice, which alone is no reason to state the gap again.

@@ -51,8 +51,9 @@ final class TriggerGaps {
       Incidents.@Nullable Head incident,
       @Nullable String node,
       long lateCheck) {
-    String reason() {
-      return doubt.text + (incident == null ? "" : " (latest loss: " + incident.reason() + ")");
+    Reason reason() {
+      String loss = incident == null ? "" : " (latest loss: " + incident.reason() + ")";
+      return new Reason(doubt.cause, doubt.text + loss);
     }
   }
 
@@ -108,9 +109,10 @@ final class TriggerGaps {
     private HangsOn hangsOn(@Nullable Loss loss) {
       return new HangsOn(
           incident == null ? id : incident,
-          subject.reason(),
+          subject.reason().text(),
           loss == null || !loss.isOfKnownNode() ? null : roster.nameOf(loss.node()),
-          loss == null ? null : Times.instant(loss.from()));
+          loss == null ? null : Times.instant(loss.from()),
+          loss == null || loss.cause() == null ? null : Reason.causeOf(loss.cause()));
     }
 
     boolean isWithin(long distance, long clock) {

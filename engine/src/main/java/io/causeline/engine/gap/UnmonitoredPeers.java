@@ -21,9 +21,9 @@ final class UnmonitoredPeers {
 
   void add(Remark word) {
     // The reason names one run of the peer, so that has run ever since it was last declared.
-    Long before = declared.lastDeclared(word.lossCause().text());
+    Long before = declared.lastDeclared(Reason.of(word.lossCause()));
     long from = before == null ? word.from() : Math.min(before, word.from());
-    declared.add(Loss.PEER, word.lossCause().text(), null, from, word.to());
+    declared.add(Loss.PEER, Reason.of(word.lossCause()), null, from, word.to());
     if (word.to() > lastWordAt + Timing.RETRY) {
       lastWordAt = word.to();
       // A node that is heard knows better than one that has fallen silent.
@@ -37,7 +37,7 @@ final class UnmonitoredPeers {
     Remark word = latest.get(hole.node());
     if (word != null && hole.from() <= word.to() + Timing.RETRY) {
       long to = Math.max(word.to(), hole.to());
-      declared.add(Loss.PEER, word.lossCause().text(), null, hole.from(), to);
+      declared.add(Loss.PEER, Reason.of(word.lossCause()), null, hole.from(), to);
       latest.put(
           word.node(), Remark.of(word.kind(), word.node(), word.from(), to, word.lossCause()));
     }

@@ -61,17 +61,8 @@ public final class Coverage {
   public void add(Remark remark) {
     long from = remark.from();
     long to = remark.to();
+    Loss.of(remark).forEach(this::addLoss);
     switch (remark.kind()) {
-      case MISSING_PIECES, LOST_EVENTS ->
-          addLoss(Loss.ofNode(Hidden.EVENTS, remark.node(), from, to));
-      case UNMONITORED_PEER -> addLoss(Loss.ofNode(Hidden.EVENTS, Loss.PEER, from, to));
-      case LOST_STEPS -> addLoss(Loss.ofNode(Hidden.STEPS, remark.node(), from, to));
-      case LOST_OWED -> {
-        addLoss(Loss.ofNode(Hidden.OWED, remark.node(), from, to));
-        if (remark.number() == 0) {
-          addLoss(Loss.ofNode(Hidden.OWED_STEPS, remark.node(), from, to));
-        }
-      }
       case TIES_SAID -> known.ties.noteSpoken(remark.node());
       case TIED -> tie(remark.node(), (int) remark.number(), from);
       case CLUSTER -> {
@@ -85,10 +76,6 @@ public final class Coverage {
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
           known.crossings.add(remark);
       case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
-      case UNKNOWN_CAUSE -> addLoss(Loss.of(Hidden.CAUSES, from, to));
-      case HIDDEN_HAND_OFF ->
-          addLoss(Loss.of(remark.node() == 0 ? Hidden.ENTITY_IDS : Hidden.STOPS, from, to));
-      case STEPS_WITHOUT_ID -> addLoss(Loss.ofSubject(Hidden.STEP_IDS, remark.subject(), from, to));
       case ID_SCHEME -> {
         long[] span =
             known.idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
@@ -106,7 +93,7 @@ public final class Coverage {
             .add(remark.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
-      case UNREADABLE_VALUE, MATCHED, IN_TOUCH, PARTED, UNRECORDED_UNLESS_OWN, OWN_NAME -> {}
+      default -> {}
     }
   }
 

@@ -36,7 +36,7 @@ final class LossStore {
   boolean add(Loss loss) {
     Hidden hidden = loss.hides();
     if (byNode.containsKey(hidden)) {
-      return ofNodes(hidden).add(loss.node(), loss.from(), loss.to());
+      return ofNodes(hidden).add(loss);
     }
     Intervals times = fleetWide.get(hidden);
     return (times != null ? times : ofSubject(hidden, loss.subject())).add(loss.from(), loss.to());

@@ -3,6 +3,7 @@ package io.causeline.engine.loss;
 import io.causeline.engine.host.Timing;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.LossCause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntPredicate;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,11 @@ final class NodeLosses {
   /** A loss that is no older than this may be lasting, and would only be added again. */
   private static final long LASTING_MICROS = Timing.PROMISE;
 
-  private record OfNode(int node, Intervals times) {}
+  /** Earlier losses of a node are kept without their causes. */
+  private static final int CAUSES_MAX = 8;
+
+  /** {@code causes} has each by the time from which it holds. Their texts are not kept. */
+  private record OfNode(int node, Intervals times, NavigableMap<Long, LossCause.Kind> causes) {}
 
   private final Hidden hides;
   private final Intervals ofAll = new Intervals();
@@ -38,13 +45,32 @@ final class NodeLosses {
   }
 
   /** Returns false if the span only continues a loss of the same node. */
+  boolean add(Loss loss) {
+    boolean isNew = add(loss.node(), loss.from(), loss.to());
+    NavigableMap<Long, LossCause.Kind> causes = of(loss.node()).causes;
+    Map.Entry<Long, LossCause.Kind> before = causes.floorEntry(loss.from());
+    if (loss.cause() != null && (before == null || before.getValue() != loss.cause().kind())) {
+      causes.put(loss.from(), loss.cause().kind());
+      if (causes.size() > CAUSES_MAX) {
+        causes.pollFirstEntry();
+      }
+    }
+    return isNew;
+  }
+
+  private Loss lossOf(int node, Map.Entry<Long, Long> span) {
+    Map.Entry<Long, LossCause.Kind> kind = of(node).causes.floorEntry(span.getValue());
+    LossCause cause = kind == null ? null : LossCause.of(kind.getValue(), "");
+    return new Loss(hides, node, "", span.getKey(), span.getValue(), cause);
+  }
+
   boolean add(int node, long from, long to) {
     if (!byNode.containsKey(node)) {
       makeRoom(from);
     }
     ofAll.add(from, to);
     sorted = false;
-    return of(node).add(from, to);
+    return of(node).times.add(from, to);
   }
 
   private void makeRoom(long now) {
@@ -55,19 +81,19 @@ final class NodeLosses {
       } else if (oldest.node != ANY) {
         all.remove(at);
         byNode.remove(oldest.node);
-        of(ANY).addAll(oldest.times);
+        of(ANY).times.addAll(oldest.times);
       }
     }
   }
 
-  private Intervals of(int node) {
+  private OfNode of(int node) {
     OfNode own = byNode.get(node);
     if (own == null) {
-      own = new OfNode(node, new Intervals());
+      own = new OfNode(node, new Intervals(), new TreeMap<>());
       byNode.put(node, own);
       all.add(own);
     }
-    return own.times;
+    return own;
   }
 
   /** So that a question about recent times reads few. Each silent node adds to every slice. */
@@ -107,7 +133,7 @@ final class NodeLosses {
       }
       Map.Entry<Long, Long> span = own.times.lastBy(to);
       if (span != null && span.getValue() >= after && nodeAndStart.test(own.node, span.getKey())) {
-        latest = Loss.ofNode(hides, own.node, span.getKey(), span.getValue());
+        latest = lossOf(own.node, span);
         after = span.getValue() + 1;
       }
     }
@@ -116,11 +142,11 @@ final class NodeLosses {
 
   boolean anyMatch(long from, long to, Predicate<Loss> test) {
     for (Loss last : ofEach(from, to)) {
-      Intervals times = of(last.node());
+      Intervals times = of(last.node()).times;
       for (Map.Entry<Long, Long> span = times.lastBy(to);
           span != null && span.getValue() >= from;
           span = times.lastBy(span.getKey() - 1)) {
-        if (test.test(Loss.ofNode(hides, last.node(), span.getKey(), span.getValue()))) {
+        if (test.test(lossOf(last.node(), span))) {
           return true;
         }
       }
@@ -136,7 +162,7 @@ final class NodeLosses {
       }
       Map.Entry<Long, Long> span = own.times.lastBy(to);
       if (span != null && span.getValue() >= from) {
-        losses.add(Loss.ofNode(hides, own.node, span.getKey(), span.getValue()));
+        losses.add(lossOf(own.node, span));
       }
     }
     return losses;
@@ -144,14 +170,21 @@ final class NodeLosses {
 
   void write(ByteWriter out) {
     out.varint(byNode.size());
-    latestFirst().forEach(own -> own.times.write(out.signed(own.node)));
+    for (OfNode own : latestFirst()) {
+      own.times.write(out.signed(own.node));
+      out.varint(own.causes.size());
+      own.causes.forEach((from, kind) -> out.varint(from).varint(kind.ordinal()));
+    }
   }
 
   void read(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
-      Intervals times = of((int) in.signed());
-      times.read(in);
-      ofAll.addAll(times);
+      OfNode own = of((int) in.signed());
+      own.times.read(in);
+      ofAll.addAll(own.times);
+      for (int causes = in.count(); causes > 0; causes--) {
+        own.causes.put(in.varint(), in.oneOf(LossCause.Kind.values()));
+      }
     }
   }
 }

@@ -1,16 +1,17 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.judge.Counts;
-import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.plan.Plan;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
-import io.causeline.wire.LossCause;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Says which gaps of others have been checked after all: the leader's, and those that a partition's
@@ -24,15 +25,14 @@ public final class StoredGaps {
       "checking fell behind under overload, so reports may come late";
 
   /** The doubts that more time, or records that come late, can end. */
-  private static final List<Doubt> PASSING =
-      List.of(
-          Doubt.LOSS,
-          Doubt.FORGOTTEN,
-          Doubt.ORDER,
-          Doubt.UNFETCHED,
-          Doubt.SLOW,
-          Doubt.COSTLY,
-          Doubt.FLOOD);
+  private static final Set<Cause> PASSING =
+      EnumSet.of(
+          Cause.NEAR_LOSS,
+          Cause.NEAR_SKIP,
+          Cause.ORDER_UNKNOWN,
+          Cause.SLOW_SEARCH,
+          Cause.COSTLY_RULE,
+          Cause.FLOOD);
 
   private final Collection<Partition> partitions;
   private final Plan plan;
@@ -78,15 +78,14 @@ public final class StoredGaps {
         || (ranges != null && !ranges.contains(partition.number))
         || gap.checkedLate().containsKey(partition.number)) {
       return false;
-    } else if (gap.reason().equals(LATE) || gap.reason().equals(OVERLOADED)) {
+    } else if (gap.cause() == Cause.BEHIND) {
       return true;
     } else if (Times.micros(gap.from()) > partition.adoptedAt) {
       return false;
     }
-    boolean isOfTriggers = PASSING.stream().anyMatch(doubt -> gap.reason().startsWith(doubt.text));
-    return isOfTriggers
+    return PASSING.contains(gap.cause())
         ? knowsWhatIsLeft(partition, gap)
-        : gap.reason().equals(LossCause.SKIPPED.text()) || gap.reason().endsWith(" fell silent");
+        : gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT;
   }
 
   /** Of the triggers from before its checkpoint, it knows only how many are unchecked in all. */

@@ -15,8 +15,8 @@ class LossStoreTest {
   @EnumSource
   void aLossHidesOnlyItsOwnThingAndTimeAfterACheckpoint(Hidden lost) {
     var store = new LossStore();
-    assertThat(store.add(new Loss(lost, 3, "Dock", 10, 20))).isTrue();
-    assertThat(store.add(new Loss(lost, 3, "Dock", 21, 30))).isFalse();
+    assertThat(store.add(new Loss(lost, 3, "Dock", 10, 20, null))).isTrue();
+    assertThat(store.add(new Loss(lost, 3, "Dock", 21, 30, null))).isFalse();
     var out = new ByteWriter();
     store.write(out);
     var restored = new LossStore();

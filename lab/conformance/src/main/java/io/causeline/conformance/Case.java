@@ -1,5 +1,6 @@
 package io.causeline.conformance;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -233,7 +234,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
               .anyMatch(rule -> gap.rules().contains(rule.name()) && isKeyedThroughout(rule));
     }
     // The contract lets a search run over its budget, as one through hours of archives can.
-    if (twists.contains(Twist.OLD_EVENTS) && gap.reason().contains("ran over its budget")) {
+    if (twists.contains(Twist.OLD_EVENTS) && gap.cause() == Cause.OVER_BUDGET) {
       return false;
     }
     return harmful.isEmpty() || (HASHED.containsAll(harmful) && !meetsHashedId());

@@ -1,5 +1,7 @@
 package io.causeline.conformance;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.engine.gap.Ids;
 import io.causeline.report.Json;
 import io.causeline.verifier.Claims;
@@ -7,7 +9,8 @@ import java.util.stream.LongStream;
 
 /**
  * Prints a hash of each case's reports and gaps, ids included, so that two builds can be compared.
- * Arguments: {@code COUNT FIRST_SEED}.
+ * Arguments: {@code COUNT FIRST_SEED}. {@code -Ddigests.without=FIELD,...} leaves out fields that
+ * only one build has.
  */
 public final class Digests {
   private Digests() {}
@@ -34,6 +37,14 @@ public final class Digests {
   }
 
   private static String hash(Object claims) {
-    return Ids.of(Json.MAPPER.valueToTree(claims).toString());
+    JsonNode json = Json.MAPPER.valueToTree(claims);
+    for (String field : System.getProperty("digests.without", "").split(",", -1)) {
+      for (JsonNode parent = json.findParent(field);
+          parent != null;
+          parent = json.findParent(field)) {
+        ((ObjectNode) parent).remove(field);
+      }
+    }
+    return Ids.of(json.toString());
   }
 }

@@ -1,13 +1,12 @@
 package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
-import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleSet;
 import io.causeline.wire.EventKind;
-import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Notice;
 import io.causeline.wire.RecordKind;
@@ -101,8 +100,7 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
     return node != 0
         && foundAt - shippedThrough < PROMPT_MICROS
         && twists.stream().allMatch(it -> Twist.HARMLESS.contains(it) || OWN_TWISTS.contains(it))
-        && (gap.reason().startsWith(Doubt.LOSS.text)
-            || gap.reason().endsWith(LossCause.KILLED.text()))
+        && (gap.cause() == Cause.NEAR_LOSS || gap.cause() == Cause.NODE_KILLED)
         && rules.rules().stream()
             .anyMatch(rule -> gap.rules().contains(rule.name()) && !namesOwed(rule));
   }

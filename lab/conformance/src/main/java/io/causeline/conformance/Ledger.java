@@ -2,7 +2,7 @@ package io.causeline.conformance;
 
 import io.causeline.engine.Engine;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Cause;
 import io.causeline.report.CountBook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -66,7 +66,12 @@ final class Ledger {
       Report stored = reports.merge(report.id(), report, Report::grownWhileStored);
       sightings.add(Sighting.of(now, stored));
     }
-    findings.gaps().forEach(gap -> store(gap, now));
+    for (Gap gap : findings.gaps()) {
+      if (gap.cause() == null && !gap.reason().isEmpty()) {
+        faults.add("a gap has no cause: " + gap.reason());
+      }
+      store(gap, now);
+    }
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
@@ -113,7 +118,7 @@ final class Ledger {
   }
 
   void store(Gap gap, long now) {
-    if (gap.reason().startsWith(Doubt.UNDECIDED.text)) {
+    if (gap.cause() == Cause.UNDECIDED) {
       gap.suspects().forEach(suspect -> suspects.add(suspect.id()));
     }
     sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));

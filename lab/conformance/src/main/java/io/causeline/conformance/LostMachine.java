@@ -1,6 +1,6 @@
 package io.causeline.conformance;
 
-import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Times;
@@ -36,8 +36,8 @@ final class LostMachine {
           Twist.RUNS_ON);
 
   /** These leave a trigger unchecked with or without a loss. */
-  private static final Set<Doubt> NEED_NO_LOSS =
-      EnumSet.of(Doubt.HISTORY, Doubt.CROSSING, Doubt.UNDECIDED, Doubt.SEARCH);
+  private static final Set<Cause> NEED_NO_LOSS =
+      EnumSet.of(Cause.OUTSIDE_HISTORY, Cause.CROSSING, Cause.UNDECIDED, Cause.OVER_BUDGET);
 
   /** By then the node has been declared silent, and each other one has summed up its peers. */
   private static final long CUT_OFF_KNOWN_MICROS = 7_000_000;
@@ -134,8 +134,7 @@ final class LostMachine {
     return gaps.stream()
         .filter(gap -> gap.rules().contains(violation.rule()) && !gap.from().isAfter(time))
         .filter(gap -> gap.to() != null && !gap.to().isBefore(time))
-        .anyMatch(
-            gap -> NEED_NO_LOSS.stream().anyMatch(doubt -> gap.reason().startsWith(doubt.text)));
+        .anyMatch(gap -> NEED_NO_LOSS.contains(gap.cause()));
   }
 
   private boolean reachedMonitor(Verdict.OwnEvent event) {

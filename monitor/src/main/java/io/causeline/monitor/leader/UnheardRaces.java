@@ -7,6 +7,7 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
@@ -59,17 +60,18 @@ public final class UnheardRaces {
   private static Gap gap(Outage outage, String rule, UnseenRun.Triggers triggers) {
     Gap gap =
         new Gap(
-            "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(rule.getBytes(UTF_8)),
-            List.of(rule),
-            Times.instant(outage.endsPeer() ? outage.from() : triggers.from()),
-            Times.instant(triggers.to()),
-            outage.endsPeer()
-                ? "a peer with no agent, which has since stopped, may have raced with these"
-                : "a JVM that ran unheard while the monitors were down may have settled these",
-            null,
-            null,
-            null,
-            List.of());
+                "unheard-" + outage.from() + "-" + UUID.nameUUIDFromBytes(rule.getBytes(UTF_8)),
+                List.of(rule),
+                Times.instant(outage.endsPeer() ? outage.from() : triggers.from()),
+                Times.instant(triggers.to()),
+                outage.endsPeer()
+                    ? "a peer with no agent, which has since stopped, may have raced with these"
+                    : "a JVM that ran unheard while the monitors were down may have settled these",
+                null,
+                null,
+                null,
+                List.of())
+            .causedBy(outage.endsPeer() ? Cause.PEER_WITHOUT_AGENT : Cause.OUTAGE);
     return outage.endsPeer() ? gap : gap.partOf(outage.gapId());
   }
 

@@ -12,6 +12,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleSet.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -186,15 +187,16 @@ public final class Watchdog {
       long stalledAt, Set<String> rules, Stretch stretch, String reason, List<Integer> late) {
     byte[] name = ("behind " + stalledAt + " " + rules).getBytes(UTF_8);
     return new Gap(
-        UUID.nameUUIDFromBytes(name).toString().replace("-", ""),
-        List.copyOf(rules),
-        Times.instant(stretch.from - Timing.CLOCK_ERROR_MAX),
-        Times.instant(stretch.to),
-        reason,
-        null,
-        null,
-        late.size() == Keys.PARTITIONS ? null : late,
-        List.of());
+            UUID.nameUUIDFromBytes(name).toString().replace("-", ""),
+            List.copyOf(rules),
+            Times.instant(stretch.from - Timing.CLOCK_ERROR_MAX),
+            Times.instant(stretch.to),
+            reason,
+            null,
+            null,
+            late.size() == Keys.PARTITIONS ? null : late,
+            List.of())
+        .causedBy(Cause.BEHIND);
   }
 
   private static boolean anyMayHaveRun(View view, Stretch stretch) {
