@@ -74,14 +74,15 @@ class BurstTest {
     config.searchMicros = 6_000_000;
     // Its checkedThrough is never shown, so checking looks late throughout.
     Scene scene = new Scene(config, PAID);
-    scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    Entity clerk = scene.west.start("Clerk", 1);
+    clerk.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7)));
     for (int second = 0; second < 80; second++) {
       scene.pass(ofSeconds(1));
     }
-    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.east.start("Dock", 1).receives(clerk.wakes().sends("go")).sends(new Release(7));
     scene.pass(ofSeconds(1));
 
-    assertThat(scene.reports()).singleElement().matches(Report::complete);
+    assertThat(scene.counts("paid").held()).isOne();
     assertThat(scene.gaps()).isEmpty();
   }
 

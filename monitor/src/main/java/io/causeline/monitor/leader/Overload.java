@@ -58,15 +58,13 @@ public final class Overload {
       lagMax = Long.MAX_VALUE;
     } else if (skipping) {
       lagMax = Timing.OVERDUE_BEFORE_A_SKIP;
-    } else if (saturatedAt - saturatedSince < BRIEF_MICROS) {
-      lagMax = Timing.OVERLOADED;
     } else {
-      boolean starved = now - Math.max(starvedAt, ledgerWasSlowAt) < REMEMBERED_MICROS;
+      boolean lasts = saturatedAt - saturatedSince >= BRIEF_MICROS;
+      boolean slow = now - Math.max(lasts ? starvedAt : 0, ledgerWasSlowAt) < REMEMBERED_MICROS;
       // In a takeover the lag grows for some seconds, and then falls.
-      double lasting = now - takeoverAt < Timing.PROMISE ? 0 : Math.min(1, growth);
+      double lasting = !lasts || now - takeoverAt < Timing.PROMISE ? 0 : Math.min(1, growth);
       lagMax =
-          Math.min(
-              starved ? Timing.OVERDUE_WHILE_STARVED : Timing.OVERLOADED, lagBeforeSkip(lasting));
+          Math.min(slow ? Timing.OVERDUE_WHILE_STARVED : Timing.OVERLOADED, lagBeforeSkip(lasting));
     }
   }
 

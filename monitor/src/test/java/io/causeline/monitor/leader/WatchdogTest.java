@@ -63,6 +63,22 @@ class WatchdogTest {
   }
 
   @Test
+  void aBusyMomentAfterWaitingForANodeBringsNoEarlierGap() {
+    store.found(false, BORN);
+    var busy =
+        new Standing(true, true, false, true, 100, List.of(), Standing.Judging.NONE, List.of());
+    var overload = new Overload();
+    List<Long> dueAt = new ArrayList<>();
+    for (long now = BORN; now <= BORN + 3 * SECOND; now += SECOND) {
+      store.assign(List.of("a"), now);
+      overload.follow(store.view(), Map.of("a", busy), now, now, now);
+      dueAt.add(overload.lagMax());
+    }
+
+    assertThat(dueAt).containsExactly(7_500_000L, 7_500_000L, 7_500_000L, 6_000_000L);
+  }
+
+  @Test
   void itsGapDoesNotWaitForTheLatestRulesToBeCompiled() {
     store.found(false, BORN);
     apply(BORN, "kept", "removed");
