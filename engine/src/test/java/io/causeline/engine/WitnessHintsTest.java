@@ -34,6 +34,7 @@ class WitnessHintsTest {
     EngineConfig config = new EngineConfig(256 << 20);
     config.witnessesWorthAsking = 1;
     config.missesTolerated = 0;
+    config.stepCountsInVain = 0;
     Scene scene = new Scene(config, rules);
     scene.pass(ofSeconds(1));
     return scene;
@@ -114,6 +115,44 @@ class WitnessHintsTest {
 
     assertThat(scene.counts("paid").held()).isEqualTo(2);
     assertThat(asked[2]).isEqualTo(asked[1]).isPositive();
+  }
+
+  @Test
+  void aWindowOfStepsAcrossSlicesNeedsQuestionsOnlyOnce() throws RuleException {
+    Scene scene = learningAtOnce(Freight.CONFIRMED);
+    long[] asked = new long[4];
+    for (int id = 1; id <= 3; id++) {
+      Entity truck = scene.west.start("Truck", id).wakes();
+      scene.pass(ofMillis(260));
+      truck.receives(scene.east.start("Dock", id).wakes().sends(new Release(id)));
+      for (int step = 2; step <= (id < 3 ? 5 : 6); step++) {
+        scene.pass(ofMillis(35));
+        truck.wakes();
+      }
+      truck.sends(new Confirm(id));
+      scene.pass(ofSeconds(2));
+      asked[id] = scene.engine.questions();
+    }
+
+    assertThat(asked[2]).isEqualTo(asked[1]).isPositive();
+    assertThat(shipments(scene.reports())).containsExactly(3L);
+  }
+
+  @ParameterizedTest(name = "caused: {0}, hops of {1} ms")
+  @CsvSource({"false, 0", "false, 70", "true, 0", "true, 70"})
+  void thatAnEventIsNoCauseNeedsNoQuestion(boolean caused, int hopMillis) throws RuleException {
+    Scene scene = learningAtOnce(PAID.formatted("").replace("be preceded", "not be caused"));
+    Entity shipment = scene.west.start("Shipment", 7);
+    shipment.receives(scene.east.start("Bank", 1).wakes().sends(new Ack(7)));
+    scene.pass(ofMillis(hopMillis));
+    Sent go = (caused ? shipment : shipment.wakes()).sends("go");
+    scene.pass(ofMillis(hopMillis));
+    scene.east.start("Dock", 1).receives(go).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(caused ? 0 : 1);
+    assertThat(scene.reports()).hasSize(caused ? 1 : 0);
+    assertThat(scene.engine.questions() > 0).isEqualTo(caused);
   }
 
   @Test

@@ -64,6 +64,9 @@ public final class ReferenceCommand implements Callable<Integer> {
   @Option(names = "--awkward", description = "The load with slow hops and long chains.")
   boolean awkward;
 
+  @Option(names = "--fleet", description = "Text ids, and hops of up to 400 ms.")
+  boolean fleet;
+
   @Option(names = "--hop-delay", description = "Milliseconds that a hop is slower, on average.")
   int hopMillis;
 
@@ -96,7 +99,8 @@ public final class ReferenceCommand implements Callable<Integer> {
         tapes.resolve(
             "%s-v%d-%08x-%d-%d-%d-%d-%d-%d.tape"
                 .formatted(
-                    flood != null ? flood : awkward ? "awkward" : "reference",
+                    (flood != null ? flood : awkward ? "awkward" : "reference")
+                        + (fleet ? "-fleet" : ""),
                     BatchHeader.FORMAT_VERSION,
                     text.hashCode(),
                     rate,
@@ -113,7 +117,7 @@ public final class ReferenceCommand implements Callable<Integer> {
                   flood == null ? Load.REFERENCE_BUG_RATE : 1,
                   flood == null ? List.of() : List.of(flood),
                   Load.Burst.NONE)
-              .with(new Hardships(awkward, oldAckSeconds));
+              .with(new Hardships(awkward, oldAckSeconds, fleet, fleet));
       Tape.record(
           file, seed, nodes, load, rules.capturePlan(Nodes.PLAN_VERSION), hopMillis, seconds);
     }

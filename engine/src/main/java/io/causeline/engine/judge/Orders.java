@@ -117,12 +117,24 @@ final class Orders {
     if (isSurelyLater(asker, a, b, mayFall ? skew : 0)) {
       return Answer.NO;
     }
-    boolean shown = witnesses.showCause(a, b, through);
+    boolean causes = witnesses.showCause(a, b, through);
+    boolean shown = causes || witnesses.showNoCause(a, b);
     if (shown && !asker.check.asksAgainLater) {
-      return Answer.YES;
+      return Answer.of(causes);
     }
     long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));
-    return noted(asker, code, () -> shown ? Order.YES : searched(asker, walkCauses(a, b, through)));
+    return noted(
+        asker,
+        code,
+        () -> !shown ? findCause(asker, a, b, through) : causes ? Order.YES : Order.NO);
+  }
+
+  private Order findCause(Trial asker, int a, int b, @Nullable Through through) {
+    Order found = walkCauses(a, b, through);
+    if (found.answer() == Answer.of(!asker.check.clause.negated())) {
+      key.misses.missedPath(asker.check, key.moment.frontier());
+    }
+    return found;
   }
 
   /** The exact answer with its path, which witnesses do not have. */

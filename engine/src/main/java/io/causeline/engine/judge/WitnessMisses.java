@@ -23,8 +23,10 @@ public final class WitnessMisses {
   /** One question costs about as much as further witnesses add to so many visits. */
   private static final int VISITS_PER_MISS = 200;
 
+  private static final int VISITS_PER_MISS_OF_STEPS = 40;
+
   /** Overload causes misses too. A need that lasts is seen again at once. */
-  private static final long LONG_PATHS_MICROS = 30 * Timing.PROMISE;
+  private static final long HINT_MICROS = 30 * Timing.PROMISE;
 
   private final class Misses {
     private int count;
@@ -33,8 +35,8 @@ public final class WitnessMisses {
     /** When they were last frequent, or 0. */
     long frequentAt;
 
-    void add(long now) {
-      if (visits - sinceVisit > (long) VISITS_PER_MISS * tolerated) {
+    void add(long now, int visitsPerMiss) {
+      if (visits - sinceVisit > (long) visitsPerMiss * tolerated) {
         sinceVisit = visits;
         count = 0;
       }
@@ -42,7 +44,7 @@ public final class WitnessMisses {
     }
 
     boolean wereLatelyFrequent(long now) {
-      return frequentAt != 0 && now - frequentAt < LONG_PATHS_MICROS;
+      return frequentAt != 0 && now - frequentAt < HINT_MICROS;
     }
   }
 
@@ -53,6 +55,8 @@ public final class WitnessMisses {
 
   /** These stay in force, since a lack of them shows only when the later events come. */
   private final Map<Carrier, Misses> carriers = new LinkedHashMap<>();
+
+  private final Misses steps = new Misses();
 
   private long visits;
   private WitnessHints sent = WitnessHints.NONE;
@@ -68,11 +72,17 @@ public final class WitnessMisses {
   }
 
   synchronized void missedPath(Check check, long now) {
-    paths.computeIfAbsent(check.index, unused -> new Misses()).add(now);
+    paths.computeIfAbsent(check.index, unused -> new Misses()).add(now, VISITS_PER_MISS);
   }
 
   synchronized void missedCarrier(Slot slot, String kind, long now) {
-    carriers.computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses()).add(now);
+    carriers
+        .computeIfAbsent(new Carrier(slot.name, kind), unused -> new Misses())
+        .add(now, VISITS_PER_MISS);
+  }
+
+  synchronized void missedSteps(long now) {
+    steps.add(now, VISITS_PER_MISS_OF_STEPS);
   }
 
   synchronized boolean needsLongPaths(Check check, long now) {
@@ -95,7 +105,9 @@ public final class WitnessMisses {
             .toList();
     var hints =
         new WitnessHints(
-            paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)), frequent);
+            paths.values().stream().anyMatch(it -> it.wereLatelyFrequent(now)),
+            steps.wereLatelyFrequent(now),
+            frequent);
     if (!hints.equals(sent) || (!hints.equals(WitnessHints.NONE) && now - sentAt >= Timing.RETRY)) {
       sent = hints;
       sentAt = now;

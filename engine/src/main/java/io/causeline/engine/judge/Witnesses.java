@@ -13,7 +13,7 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
-/** Proves that one cell leads to another, from what the cells hold. It only ever says yes. */
+/** Proves that one cell leads to another, from what the cells hold. False means not shown. */
 final class Witnesses {
   private final Key key;
   private final Row row;
@@ -47,6 +47,18 @@ final class Witnesses {
         return false;
       }
       cell = parent;
+    }
+    return false;
+  }
+
+  /** Whether the key's events among the causes of {@code b} are all here, and none is {@code a}. */
+  boolean showNoCause(int a, int b) {
+    int cell = b;
+    while (cell != Row.NO_CELL && row.id(cell) != row.id(a) && row.is(cell, Cell.NO_OTHER_CAUSES)) {
+      if (row.words[cell + Cell.PARENT] == Stamp.NONE) {
+        return true;
+      }
+      cell = row.find(row.words[cell + Cell.PARENT]);
     }
     return false;
   }

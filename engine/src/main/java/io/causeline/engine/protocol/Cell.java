@@ -66,6 +66,9 @@ public final class Cell {
   /** It stays in its row as a witness, though it has no use. */
   public static final long KEPT = 1L << 61;
 
+  /** No event of its key causes it, but for its parent if it has one, and that one's causes. */
+  public static final long NO_OTHER_CAUSES = 1L << 62;
+
   private static final long TYPE_MASK = (1L << RecordTypes.BITS) - 1;
   private static final int USES_SHIFT = 20;
   private static final int VALUES_SHIFT = 32;

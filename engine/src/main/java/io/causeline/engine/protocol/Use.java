@@ -69,7 +69,7 @@ public final class Use {
 
   /** A distance that is too long is shortened, which only proves less. */
   public static long withStepsBack(long use, long records, long micros) {
-    return use
+    return use & (1L << RECORDS_SHIFT) - 1
         | Math.min(records, RECORDS_MAX) << RECORDS_SHIFT
         | Math.min(Math.max(0, micros), MICROS_MAX) << MICROS_SHIFT;
   }

@@ -12,7 +12,10 @@ import io.causeline.wire.Stamp;
 final class CauseWalk {
   /** The flags of a cell that a walk decides. */
   static final long FLAGS =
-      Cell.SHARES_PARENTS_CAUSES | Cell.CAUSED_BY_PARENT | Cell.LISTS_ALL_SENDERS;
+      Cell.SHARES_PARENTS_CAUSES
+          | Cell.CAUSED_BY_PARENT
+          | Cell.LISTS_ALL_SENDERS
+          | Cell.NO_OTHER_CAUSES;
 
   /** An event with no parent among so many causes in one slice goes without one. */
   private static final int CAUSES_MAX = 32;
@@ -72,7 +75,7 @@ final class CauseWalk {
   }
 
   void begin(Records records, int position, long ofKey, int room) {
-    reset(ofKey, Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS, room);
+    reset(ofKey, Cell.SHARES_PARENTS_CAUSES | Cell.LISTS_ALL_SENDERS | Cell.NO_OTHER_CAUSES, room);
     follow(records, position, true);
   }
 
@@ -105,6 +108,7 @@ final class CauseWalk {
       if ((hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
+      flags &= (hop & Hops.ONE_CAUSE) == 0 ? ~Cell.NO_OTHER_CAUSES : -1L;
       // Until the parent's kind is known, only a receive is sure to be its effect.
       setCaused((hop & Hops.RECEIVES_CAUSE) != 0);
       int at = Hops.causeAt(hop);
@@ -120,11 +124,13 @@ final class CauseWalk {
       child = at;
       hop = next;
     }
+    boolean isRoot = (hop & Hops.ONE_CAUSE) != 0 && records.cause(child) == Stamp.NONE;
+    flags &= isRoot ? -1L : ~Cell.NO_OTHER_CAUSES;
     if (records.hasReads && CrossingRecord.isRead(records.type(child))) {
       endAtRead(records, child);
     } else {
       parent = Stamp.NONE;
-      flags = 0;
+      flags &= Cell.NO_OTHER_CAUSES;
     }
   }
 

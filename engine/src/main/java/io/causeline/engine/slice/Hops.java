@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -10,7 +11,7 @@ import java.util.Arrays;
  * All that a {@link CauseWalk} reads of a slice's records, so that a hop costs one cache miss.
  *
  * <pre>
- * 0  the hop: the mark of its event's key (21 bits) | flags (11) | its cause's position (32)
+ * 0  the hop: the mark of its event's key (20 bits) | flags (12) | its cause's position (32)
  * 1  its actor
  * </pre>
  */
@@ -41,17 +42,20 @@ final class Hops {
   /** Its actor is among the {@link #names}. */
   static final long NAMED = 1L << 42;
 
-  private static final int MARK_SHIFT = 43;
+  /** Whatever causes it is its cause, or one of that one's. */
+  static final long ONE_CAUSE = 1L << 43;
+
+  private static final int MARK_SHIFT = 44;
 
   /** With this bit, the rest of a mark says where the marks of several keys are listed. */
-  private static final int SEVERAL_KEYS = 1 << 20;
+  private static final int SEVERAL_KEYS = 1 << 19;
 
   private static final int LIST_UNIT = 4;
 
   SenderNames names = SenderNames.NONE;
   EffectWalk effects = new EffectWalk();
 
-  /** Each list ends with 0. The first is empty, and serves the events that find no room. */
+  /** Each list ends with 0. The first is empty, and stands for any key where there is no room. */
   private final IntArrayList lists = new IntArrayList();
 
   private long[] words = new long[0];
@@ -61,7 +65,14 @@ final class Hops {
     boolean inDoubt =
         type.kind == RecordKind.OVERRUN
             || (type.kind == RecordKind.JOIN && CrossingRecord.isUntracedRead(type));
+    boolean oneCause =
+        !inDoubt
+            && !type.readsResult()
+            && !CrossingRecord.isRead(type)
+            && !type.isUndecided()
+            && type.role.nature() != Role.Nature.OPAQUE;
     return PRESENT
+        | (oneCause ? ONE_CAUSE : 0)
         | (type.hidesCauses() ? HIDES_CAUSES : 0)
         | (type.causesWhatFollows() ? CAUSES_WHAT_FOLLOWS : 0)
         | (inDoubt ? CAUSE_IN_DOUBT : 0)
@@ -83,8 +94,8 @@ final class Hops {
   }
 
   /**
-   * Whether a record is an event of the key with this mark. It also says yes for one other key in a
-   * million. That costs an event its witness, and nothing more.
+   * Whether a record is an event of the key with this mark. It also says yes for two other keys in
+   * a million. That costs an event its witness, and nothing more.
    */
   boolean seemsOfKey(long hop, int mark) {
     int own = (int) (hop >>> MARK_SHIFT);
@@ -96,7 +107,7 @@ final class Hops {
     while (marks[at] != 0 && marks[at] != mark) {
       at++;
     }
-    return marks[at] != 0;
+    return marks[at] != 0 || own == SEVERAL_KEYS;
   }
 
   /** 0 if it has this mark or several, and otherwise 1. */

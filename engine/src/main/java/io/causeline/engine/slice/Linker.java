@@ -132,6 +132,11 @@ final class Linker {
     if (withCells && !cells.carriers.isEmpty()) {
       cells.carriers.walk(records, handlings.seen, cells.open.effects);
     }
+    SliceCells finished = cells.cells();
+    if (hints.olderSteps()) {
+      cells.open.steps.addAll(finished.words, records, plan);
+      cells.open.steps.addAll(cells.open.cells.words, records, plan);
+    }
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
@@ -141,7 +146,7 @@ final class Linker {
         built,
         archives ? Unstored.of(sealed.extent(), lacking, table, index) : null,
         outline,
-        cells.cells(),
+        finished,
         edges,
         cells.open,
         falls,

@@ -39,6 +39,7 @@ final class OpenWitnesses {
 
   OpenCells cells = new OpenCells(new long[0], 0);
   final EffectCells effects = new EffectCells();
+  final OpenSteps steps = new OpenSteps();
 
   /** As {@link io.causeline.engine.protocol.WitnessHints#longPaths}. */
   boolean longPaths;
@@ -78,13 +79,14 @@ final class OpenWitnesses {
   }
 
   int size() {
-    return places.size() + sends.size() + effects.openCount();
+    return places.size() + sends.size() + effects.openCount() + steps.size();
   }
 
   void writeRequest(ByteWriter out) {
     out.varint(walks.size()).words(walks.elements(), 0, walks.size());
     out.varint(sends.size()).words(sends.elements(), 0, sends.size());
     effects.writeRequest(out);
+    steps.writeRequest(out);
   }
 
   /** What a later slice's owner has asked. */
@@ -92,12 +94,14 @@ final class OpenWitnesses {
     private final long[] walks;
     private final long[] sends;
     private final EffectCells.Asked effects;
+    private final OpenSteps.Asked steps;
     private final long[] ahead = new long[CauseWalk.READ_AHEAD];
 
     Asked(ByteReader in) {
       walks = Messages.words(in);
       sends = Messages.words(in);
       effects = new EffectCells.Asked(in);
+      steps = new OpenSteps.Asked(in);
     }
 
     /** Each list names its entries by their number in the request, from 1, and ends with 0. */
@@ -131,6 +135,7 @@ final class OpenWitnesses {
       }
       out.varint(0);
       effects.reply(records, out);
+      steps.reply(records, out);
     }
 
     private void readAhead(Records records, int first) {
@@ -165,7 +170,7 @@ final class OpenWitnesses {
     }
     keepUnfinished(walks, WALK_WORDS, 1, places, 1);
     keepUnfinished(sends, 1, 0, receives, RECEIVE_WORDS);
-    return found + effects.takeReply(in);
+    return found + effects.takeReply(in) + steps.takeReply(in);
   }
 
   private void takeWalk(ByteReader in, int walk, long[] words, int cell) {

@@ -30,33 +30,47 @@ final class StepsBack {
   /** Set by {@link #addTo}: the latest step before the window's, if this slice has it. */
   int olderStep;
 
+  /** Set by {@link #walk}: no step before the window's is later than this record, or this clock. */
+  long record;
+
+  long clock;
+
+  /** How many steps the window still has room for if the walk has left the slice, or else -1. */
+  int stepsLeft;
+
   /** Returns the use with its distances. Only the pieces up to the event's need be decoded. */
   long addTo(long use, Records records, int position, int steps) {
+    walk(records, position, steps);
+    return Use.withStepsBack(use, records.id(position) - record, records.clock(position) - clock);
+  }
+
+  /** Goes back from a record, past so many of its actor's steps. */
+  void walk(Records records, int position, int steps) {
     int at = position;
-    int stepsLeft = steps;
-    long clock = records.clock(at);
-    long id = records.id(at);
+    int room = steps;
+    record = records.id(at);
     olderStep = PieceTable.ELSEWHERE;
+    stepsLeft = -1;
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
       clock = records.clock(at);
       long previous = records.previous(at);
       // A tentative step that a later record names was handled.
       RecordKind kind = records.kind(at);
-      if ((kind == RecordKind.STEP || kind == RecordKind.TENTATIVE) && stepsLeft-- == 0) {
+      if ((kind == RecordKind.STEP || kind == RecordKind.TENTATIVE) && room-- == 0) {
         olderStep = at;
-        break;
+        return;
       } else if (!Stamp.isRecord(previous)) {
-        break;
+        return;
       }
-      id = previous;
+      record = previous;
       int before = records.table.position(previous);
       if (before == PieceTable.ELSEWHERE || !records.has(before)) {
         clock = Math.min(clock, records.table.pieces[records.piece(at)].header().latestEarlier());
-        break;
+        stepsLeft = room;
+        return;
       }
       at = before;
     }
-    return Use.withStepsBack(use, records.id(position) - id, records.clock(position) - clock);
   }
 
   /** Goes through all of a step's past that is no earlier than the other record. */
