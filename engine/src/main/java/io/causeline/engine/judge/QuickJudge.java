@@ -82,7 +82,7 @@ final class QuickJudge {
       return UNSURE;
     }
     judge.frame(trial);
-    return found < check.clause.count() ? withTooFew(trial, found) : prove(trial, layout, found);
+    return found < check.eventsMin ? withTooFew(trial, found) : prove(trial, layout, found);
   }
 
   Trial trialOf(Check check, int use) {

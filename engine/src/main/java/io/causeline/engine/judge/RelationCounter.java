@@ -141,7 +141,7 @@ final class RelationCounter {
     // Too few can settle nothing, but a report on them must say which did count.
     boolean mayBeReported =
         trial.check.needsMatch && (trial.check.hasSteps || key.moment.frontier() >= trial.to);
-    if (candidates.isEmpty() || (candidates.size() < clause.count() && !mayBeReported)) {
+    if (candidates.isEmpty() || (candidates.size() < trial.check.eventsMin && !mayBeReported)) {
       ruling.unmatched = candidates.isEmpty();
       return false;
     }

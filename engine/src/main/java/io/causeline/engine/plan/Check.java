@@ -64,6 +64,9 @@ public final class Check {
   /** Whether it names a {@code persists}, which can come before an event with a lower clock. */
   public final boolean namesPersists;
 
+  /** Fewer events cannot reach its count. One event can have several distinct values. */
+  public final int eventsMin;
+
   public final boolean hasTime;
   public final boolean hasSteps;
   public final boolean isNever;
@@ -107,6 +110,10 @@ public final class Check {
         when.stream().anyMatch(Slot::namesPersists)
             || target.namesPersists()
             || (unless != null && unless.namesPersists());
+    eventsMin =
+        clause.distinctVariable() != Clause.NONE && target.selector.hasSeveralWays()
+            ? 1
+            : clause.count();
     hasTime = clause.withinMicros() != Clause.NONE;
     hasSteps = clause.withinSteps() != Clause.NONE;
     isNever = clause.isNever();
