@@ -156,6 +156,21 @@ class WitnessHintsTest {
   }
 
   @Test
+  void aNearerEventOfAnotherFlowCostsNoQuestion() throws RuleException {
+    Scene scene = new Scene(PAID.formatted(""));
+    scene.pass(ofSeconds(1));
+    Entity dock = scene.west.start("Dock", 1);
+    dock.receives(scene.east.start("Bank", 1).wakes().sends(new Ack(7)));
+    scene.pass(ofSeconds(1));
+    scene.west.start("Dock", 2).receives(scene.east.start("Bank", 2).wakes().sends(new Ack(7)));
+    dock.wakes().sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(1);
+    assertThat(scene.engine.questions()).isZero();
+  }
+
+  @Test
   void anEventOfSeveralOtherKeysOnThePathCostsNoQuestion() throws RuleException {
     Scene scene =
         new Scene(

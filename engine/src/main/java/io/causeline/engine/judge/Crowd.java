@@ -37,12 +37,11 @@ final class Crowd {
   private final Key key;
   private final Row row;
   private final Check check;
-  private final Witnesses witnesses;
+  private final Orders orders;
 
   /** Earliest first. */
   private final IntArrayList uses = new IntArrayList();
 
-  private final Int2IntOpenHashMap useByCell = new Int2IntOpenHashMap();
   private @Nullable Int2ObjectMap<IntArrayList> byAncestor;
   private @Nullable Long2ObjectMap<IntArrayList> byActor;
 
@@ -50,8 +49,7 @@ final class Crowd {
     this.key = key;
     this.check = check;
     row = key.row;
-    witnesses = new Witnesses(key);
-    useByCell.defaultReturnValue(-1);
+    orders = new Orders(key, false);
     for (int use = 0; use < row.useCount; use++) {
       if (row.slot(use) == check.target.id) {
         uses.add(use);
@@ -87,10 +85,21 @@ final class Crowd {
 
   /** The use of a cell in this crowd, or -1. */
   int useOf(int cell) {
-    if (useByCell.isEmpty()) {
-      uses.forEach((int use) -> useByCell.put(row.cellOf(use), use));
+    int use = 0;
+    for (int end = row.useCount; use < end; ) {
+      int middle = (use + end) >>> 1;
+      if (row.cellOf(middle) < cell) {
+        use = middle + 1;
+      } else {
+        end = middle;
+      }
     }
-    return useByCell.get(cell);
+    for (; use < row.useCount && row.cellOf(use) == cell; use++) {
+      if (row.slot(use) == check.target.id) {
+        return use;
+      }
+    }
+    return -1;
   }
 
   /** Adds some of the events that witnesses show to be related to a trigger. */
@@ -133,11 +142,7 @@ final class Crowd {
         || into.contains(use)) {
       return;
     }
-    int earlier = check.relation.backward() ? row.cellOf(use) : trial.cell;
-    int later = check.relation.backward() ? trial.cell : row.cellOf(use);
-    if (check.relation.causal()
-        ? witnesses.showCause(earlier, later, null)
-        : witnesses.showOrder(earlier, later, null)) {
+    if (orders.areWitnessed(trial, row.cellOf(use))) {
       into.add(use);
     }
   }

@@ -137,6 +137,15 @@ final class Orders {
     return found;
   }
 
+  /** Whether witnesses show the clause's relation with an event, by way of any actors. */
+  boolean areWitnessed(Trial trial, int cell) {
+    int earlier = trial.check.relation.backward() ? cell : trial.cell;
+    int later = trial.check.relation.backward() ? trial.cell : cell;
+    return trial.check.relation.causal()
+        ? witnesses.showCause(earlier, later, null)
+        : witnesses.showOrder(earlier, later, null);
+  }
+
   /** The exact answer with its path, which witnesses do not have. */
   Order search(int a, int b, @Nullable Through through) {
     return Search.before(key.graph(), key.vertex(a), row.id(b), through);

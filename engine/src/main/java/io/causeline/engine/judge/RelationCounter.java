@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the events of a key that surely, and that possibly, make a clause's relation true. */
 final class RelationCounter {
+  private static final int WITNESSES_TRIED = 64;
+
   private final Key key;
   private final Row row;
   private final Orders orders;
@@ -242,7 +244,7 @@ final class RelationCounter {
                 ? other
                 : nearest;
       }
-      candidates.set(0, candidates.set(nearest, candidates.getInt(0)));
+      candidates.set(0, candidates.set(witnessedOr(nearest, trial), candidates.getInt(0)));
     } else if (at == 1 && candidates.size() > 2) {
       work += candidates.size();
       IntArrays.stableSort(
@@ -252,6 +254,23 @@ final class RelationCounter {
           (one, other) -> Long.compare(distance(one, trial), distance(other, trial)));
     }
     return candidates.getInt(at);
+  }
+
+  /**
+   * Where flows share a key, the nearest event is often another's, which only a search would show.
+   * Returns the place of a candidate that witnesses tie to the trigger, if that may make it hold.
+   */
+  private int witnessedOr(int nearest, Trial trial) {
+    if (trial.check.clause.negated() || trial.check.clause.count() > 1) {
+      return nearest;
+    }
+    for (int back = 0; back < Math.min(candidates.size(), WITNESSES_TRIED); back++) {
+      int at = Math.floorMod(nearest - back, candidates.size());
+      if (orders.areWitnessed(trial, row.cellOf(candidates.getInt(at)))) {
+        return at;
+      }
+    }
+    return nearest;
   }
 
   private long distance(int use, Trial trial) {
