@@ -97,7 +97,7 @@ final class Agenda {
           || !(isBackward || check.relation.forward())) {
         return Course.UNKNOWN;
       }
-      if (events.length < needed) {
+      if (events.length < check.eventsMin) {
         return staysOpen ? Course.WAITS : Course.UNKNOWN;
       }
       boolean isPlain =

@@ -6,7 +6,6 @@ import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.wire.Slices;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
