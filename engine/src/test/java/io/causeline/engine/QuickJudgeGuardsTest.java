@@ -145,12 +145,12 @@ class QuickJudgeGuardsTest {
   }
 
   @Test
-  void anEventOfUnknownOrderIsAskedAboutThoughALaterOneHolds() throws RuleException {
-    Scene scene = scene("when A(k: x) must be followed by B(k: x) within 5s");
+  void anEventOfUnknownOrderIsAskedAboutThoughLaterOnesHold() throws RuleException {
+    Scene scene = scene("when A(k: x) must be followed by 2 of B(k: x) within 5s");
     Entity dock = scene.east.start("Dock", 1);
     send(dock, new A(7, 1));
     send(scene.east.start("Dock", 2), new B(7, 1, 9));
-    send(dock, new B(7, 2, 9));
+    send(dock, new B(7, 2, 9), new B(7, 3, 9));
     scene.pass(ofSeconds(3));
 
     assertThat(scene.counts("r").held()).isEqualTo(1);
