@@ -73,7 +73,6 @@ final class Agenda {
       }
       return hasBegun
           && !check.hasEarlierVariables
-          && !check.asksAgainLater
           && !check.isNever
           && !key.slot(use).retired
           && !isLate(key, use)
@@ -88,6 +87,7 @@ final class Agenda {
       boolean staysOpen =
           !isBackward
               && !check.hasSteps
+              && !check.asksAgainLater
               && (check.hasTime
                   || (end == UseIndex.NO_USE && !usesOf(key, check.historyFrom).isEmpty()));
       if (!isNew && !hasNews(key)) {

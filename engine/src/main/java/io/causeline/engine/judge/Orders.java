@@ -66,7 +66,7 @@ final class Orders {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);
-    if (shown && !asker.check.asksAgainLater) {
+    if (shown && !(asks && asker.check.asksAgainLater)) {
       return Answer.YES;
     }
     long code = asker.code(Trial.NoteKind.BEFORE, subject(a, b, through));
@@ -119,7 +119,7 @@ final class Orders {
     }
     boolean causes = witnesses.showCause(a, b, through);
     boolean shown = causes || witnesses.showNoCause(a, b);
-    if (shown && !asker.check.asksAgainLater) {
+    if (shown && !(asks && asker.check.asksAgainLater)) {
       return Answer.of(causes);
     }
     long code = asker.code(Trial.NoteKind.CAUSES, subject(a, b, through));

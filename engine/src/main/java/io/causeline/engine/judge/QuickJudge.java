@@ -82,6 +82,7 @@ final class QuickJudge {
       return UNSURE;
     }
     judge.frame(trial);
+    found = found >= check.eventsMin && areAllAllowed(trial, found) ? 0 : found;
     return found < check.eventsMin ? withTooFew(trial, found) : prove(trial, layout, found);
   }
 
@@ -192,6 +193,20 @@ final class QuickJudge {
     return hold(trial, settledAt);
   }
 
+  /** Whether clocks and witnesses show that none of a negated clause's events counts. */
+  private boolean areAllAllowed(Trial trial, int found) {
+    Check check = trial.check;
+    boolean allowed =
+        check.clause.negated()
+            && check.unless == null
+            && !check.hasSteps
+            && check.clause.through().isEmpty();
+    for (int at = 0; allowed && at < found; at++) {
+      allowed = counter.relates(trial, events[at], trial.bindings) == Answer.NO;
+    }
+    return allowed;
+  }
+
   private boolean hasNewValue(Check check, int cell) {
     int variable = check.clause.distinctVariable();
     if (variable == Clause.NONE) {
@@ -218,6 +233,10 @@ final class QuickJudge {
     if (ruling.verdict == Ruling.Verdict.HELD) {
       return hold(trial, Math.max(trial.clock, ruling.settledAt));
     } else if (ruling.verdict != Ruling.Verdict.OPEN) {
+      return UNSURE;
+    }
+    if (check.asksAgainLater && !check.earlier.isEmpty()) {
+      // The general path notes the sequence's order, whose witnesses may go.
       return UNSURE;
     }
     confirm(check, trial.use);
