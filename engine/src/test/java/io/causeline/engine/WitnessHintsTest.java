@@ -40,7 +40,7 @@ class WitnessHintsTest {
     return scene;
   }
 
-  /** Word of an ack reaches the shipment by way of two others. It releases 3 s later. */
+  /** Word of an ack reaches the shipment by way of two others. */
   private static void flow(Scene scene, long id, String via, int hopMillis, boolean toldFirst) {
     Entity shipment = scene.west.start("Shipment", id);
     Sent word = scene.east.start("Bank", id).wakes().sends(new Ack(id));
@@ -51,7 +51,7 @@ class WitnessHintsTest {
     scene.pass(ofMillis(hopMillis));
     Sent tooEarly = shipment.wakes().sends("go");
     shipment.receives(word);
-    scene.pass(ofSeconds(3));
+    scene.pass(ofSeconds(toldFirst ? 3 : 0));
     Sent go = toldFirst ? shipment.wakes().sends("go") : tooEarly;
     scene.east.start("Dock", id).receives(go).sends(new Release(id));
     scene.pass(ofSeconds(2));
