@@ -154,7 +154,7 @@ function drawEvents(story, whole) {
     "div",
     { class: "report" },
     chain.element,
-    html("aside", {}, details.element, drawVerdicts(story)),
+    html("aside", {}, drawVerdicts(story), details.element),
   );
 }
 

@@ -241,7 +241,8 @@ class ReportContentTest {
 
     assertThat(standing(onlyReport(scene)).text())
         .contains("after the Release, outside the window, and a path leads from one to the other.")
-        .endsWith("Truck/7 had only 5 steps after the Release.");
+        .endsWith(
+            "Truck/7 had only 5 steps after the Release: they began with its step 1, and this is its step 6.");
   }
 
   record Load(@Nullable String truck, long shipment) {}

@@ -235,6 +235,9 @@ final class Evidence {
     boolean violated =
         ruling.verdict == Ruling.Verdict.VIOLATED || (clause.negated() && !ruling.isPresumed);
     Standings standings = new Standings(clause, trigger, violated, trial.skew);
+    if (check.hasSteps && way != null && way.whole() && !way.steps().isEmpty()) {
+      standings.windowBeganWith(chain.event(way.steps().get(0).id));
+    }
     List<Event> matched = addMatches(chain, triggersCauses, trial, matches, standings);
     if (clause.needsMatch()) {
       noteUndecidedMatches(trial, matches, settledAt);

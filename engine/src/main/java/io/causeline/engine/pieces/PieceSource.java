@@ -2,6 +2,7 @@ package io.causeline.engine.pieces;
 
 import io.causeline.report.NodeState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a slice's owner finds pieces. */
 public interface PieceSource {
@@ -16,4 +17,9 @@ public interface PieceSource {
 
   /** How long a piece that comes now will be kept, at the present rate. */
   long retentionMicros();
+
+  /** The {@link Piece#bytes} of many pieces of the index, which a disk can read together. */
+  default List<byte @Nullable []> bytesOf(List<Piece> pieces) {
+    return pieces.stream().<byte @Nullable []>map(Piece::bytes).toList();
+  }
 }

@@ -37,6 +37,7 @@ final class Copies {
   /** The log of an idle cluster can span hours, which are passed over so many slices at a time. */
   private static final int BLOCK = 1024;
 
+  final PieceSource log;
   final PieceIndex index;
   final SpareTime spare;
   private final Sealer sealer;
@@ -51,6 +52,7 @@ final class Copies {
   private final Map<Long, Sealed> sealed = new HashMap<>();
 
   Copies(PieceSource log, OldSlices old, Situation situation, String self, SpareTime spare) {
+    this.log = log;
     index = log.index();
     sealer = new Sealer(log);
     this.old = old;

@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -151,8 +152,11 @@ final class LogAnswerer {
     Extent extent = copy.extent();
     IntList lacking = new IntArrayList(extent.lacking());
     List<Piece> atHand = new ArrayList<>();
-    for (Piece piece : copy.pieces()) {
-      byte[] batch = piece.header().records() == 0 ? new byte[0] : piece.bytes();
+    List<Piece> withRecords =
+        copy.pieces().stream().filter(it -> it.header().records() > 0).toList();
+    Iterator<byte @Nullable []> batches = copies.log.bytesOf(withRecords).iterator();
+    for (Piece piece : withRecords) {
+      byte[] batch = batches.next();
       if (batch == null) {
         lacking.add(piece.header().node());
       } else {

@@ -20,6 +20,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -83,12 +84,17 @@ final class ValueScan {
     copies.spare.awaitTurn();
     Extent extent = slice.extent();
     IntList lacking = new IntArrayList(extent.lacking());
+    List<Piece> mayHold = new ArrayList<>();
     for (Piece piece : slice.pieces()) {
-      BatchHeader header = piece.header();
-      noteLosses(header);
-      boolean mayHold = header.records() > 0 && header.latest() >= scan.from();
-      if (mayHold && !search(extent.slice(), piece.bytes())) {
-        lacking.add(header.node());
+      noteLosses(piece.header());
+      if (piece.header().records() > 0 && piece.header().latest() >= scan.from()) {
+        mayHold.add(piece);
+      }
+    }
+    List<byte @Nullable []> batches = copies.log.bytesOf(mayHold);
+    for (int at = 0; at < batches.size(); at++) {
+      if (!search(extent.slice(), batches.get(at))) {
+        lacking.add(mayHold.get(at).header().node());
       }
     }
     slice.foretold().forEach(it -> noteLoss(it.node(), it.from(), it.to(), it.lossCause()));

@@ -77,6 +77,11 @@ public final class Fetcher implements PieceSource {
   }
 
   @Override
+  public List<byte @Nullable []> bytesOf(List<Piece> pieces) {
+    return store.bytesOf(pieces);
+  }
+
+  @Override
   public long retentionMicros() {
     return store.retentionMicros();
   }

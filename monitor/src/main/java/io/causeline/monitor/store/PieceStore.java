@@ -1,12 +1,15 @@
 package io.causeline.monitor.store;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +87,11 @@ public final class PieceStore {
       open.append(header, batch, likelyRead);
     }
     return open != null;
+  }
+
+  List<byte @Nullable []> bytesOf(List<Piece> pieces) {
+    Segments open = segments;
+    return open == null ? Collections.nCopies(pieces.size(), null) : open.readAll(pieces);
   }
 
   /** Takes memory for so many bytes of pieces now, as far as its limit allows. */

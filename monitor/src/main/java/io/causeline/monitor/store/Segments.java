@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -94,6 +96,10 @@ final class Segments {
       this.segment = segment;
       this.offset = offset;
       this.length = length;
+    }
+
+    long place() {
+      return segment.id << Integer.SIZE | offset;
     }
 
     @Override
@@ -329,6 +335,49 @@ final class Segments {
     index.add(piece);
   }
 
+  /** Reads pieces that lie near each other on the disk at once, as most of one slice's do. */
+  List<byte @Nullable []> readAll(List<Piece> pieces) {
+    List<Stored> onDisk = new ArrayList<>();
+    synchronized (this) {
+      for (Piece piece : pieces) {
+        if (piece instanceof Stored stored && stored.segment.memory == null) {
+          onDisk.add(stored);
+        }
+      }
+    }
+    onDisk.sort(Comparator.comparingLong(Stored::place));
+    var batches = new IdentityHashMap<Piece, byte @Nullable []>(pieces.size());
+    ByteBuffer run = ByteBuffer.allocate(0);
+    for (int first = 0, end = 1; first < onDisk.size(); end++) {
+      Stored start = onDisk.get(first);
+      if (end == onDisk.size() || onDisk.get(end).place() - start.place() > PART_BYTES) {
+        Stored last = onDisk.get(end - 1);
+        int length = last.offset + PREFIX_BYTES + last.length - start.offset;
+        run = run.capacity() < length ? ByteBuffer.allocate(length + length / 8) : run.clear();
+        boolean whole = fill(run.limit(length), start);
+        for (Stored piece : onDisk.subList(first, whole ? end : first)) {
+          batches.put(piece, intact(run.position(piece.offset - start.offset)));
+        }
+        first = end;
+      }
+    }
+    return pieces.stream()
+        .<byte @Nullable []>map(it -> batches.containsKey(it) ? batches.get(it) : it.bytes())
+        .toList();
+  }
+
+  /**
+   * Reads from where a piece begins. Returns false if the file ends too soon, or the disk fails.
+   */
+  private boolean fill(ByteBuffer into, Stored first) {
+    try {
+      files.read(first.segment.id, first.offset, into);
+      return !into.hasRemaining();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private byte @Nullable [] read(Stored piece) {
     byte[] batch = new byte[piece.length];
     synchronized (this) {
@@ -338,12 +387,7 @@ final class Segments {
       }
     }
     ByteBuffer stored = ByteBuffer.allocate(PREFIX_BYTES + piece.length);
-    try {
-      files.read(piece.segment.id, piece.offset, stored);
-    } catch (IOException e) {
-      return null;
-    }
-    return stored.hasRemaining() ? null : intact(stored.flip());
+    return fill(stored, piece) ? intact(stored.flip()) : null;
   }
 
   private Segment open() {

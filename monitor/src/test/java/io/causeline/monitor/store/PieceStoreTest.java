@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -72,6 +73,27 @@ class PieceStoreTest {
     }
 
     assertThat(read(reopened, 0)).isEqualTo(batches.get(0));
+  }
+
+  @Test
+  void piecesThatAreReadTogetherAreAsIfEachWereReadAlone() throws IOException {
+    PieceStore store = fill(open(new DiskSegments(folder), SMALL), 100, 0);
+    byte[] damaged = Files.readAllBytes(folder.resolve("2.batches"));
+    damaged[damaged.length - 1] ^= 1;
+    Files.write(folder.resolve("2.batches"), damaged);
+    Path cut = folder.resolve("3.batches");
+    Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), 100));
+    List<Piece> pieces = new ArrayList<>();
+    IntStream.range(0, 100)
+        .filter(at -> at % 7 != 0)
+        .forEach(at -> pieces.addAll(store.index().of(at)));
+    Collections.shuffle(pieces, new Random(1));
+
+    List<byte @Nullable []> alone = pieces.stream().<byte @Nullable []>map(Piece::bytes).toList();
+    assertThat(store.bytesOf(pieces))
+        .containsNull()
+        .contains(batches.get(1), batches.get(99))
+        .containsExactlyElementsOf(alone);
   }
 
   @Test
