@@ -24,6 +24,8 @@ the match turns up. The user sees and mutes that second group, and every new rep
 | Delay every alert until its report has stopped growing | Adds 10 s to all |
 | Delay only a report that could grow into a quiet group | Chosen. It is stored at once, as `waiting`, and alerts 15 s later if no such match came |
 
+On three of five monitors, a real application then had two late acknowledgements and one that never came, with the late group muted. Only the third was posted.
+
 The reverse happens too: a late acknowledgement passes through the resolved group "never came". It is counted as a return, and uncounted as it leaves, so the group does not stay `regressed`.
 Its first webhook call may still say so.
 

@@ -20,6 +20,14 @@ fingerprint stays keeps its serial, which is how an edit already spared the othe
 | Which set gets a report | Stamp the report; or look its rule up when it is posted | Look it up, since gaps and suspects need the same. The gap for a removed rule's open matches comes after the removal, so the book remembers the sets of removed rules |
 | The API | `rules?set=NAME`; or `sets/NAME` | The path. A misspelt parameter, or a monitor of 0.5.0, would ignore the set and replace the default rules |
 
+## Checked
+
+Five monitors with TLS took the reference load at 50,000 messages a second, with its 20 rules as the default set. Meanwhile a second set was applied six times, with new kinds, rules and windows,
+then reverted and cleared, and two monitors were killed. In that one run, all 620,697 triggers of the default set were checked, and all its 82 violations were reported in time. All 36 gaps named only
+the second set's rules. `verify` counts the 11 reports of that set's removed rules as false, since it knows only the installed ones.
+
+A first run had four gaps of the default set, for windows that reached back to before their rules. There an application had run before those rules were installed.
+
 ## Not isolated
 
 - Processor time and memory. A costly rule gives way as before, whichever set it is in.
