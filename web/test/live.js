@@ -52,9 +52,12 @@ export async function staged(first, origin, screen, answers) {
     const given = answers[path];
     const answer = typeof given === "function" ? given(url.searchParams) : given;
     if (path === "status") {
-      await route.fulfill({
-        json: { ...(await (await route.fetch()).json()), reports: polls++, gaps: 1, ...answer },
-      });
+      // A poll can still be on its way when a test closes its page.
+      const status = await route
+        .fetch()
+        .then((response) => response.json())
+        .catch(() => ({}));
+      await route.fulfill({ json: { ...status, reports: polls++, gaps: 1, ...answer } });
     } else if (typeof answer === "number") {
       await route.fulfill({ status: answer, json: { error: `refused with ${answer}` } });
     } else {
