@@ -75,7 +75,8 @@ class BurstTest {
     // Its checkedThrough is never shown, so checking looks late throughout.
     Scene scene = new Scene(config, PAID);
     Entity clerk = scene.west.start("Clerk", 1);
-    clerk.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7)));
+    Sent word = scene.west.start("Payment", 7).wakes().sends(new Ack(7));
+    clerk.receives(scene.west.start("Clerk", 0).receives(word).sends("word"));
     for (int second = 0; second < 80; second++) {
       scene.pass(ofSeconds(1));
     }
