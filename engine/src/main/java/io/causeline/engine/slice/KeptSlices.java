@@ -151,6 +151,7 @@ final class KeptSlices {
   /**
    * Keeps the single pieces that were read last, and returns their bytes. Checking that is behind
    * asks about the same few slices again and again, and each search reaches most of their pieces.
+   * They take half of the room at most, since the newest slices must stay whole for the witnesses.
    */
   private long tidyPieces(long now) {
     List<KeptSlice> lastReadFirst = new ArrayList<>();
@@ -165,7 +166,7 @@ final class KeptSlices {
     long kept = 0;
     for (KeptSlice slice : lastReadFirst) {
       long bytes = slice.decodedPieces.values().stream().mapToLong(Records::heapBytes).sum();
-      if (kept + bytes > config.sliceBytes / 4 || now - slice.piecesReadAt > PIECES_MICROS) {
+      if (kept + bytes > config.sliceBytes * 3 / 16 || now - slice.piecesReadAt > PIECES_MICROS) {
         slice.decodedPieces.clear();
       } else {
         kept += bytes;

@@ -264,12 +264,20 @@ public final class OldSlices {
         && errands.isEmpty();
   }
 
+  /** A backup whose link is full is tried again. It would otherwise fetch the whole slice later. */
   private void sendToBackups() {
-    for (Queued next = unsent.poll(); next != null; next = unsent.poll()) {
-      byte[] copy = next.slice.message();
-      next.backups.stream()
-          .filter(backup -> !post.isBackedUp(backup))
-          .forEach(backup -> post.toSliceOwner(backup, copy));
+    for (int left = unsent.size(); left > 0; left--) {
+      Queued next = unsent.remove();
+      List<String> later = next.backups.stream().filter(post::isBackedUp).toList();
+      if (later.size() < next.backups.size()) {
+        byte[] copy = next.slice.message();
+        next.backups.stream()
+            .filter(backup -> !later.contains(backup))
+            .forEach(backup -> post.toSliceOwner(backup, copy));
+      }
+      if (!later.isEmpty() && now - next.at < Timing.PROMISE) {
+        unsent.add(new Queued(next.slice, later, next.at));
+      }
     }
   }
 
