@@ -165,7 +165,8 @@ final class App implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    process.destroyForcibly();
+    // The process's own method would close the output under its reader.
+    process.toHandle().destroyForcibly();
     Files.delete(errors);
   }
 

@@ -156,7 +156,8 @@ public final class Frames extends PersistenceLane {
 
   /** Says that a frame has gained something that {@link Frame#startAfresh} must take away. */
   void noteUse(Frame frame) {
-    bareUses |= frame.depth == 0 ? 1 : 0;
+    // It is 1 at depth 0. A branch would be first taken late, and cost its callers their code.
+    bareUses |= (frame.depth - 1) >>> 31;
   }
 
   /** A blank frame that is not yet on the stack. */

@@ -15,6 +15,7 @@ public final class Refusals {
   private Refusals() {}
 
   /** Notes the future that an ask returns. */
+  @DontInline
   public static void asked(Object target, Object future) {
     if (future instanceof Noted noted
         && Promises.hasFailed(future)
