@@ -243,9 +243,11 @@ public final class StreamHooks {
   public static final class ShortCircuit {
     @OnMethodEnter
     public static void enter(@Argument(0) Object event) {
-      if (!Frames.isThreadIdle()) {
-        HandOvers.giveUnlessInStep(event);
+      // Only the actors of streams that are not followed, such as Artery's, run in no frame.
+      if (Frames.isThreadIdle()) {
+        return;
       }
+      HandOvers.giveUnlessInStep(event);
       if (event instanceof StreamPart input) {
         StreamActor.queue(input);
       }
