@@ -62,7 +62,8 @@ Each has a test of the records, and none has one of a verdict.
 The engine could instead let `OWED` hide each pattern that such an event can match. But a pattern does not show it: an entity's factory sends the application's own
 classes as the framework, and any class can be a reply. Every `any sends` and every `receives` would be undecided after each kill.
 Writing the reply's receive early would invent one wherever the reply is passed on. So the segment has a count of such running callbacks,
-and the finder declares a plain loss if it sees any.
+and the finder adds the scope `OWED_RECEIVES` if it sees any. A plain loss came first, but it also took the rules on sends, which had been decided.
+It remains for a reply with no past, whose send is written with its receive.
 
 - Only a reply whose receive a rule names is counted, so other applications pay one look-up for a callback and no shared write.
 - `zipWith` had the same fault, and so had `System.exit` during such a callback, which now waits 50 ms for it and then declares a loss.

@@ -39,7 +39,7 @@ public final class ReplyInHandApp {
           breaker.callWithCircuitBreaker(() -> ask(echo, new Other()), (reply, failure) -> block());
       case "zip" ->
           ask(echo, new Reply())
-              .zipWith(ask(echo, new Other()), (one, other) -> block(), system.dispatcher());
+              .zipWith(Future.successful(1), (one, other) -> block(), system.dispatcher());
       case "sent" ->
           breaker.callWithCircuitBreaker(
               () -> ask(echo, new Reply()),

@@ -57,15 +57,14 @@ class OwedIT {
 
   @ParameterizedTest
   @CsvSource({
-    "breaker, ALL",
-    "zip, ALL",
+    "breaker, OWED_EVENTS OWED_RECEIVES",
+    "zip, OWED_EVENTS OWED_RECEIVES",
     "unnamed, OWED_EVENTS",
     "sent, OWED_EVENTS",
     "passed, OWED_EVENTS",
     "stasher, OWED"
   })
-  void aKillLosesReceivesOnlyWithANamedReplyInHand(String scene, Notice.Scope lost)
-      throws Exception {
+  void aKillLosesReceivesOnlyWithANamedReplyInHand(String scene, String lost) throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {
       try (App app = replyInHand(monitor, scene)) {
         assertThat(app.ask("")).isEqualTo("reached");
@@ -73,8 +72,8 @@ class OwedIT {
       monitor.records();
       assertThat(monitor.transcript(scene).notices())
           .filteredOn(Notice.Loss.class::isInstance)
-          .map(notice -> ((Notice.Loss) notice).scope())
-          .containsOnly(lost);
+          .map(notice -> ((Notice.Loss) notice).scope().name())
+          .containsOnly(lost.split(" "));
     }
   }
 

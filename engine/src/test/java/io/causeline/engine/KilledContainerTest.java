@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.EventKind;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The west node is killed, and its successor ships all that it had written. */
 class KilledContainerTest {
@@ -91,8 +95,38 @@ class KilledContainerTest {
     return scene;
   }
 
+  @ParameterizedTest
+  @CsvSource({"receives, , 1", "receives, RECEIVE, 0", "sends, RECEIVE, 1", "sends, SEND, 0"})
+  void aReplyInHandHidesOnlyWhatIsUnwrittenOfIt(String verb, @Nullable EventKind owed, int reports)
+      throws RuleException {
+    Scene scene = cluster("must be preceded by any " + verb + " Ack(shipment: s) within 1h");
+    if (owed != null) {
+      scene.west.hasReplyInHand(owed);
+    }
+    killBeforeARelease(scene);
+    assertThat(scene.reports()).hasSize(reports);
+    assertThat(scene.suspects()).hasSize(1 - reports);
+    assertThat(scene.gaps().isEmpty()).isEqualTo(reports == 1);
+  }
+
+  @Test
+  void aReplyInHandMayHaveBeenATrigger() throws RuleException {
+    Scene scene =
+        new Scene("rule sent { never any sends Ack } rule got { never any receives Ack }");
+    scene.pass(ofSeconds(1));
+    scene.west.hasReplyInHand(EventKind.RECEIVE);
+    scene.west.isKilledAndShipped(ofSeconds(2), () -> {});
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.gaps()).hasSize(1);
+    assertThat(scene.gaps().get(0).rules()).containsExactly("got");
+  }
+
   private static Scene killedBeforeARelease(String clause) throws RuleException {
-    Scene scene = cluster(clause);
+    return killBeforeARelease(cluster(clause));
+  }
+
+  private static Scene killBeforeARelease(Scene scene) {
     scene.west.isKilledAndShipped(ofSeconds(2), () -> {});
     scene.pass(ofSeconds(3));
     scene.east.start("Dock", 9).wakes().sends(new Release(1));

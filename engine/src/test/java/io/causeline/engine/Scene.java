@@ -427,6 +427,10 @@ final class Scene {
       agent.recorder().noteOwedStep();
     }
 
+    void hasReplyInHand(EventKind earliestOwed) {
+      agent.recorder().countOwedReplies(earliestOwed, 1);
+    }
+
     void losesItsHashKey() {
       agent.dropHashKey();
       takePlan();

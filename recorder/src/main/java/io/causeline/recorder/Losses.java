@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Notice.Scope;
@@ -48,6 +49,9 @@ final class Losses {
 
   /** A count of the running callbacks that hold a reply which a rule names and no record has. */
   private static final int REPLIES_OWED = Segment.LOSSES + 12;
+
+  /** What one of them counts for, if it owes the reply's send too. */
+  private static final long WITH_ITS_SEND = 1L << Integer.SIZE;
 
   /** Some handler has run before its step was written. It is never lowered. */
   private static final int STEPS_OWED = Segment.LOSSES + 13;
@@ -163,8 +167,8 @@ final class Losses {
     write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
   }
 
-  void countOwedReplies(int change) {
-    add(REPLIES_OWED, change);
+  void countOwedReplies(EventKind earliest, int change) {
+    add(REPLIES_OWED, earliest == EventKind.SEND ? change * WITH_ITS_SEND : change);
   }
 
   void noteOwedStep() {
@@ -175,7 +179,7 @@ final class Losses {
     return isRaised(REPLIES_OWED);
   }
 
-  private void add(int word, int change) {
+  private void add(int word, long change) {
     long count;
     do {
       count = memory.getVolatile(word);
@@ -279,8 +283,11 @@ final class Losses {
     long killedBy = memory.getVolatile(KILLED);
     if (killedBy != 0 && killedBy >= from) {
       Scope owed = isRaised(STEPS_OWED) ? Scope.OWED : Scope.OWED_EVENTS;
-      Scope scope = owesReplies() ? Scope.ALL : owed;
+      Scope scope = memory.getVolatile(REPLIES_OWED) >= WITH_ITS_SEND ? Scope.ALL : owed;
       notices.add(new Notice.Loss(from, killedBy, scope, LossCause.KILLED));
+      if (scope == owed && owesReplies()) {
+        notices.add(new Notice.Loss(from, killedBy, Scope.OWED_RECEIVES, LossCause.KILLED));
+      }
     }
     if (present || departed || lostSight) {
       notices.add(

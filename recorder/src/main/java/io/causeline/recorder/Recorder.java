@@ -129,10 +129,12 @@ public final class Recorder implements AutoCloseable {
 
   /**
    * Counts the callbacks that run with such a reply before its receive is recorded. If the JVM is
-   * killed while there is one, its last moment is lost.
+   * killed while there is one, rules on receives lose its last moment.
+   *
+   * @param earliest the receive, or the send if that is recorded with it. Then all rules do
    */
-  public void countOwedReplies(int change) {
-    scribe.losses.countOwedReplies(change);
+  public void countOwedReplies(EventKind earliest, int change) {
+    scribe.losses.countOwedReplies(earliest, change);
   }
 
   /** Call it before a handler runs whose step is not written yet. A kill may then hide an order. */

@@ -101,7 +101,9 @@ public sealed interface Notice {
      */
     OWED,
     /** The same, of a node that wrote each step before its handler ran. */
-    OWED_EVENTS
+    OWED_EVENTS,
+    /** Beside one of those two: the receives of replies that its callbacks had in hand. */
+    OWED_RECEIVES
   }
 
   static void write(Notice notice, ByteWriter out) {

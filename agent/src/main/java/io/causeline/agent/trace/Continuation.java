@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame.Relays;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class Continuation {
   private boolean holdsReply;
 
   /** See {@link Debt#incurReply}. */
-  private boolean owesReply;
+  private @Nullable EventKind owed;
 
   /**
    * Whether the set-up is all the past that this run has so far. What it sets up or completes then
@@ -127,40 +128,46 @@ public final class Continuation {
       takeReplies();
     }
     // Any other may only pass it on, which is no receive, or may call the application with it.
-    if (!open && function != NOT_APPLIED && mayReceiveNamedReply()) {
-      Debt.incurReply();
-      owesReply = true;
+    EventKind named = open || function == NOT_APPLIED ? null : earliestNamed();
+    if (named != null) {
+      Debt.incurReply(named);
+      owed = named;
     }
   }
 
-  private boolean mayReceiveNamedReply() {
+  /** Of what this run may yet record of its replies, the earliest kind that a rule names. */
+  private @Nullable EventKind earliestNamed() {
+    EventKind earliest = earliestNamed(inputs, null);
     for (int i = 0; zipped != null && i < zipped.length; i++) {
       // The other future may be complete by the time that this callback looks at it.
-      if (Promises.isPending(zipped[i]) || hasNamedReply(Promises.completionOf(zipped[i]))) {
-        return true;
-      }
+      earliest =
+          Promises.isPending(zipped[i])
+              ? EventKind.SEND
+              : earliestNamed(Promises.completionOf(zipped[i]), earliest);
     }
-    return hasNamedReply(inputs);
+    return earliest;
   }
 
-  private boolean hasNamedReply(@Nullable Completion completions) {
+  private @Nullable EventKind earliestNamed(@Nullable Completion sends, @Nullable EventKind soFar) {
     Recorder recorder = Node.recorder();
-    for (Completion input = completions; input != null; input = input.also) {
+    EventKind earliest = soFar;
+    for (Completion input = sends; input != null; input = input.also) {
       Object reply = input.reply == null ? null : input.reply.message();
       // A reply with no past gets its send together with its receive.
-      if (reply != null
-          && (recorder.watchesReply(setUp().owner, reply)
-              || (!input.hasPast() && recorder.watchesFrameworksSend(reply)))) {
-        return true;
+      if (reply != null && !input.hasPast() && recorder.watchesFrameworksSend(reply)) {
+        return EventKind.SEND;
+      } else if (reply != null && earliest == null && recorder.watchesReply(setUp().owner, reply)) {
+        earliest = EventKind.RECEIVE;
       }
     }
-    return false;
+    return earliest;
   }
 
   private void oweNoReply() {
-    if (owesReply) {
-      owesReply = false;
-      Debt.cancelReply();
+    EventKind counted = owed;
+    if (counted != null) {
+      owed = null;
+      Debt.cancelReply(counted);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.causeline.agent.trace;
 
 import io.causeline.recorder.Standstill;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import java.time.Duration;
 import java.util.Collections;
@@ -64,17 +65,17 @@ public final class Debt {
   }
 
   /** Call it before a callback runs with a reply that a rule names and no record has. */
-  static void incurReply() {
-    Node.recorder().countOwedReplies(1);
+  static void incurReply(EventKind earliest) {
+    Node.recorder().countOwedReplies(earliest, 1);
     if (EXIT.hasBegun()) {
-      cancelReply();
+      cancelReply(earliest);
       EXIT.hold();
-      Node.recorder().countOwedReplies(1);
+      Node.recorder().countOwedReplies(earliest, 1);
     }
   }
 
-  static void cancelReply() {
-    Node.recorder().countOwedReplies(-1);
+  static void cancelReply(EventKind earliest) {
+    Node.recorder().countOwedReplies(earliest, -1);
   }
 
   /** Records all that is still owed, or declares it lost. For the thread that ends the JVM. */

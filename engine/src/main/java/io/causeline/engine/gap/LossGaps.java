@@ -41,7 +41,9 @@ final class LossGaps {
     return switch (loss.hides()) {
       case EVENTS ->
           loss.node() == Loss.PEER ? ofPeer(loss, installed) : ofEvents(loss, node, installed);
-      case OWED -> ofOwed(loss, node, installed);
+      case OWED -> ofOwed("owed", loss, node, names(installed, it -> Slot.mayBeOwed(it.trigger())));
+      case OWED_RECEIVES ->
+          ofOwed("replies", loss, node, names(installed, it -> Slot.namesReceives(it.trigger())));
       // The others hide no trigger, or are a partition's own and come as Unjudged.
       default -> List.of();
     };
@@ -97,10 +99,9 @@ final class LossGaps {
   }
 
   /** Only a rule whose trigger is recorded after the fact can have lost one. */
-  private static List<Part> ofOwed(Loss loss, Node node, List<InstalledRule> installed) {
-    List<String> rules = names(installed, rule -> Slot.mayBeOwed(rule.trigger()));
+  private static List<Part> ofOwed(String what, Loss loss, Node node, List<String> rules) {
     Reason reason = Reason.ofNode(node.name, Objects.requireNonNull(loss.cause()));
-    String id = Ids.of("owed", loss.node());
+    String id = Ids.of(what, loss.node());
     return rules.isEmpty()
         ? List.of()
         : List.of(new Part(id, rules, List.of(node.name), loss.from(), loss.to(), reason));

@@ -134,7 +134,8 @@ public final class Coverage {
   }
 
   private boolean touchesOwed(Slot slot, int seer, long from, long to) {
-    return slot.mayBeOwed && touches(Hidden.OWED, seer, from, to);
+    return (slot.mayBeOwed && touches(Hidden.OWED, seer, from, to))
+        || (slot.namesReceives && touches(Hidden.OWED_RECEIVES, seer, from, to));
   }
 
   private boolean anyNodeLostEvents(long from, long to) {
@@ -348,7 +349,8 @@ public final class Coverage {
         (node, start) -> counts(seer, node, cutOffAt(node) < from ? from : start);
     Loss any = known.losses.latest(Hidden.EVENTS, from, to, counted);
     Loss owed = owedToo ? known.losses.latest(Hidden.OWED, from, to, counted) : null;
-    return owed != null && (any == null || any.to() < owed.to()) ? owed : any;
+    Loss latest = owed != null && (any == null || any.to() < owed.to()) ? owed : any;
+    return latest != null ? latest : known.losses.latest(Hidden.OWED_RECEIVES, from, to, counted);
   }
 
   public void skip(long from, long to) {

@@ -25,7 +25,9 @@ public enum Hidden {
    */
   OWED,
   /** Beside {@link #OWED}, if that may include steps. Only they bring an order into an actor. */
-  OWED_STEPS;
+  OWED_STEPS,
+  /** Beside {@link #OWED}, if that may include the receive of a reply. */
+  OWED_RECEIVES;
 
   /** Whether open matches must be held against a new loss. The others only weaken searches. */
   boolean touchesOpenMatches() {

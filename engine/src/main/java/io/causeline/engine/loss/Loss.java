@@ -28,7 +28,7 @@ public record Loss(
       case LOST_OWED ->
           remark.number() == 0
               ? List.of(ofNode(Hidden.OWED, remark), ofNode(Hidden.OWED_STEPS, remark))
-              : List.of(ofNode(Hidden.OWED, remark));
+              : List.of(ofNode(remark.number() == 1 ? Hidden.OWED : Hidden.OWED_RECEIVES, remark));
       case UNKNOWN_CAUSE -> List.of(of(Hidden.CAUSES, from, to));
       case HIDDEN_HAND_OFF ->
           List.of(of(remark.node() == 0 ? Hidden.ENTITY_IDS : Hidden.STOPS, from, to));

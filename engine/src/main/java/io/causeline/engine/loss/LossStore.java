@@ -25,7 +25,8 @@ final class LossStore {
   LossStore() {
     for (Hidden hidden : Hidden.values()) {
       switch (hidden) {
-        case EVENTS, STEPS, OWED, OWED_STEPS -> byNode.put(hidden, new NodeLosses(hidden));
+        case EVENTS, STEPS, OWED, OWED_STEPS, OWED_RECEIVES ->
+            byNode.put(hidden, new NodeLosses(hidden));
         case STEP_IDS, STATE_OF_SLOT -> bySubject.put(hidden, new TreeMap<>());
         default -> fleetWide.put(hidden, new Intervals());
       }

@@ -52,6 +52,8 @@ public final class Slot {
   /** Whether a killed node can have had one of its events, and not yet have recorded it. */
   public final boolean mayBeOwed;
 
+  public final boolean namesReceives;
+
   /** Null for a history's slots, which rules share. */
   public @Nullable Check check;
 
@@ -96,6 +98,7 @@ public final class Slot {
     this.emptyKeyHash = filing.emptyKeyHash();
     this.lookBack = lookBack;
     mayBeOwed = mayBeOwed(selector);
+    namesReceives = namesReceives(selector);
     mayPrecedeHistory =
         selector.alternatives().stream().anyMatch(pattern -> pattern.type() == null);
   }
@@ -107,6 +110,10 @@ public final class Slot {
 
   public boolean namesPersists() {
     return selector.alternatives().stream().anyMatch(it -> it.kind() == EventKind.PERSIST);
+  }
+
+  public static boolean namesReceives(Selector selector) {
+    return selector.alternatives().stream().anyMatch(it -> it.kind() == EventKind.RECEIVE);
   }
 
   public static boolean mayBeOwed(Selector selector) {

@@ -40,7 +40,7 @@ public record Remark(
     LOST_STEPS,
     /**
      * A node has lost only what it could still owe: see {@link Notice.Scope#OWED}. The number is 1
-     * if it owed no step.
+     * if it owed no step, and 2 in a further remark if it owed receives.
      */
     LOST_OWED,
     /** Anything may have happened on a peer that has no agent. */
@@ -136,11 +136,16 @@ public record Remark(
         switch (loss.scope()) {
           case STEPS -> Kind.LOST_STEPS;
           case ALL -> Kind.LOST_EVENTS;
-          case OWED, OWED_EVENTS -> Kind.LOST_OWED;
+          case OWED, OWED_EVENTS, OWED_RECEIVES -> Kind.LOST_OWED;
           case PEER -> Kind.UNMONITORED_PEER;
         };
     long from = Math.max(1, loss.from());
-    long number = loss.scope() == Notice.Scope.OWED_EVENTS ? 1 : 0;
+    long number =
+        switch (loss.scope()) {
+          case OWED_EVENTS -> 1;
+          case OWED_RECEIVES -> 2;
+          default -> 0;
+        };
     return new Remark(
         kind, node, from, Math.max(from, loss.to()), "", "", number, List.of(), loss.cause());
   }
