@@ -7,6 +7,7 @@ import io.causeline.truth.TruthClock;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.FreightTruth;
 import io.causeline.workload.Generator;
+import io.causeline.workload.Hardships;
 import io.causeline.workload.Kind;
 import io.causeline.workload.Load;
 import io.causeline.workload.World;
@@ -129,6 +130,9 @@ public final class Dispatch implements Callable<Integer> {
       description = "Let a third of the flows in through HTTP, a stream and a pool of threads.")
   boolean entrances;
 
+  @Option(names = "--text-ids", description = "Ids are text of about a UUID's length.")
+  boolean textIds;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -158,17 +162,19 @@ public final class Dispatch implements Callable<Integer> {
     String name = SYSTEM + "-" + index;
     Load load =
         new Load(
-            rate,
-            seconds,
-            bugRate,
-            List.of(),
-            new Load.Burst(burst, burstStart, burstSeconds),
-            rampSeconds);
+                rate,
+                seconds,
+                bugRate,
+                List.of(),
+                new Load.Burst(burst, burstStart, burstSeconds),
+                rampSeconds)
+            .with(new Hardships(false, 0, textIds, false));
+    Tag.textIds = textIds;
     World world = new World(seed, load, actors == null ? World.referenceActors(rate) : actors);
     TruthLog log =
         truth == null
             ? null
-            : TruthLog.create(truth, index, name, FreightTruth.SCHEMA, TruthClock.of(truth));
+            : TruthLog.create(truth, index, name, FreightTruth.schema(load), TruthClock.of(truth));
     int lanes = generators == null ? founderCount() : generators;
     Site site = new Site(index, world, log, journal != null, new Races(lanes));
     ActorSystem<Void> system = ActorSystem.create(site.guardian(), SYSTEM, config());
@@ -253,7 +259,7 @@ public final class Dispatch implements Callable<Integer> {
           (key, message) -> {
             if (others == null || !others.admit(key, message)) {
               site.locate(Kind.GATEWAY, index)
-                  .tell(new Tag(root.send(message), false, null).attachTo(message));
+                  .tell(new Tag(message, root.send(message), false, null).attach());
             }
           });
     }

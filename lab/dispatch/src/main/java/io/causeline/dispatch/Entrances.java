@@ -150,13 +150,13 @@ final class Entrances implements AutoCloseable {
               lane.follow(element.handOver);
               return element.request instanceof Arrival arrival
                   ? askReady(lane, arrival.shipment())
-                  : CompletableFuture.completedFuture(element.request);
+                  : CompletableFuture.<Object>completedFuture(element.request);
             })
         .to(
             Sink.foreach(
                 result -> {
-                  if (result instanceof Message.Ready ready) {
-                    lane.follow(Tag.detachFrom(ready).truthId());
+                  if (Tag.messageOf(result) instanceof Message.Ready ready) {
+                    lane.follow(Tag.detachFrom(result).truthId());
                     arrive(lane, ready.shipment());
                   } else {
                     book(lane, ((Order) result).shipment());
@@ -169,7 +169,7 @@ final class Entrances implements AutoCloseable {
     Lane lane = Lane.ofThread(site.truth(), Surroundings.FRAMEWORK);
     lane.follow(handOver);
     if (request instanceof Arrival arrival) {
-      Message ready = askReady(lane, arrival.shipment()).toCompletableFuture().join();
+      Object ready = askReady(lane, arrival.shipment()).toCompletableFuture().join();
       lane.join(Tag.detachFrom(ready).truthId());
       arrive(lane, arrival.shipment());
     } else {
@@ -177,12 +177,12 @@ final class Entrances implements AutoCloseable {
     }
   }
 
-  private CompletionStage<Message> askReady(Lane lane, long shipment) {
+  private CompletionStage<Object> askReady(Lane lane, long shipment) {
     Kind asked = Script.of(shipment) == Script.ACK_AWAITED_OUTSIDE ? Kind.PAYMENT : Kind.SHIPMENT;
     var question = new Message.AskReady(shipment);
-    return AskPattern.<Message, Message>ask(
+    return AskPattern.<Object, Object>ask(
         site.locate(asked, shipment),
-        replyTo -> new Tag(lane.send(question), false, replyTo).attachTo(question),
+        replyTo -> new Tag(question, lane.send(question), false, replyTo).attach(),
         ASK_TIMEOUT,
         system.scheduler());
   }
@@ -197,6 +197,6 @@ final class Entrances implements AutoCloseable {
 
   private void tell(Lane lane, long shipment, Message message) {
     site.locate(Kind.SHIPMENT, shipment)
-        .tell(new Tag(lane.send(message), false, null).attachTo(message));
+        .tell(new Tag(message, lane.send(message), false, null).attach());
   }
 }

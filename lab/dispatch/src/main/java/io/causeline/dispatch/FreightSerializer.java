@@ -32,14 +32,13 @@ public final class FreightSerializer extends JSerializer {
 
   @Override
   public byte[] toBinary(Object object) {
-    Message message = (Message) object;
-    Tag tag = Tag.detachFrom(message);
+    Tag tag = Tag.detachFrom(object);
     byte[] replyTo =
         tag.replyTo() == null
             ? new byte[0]
             : resolver().toSerializationFormat(tag.replyTo()).getBytes(UTF_8);
     ByteBuffer out = ByteBuffer.allocate(Layout.BYTES_MAX + Long.BYTES + replyTo.length);
-    Layout.encode(message, out);
+    Layout.encode(tag.message(), out);
     out.putLong(tag.truthId()).put(replyTo);
     return Arrays.copyOf(out.array(), out.position());
   }
@@ -49,9 +48,9 @@ public final class FreightSerializer extends JSerializer {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     Message message = Layout.decode(in);
     long truthId = in.getLong();
-    ActorRef<Message> replyTo =
+    ActorRef<Object> replyTo =
         in.hasRemaining() ? resolver().resolveActorRef(UTF_8.decode(in).toString()) : null;
-    return new Tag(truthId, false, replyTo).attachTo(message);
+    return new Tag(message, truthId, false, replyTo).attach();
   }
 
   /** Looked up late, because serializers are made while the system is still starting. */

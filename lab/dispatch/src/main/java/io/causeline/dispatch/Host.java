@@ -24,18 +24,13 @@ final class Host implements Context {
   private final long id;
   private final Actor actor;
   private final Lane lane;
-  private final ActorContext<Message> context;
-  private final TimerScheduler<Message> timers;
+  private final ActorContext<Object> context;
+  private final TimerScheduler<Object> timers;
   private final List<Runnable> effects = new ArrayList<>(0);
-  private @Nullable ActorRef<Message> asker;
+  private @Nullable ActorRef<Object> asker;
   private boolean stopping;
 
-  Host(
-      Site site,
-      Kind kind,
-      long id,
-      ActorContext<Message> context,
-      TimerScheduler<Message> timers) {
+  Host(Site site, Kind kind, long id, ActorContext<Object> context, TimerScheduler<Object> timers) {
     this.site = site;
     this.id = id;
     this.context = context;
@@ -49,7 +44,7 @@ final class Host implements Context {
     return actor;
   }
 
-  ActorContext<Message> context() {
+  ActorContext<Object> context() {
     return context;
   }
 
@@ -61,8 +56,9 @@ final class Host implements Context {
     return stopping;
   }
 
-  void step(Message message) {
-    Tag tag = Tag.detachFrom(message);
+  void step(Object told) {
+    Tag tag = Tag.detachFrom(told);
+    Message message = tag.message();
     lane.receive(message, tag);
     site.steps().increment();
     site.races().received(id, message);
@@ -98,7 +94,7 @@ final class Host implements Context {
           if (kind == Kind.PRINTER) {
             lane.deadLetter(send);
           } else {
-            new Tag(send, false, null).attachTo(message);
+            new Tag(message, send, false, null).attach();
           }
           site.locate(kind, id).tell(message);
         });
@@ -110,17 +106,17 @@ final class Host implements Context {
     effects.add(
         () ->
             context.ask(
-                Message.class,
+                Object.class,
                 site.locate(kind, id),
                 ASK_TIMEOUT,
-                replyTo -> new Tag(lane.send(request), false, replyTo).attachTo(request),
+                replyTo -> new Tag(request, lane.send(request), false, replyTo).attach(),
                 (answer, timeout) -> Objects.requireNonNull(answer, "no answer to " + request)));
   }
 
   @Override
   public void reply(Kind kind, long id, Message answer) {
-    ActorRef<Message> replyTo = Objects.requireNonNull(asker);
-    effects.add(() -> replyTo.tell(new Tag(lane.send(answer), false, null).attachTo(answer)));
+    ActorRef<Object> replyTo = Objects.requireNonNull(asker);
+    effects.add(() -> replyTo.tell(new Tag(answer, lane.send(answer), false, null).attach()));
   }
 
   @Override
@@ -128,7 +124,7 @@ final class Host implements Context {
     effects.add(
         () ->
             timers.startSingleTimer(
-                new Tag(lane.setTimer(), true, null).attachTo(message),
+                new Tag(message, lane.setTimer(), true, null).attach(),
                 Duration.ofMillis(delayMs)));
   }
 

@@ -1,7 +1,6 @@
 package io.causeline.dispatch;
 
 import io.causeline.workload.Kind;
-import io.causeline.workload.Message;
 import org.apache.pekko.actor.typed.PostStop;
 import org.apache.pekko.persistence.typed.PersistenceId;
 import org.apache.pekko.persistence.typed.javadsl.CommandHandler;
@@ -11,7 +10,7 @@ import org.apache.pekko.persistence.typed.javadsl.EventSourcedBehavior;
 import org.apache.pekko.persistence.typed.javadsl.SignalHandler;
 
 /** A sharded entity that survives passivation and moves. Each event is its whole new state. */
-final class PersistentEntity extends EventSourcedBehavior<Message, Integer, Integer> {
+final class PersistentEntity extends EventSourcedBehavior<Object, Integer, Integer> {
   private final Host host;
 
   PersistentEntity(Kind kind, long id, Host host) {
@@ -25,7 +24,7 @@ final class PersistentEntity extends EventSourcedBehavior<Message, Integer, Inte
   }
 
   @Override
-  public CommandHandler<Message, Integer, Integer> commandHandler() {
+  public CommandHandler<Object, Integer, Integer> commandHandler() {
     return this::handle;
   }
 
@@ -39,12 +38,12 @@ final class PersistentEntity extends EventSourcedBehavior<Message, Integer, Inte
     return newSignalHandlerBuilder().onSignal(PostStop.instance(), state -> host.stopped()).build();
   }
 
-  private Effect<Integer, Integer> handle(int state, Message message) {
+  private Effect<Integer, Integer> handle(int state, Object told) {
     host.actor().restore(state);
-    if (host.actor().defers(message)) {
+    if (host.actor().defers(Tag.messageOf(told))) {
       return Effect().stash();
     }
-    host.step(message);
+    host.step(told);
     if (host.actor().state() == state) {
       host.flush();
       return host.isStopping() ? Effect().stop() : Effect().none();

@@ -57,7 +57,7 @@ final class Placement {
 
   private String unusedIdIn(int shard) {
     return LongStream.iterate(UNUSED_IDS_FROM, id -> id + 1)
-        .mapToObj(Long::toString)
+        .mapToObj(Site::name)
         .filter(id -> Math.abs(id.hashCode() % shards()) == shard)
         .findFirst()
         .orElseThrow();

@@ -10,17 +10,17 @@ import org.apache.pekko.actor.typed.javadsl.Receive;
 import org.apache.pekko.actor.typed.javadsl.StashBuffer;
 
 /** An actor whose state lives in memory only. Each kind has a class, which reports show. */
-abstract class PlainActor extends AbstractBehavior<Message> {
+abstract class PlainActor extends AbstractBehavior<Object> {
   private final Host host;
-  private final StashBuffer<Message> stash;
+  private final StashBuffer<Object> stash;
 
-  private PlainActor(Host host, StashBuffer<Message> stash) {
+  private PlainActor(Host host, StashBuffer<Object> stash) {
     super(host.context());
     this.host = host;
     this.stash = stash;
   }
 
-  static PlainActor of(Kind kind, Host host, StashBuffer<Message> stash) {
+  static PlainActor of(Kind kind, Host host, StashBuffer<Object> stash) {
     return switch (kind) {
       case GATEWAY -> new Gateway(host, stash);
       case SHIPMENT -> new Shipment(host, stash);
@@ -41,112 +41,115 @@ abstract class PlainActor extends AbstractBehavior<Message> {
   }
 
   @Override
-  public Receive<Message> createReceive() {
+  public Receive<Object> createReceive() {
     return newReceiveBuilder()
         .onAnyMessage(this::handle)
         .onSignal(PostStop.class, signal -> stopped())
         .build();
   }
 
-  private Behavior<Message> handle(Message message) {
+  private Behavior<Object> handle(Object told) {
+    Message message = Tag.messageOf(told);
     if (host.actor().defers(message)) {
       host.stashed(message);
-      stash.stash(message);
+      stash.stash(told);
       return this;
     }
-    host.step(message);
+    host.step(told);
     host.flush();
     if (host.isStopping()) {
       return Behaviors.stopped();
     }
-    return stash.nonEmpty() && !host.actor().defers(stash.head()) ? stash.unstashAll(this) : this;
+    return stash.nonEmpty() && !host.actor().defers(Tag.messageOf(stash.head()))
+        ? stash.unstashAll(this)
+        : this;
   }
 
-  private Behavior<Message> stopped() {
+  private Behavior<Object> stopped() {
     host.stopped();
     return this;
   }
 
   private static final class Gateway extends PlainActor {
-    Gateway(Host host, StashBuffer<Message> stash) {
+    Gateway(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Shipment extends PlainActor {
-    Shipment(Host host, StashBuffer<Message> stash) {
+    Shipment(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Payment extends PlainActor {
-    Payment(Host host, StashBuffer<Message> stash) {
+    Payment(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Claim extends PlainActor {
-    Claim(Host host, StashBuffer<Message> stash) {
+    Claim(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Archive extends PlainActor {
-    Archive(Host host, StashBuffer<Message> stash) {
+    Archive(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Truck extends PlainActor {
-    Truck(Host host, StashBuffer<Message> stash) {
+    Truck(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Dock extends PlainActor {
-    Dock(Host host, StashBuffer<Message> stash) {
+    Dock(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Pricing extends PlainActor {
-    Pricing(Host host, StashBuffer<Message> stash) {
+    Pricing(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Bank extends PlainActor {
-    Bank(Host host, StashBuffer<Message> stash) {
+    Bank(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Ledger extends PlainActor {
-    Ledger(Host host, StashBuffer<Message> stash) {
+    Ledger(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Customs extends PlainActor {
-    Customs(Host host, StashBuffer<Message> stash) {
+    Customs(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Planner extends PlainActor {
-    Planner(Host host, StashBuffer<Message> stash) {
+    Planner(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Yard extends PlainActor {
-    Yard(Host host, StashBuffer<Message> stash) {
+    Yard(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }
 
   private static final class Tracker extends PlainActor {
-    Tracker(Host host, StashBuffer<Message> stash) {
+    Tracker(Host host, StashBuffer<Object> stash) {
       super(host, stash);
     }
   }

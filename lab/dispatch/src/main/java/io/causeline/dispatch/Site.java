@@ -3,7 +3,7 @@ package io.causeline.dispatch;
 import io.causeline.truth.TruthLog;
 import io.causeline.workload.Actor;
 import io.causeline.workload.Kind;
-import io.causeline.workload.Message;
+import io.causeline.workload.TextIds;
 import io.causeline.workload.World;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -34,8 +34,8 @@ final class Site {
   private final @Nullable TruthLog truth;
   private final boolean eventSourced;
   private final Races races;
-  private final Map<Kind, EntityTypeKey<Message>> entityTypes = new EnumMap<>(Kind.class);
-  private final Map<Kind, ActorRef<Message>> localActors = new ConcurrentHashMap<>();
+  private final Map<Kind, EntityTypeKey<Object>> entityTypes = new EnumMap<>(Kind.class);
+  private final Map<Kind, ActorRef<Object>> localActors = new ConcurrentHashMap<>();
   private final CompletableFuture<ClusterSharding> sharding = new CompletableFuture<>();
   private final LongAdder steps = new LongAdder();
   private final LongAdder liveActors = new LongAdder();
@@ -48,7 +48,7 @@ final class Site {
     this.eventSourced = eventSourced;
     for (Kind kind : Kind.values()) {
       if (!kind.isNodeLocal()) {
-        entityTypes.put(kind, EntityTypeKey.create(Message.class, kind.title()));
+        entityTypes.put(kind, EntityTypeKey.create(Object.class, kind.title()));
       }
     }
   }
@@ -56,8 +56,7 @@ final class Site {
   Behavior<Void> guardian() {
     return Behaviors.setup(
         context -> {
-          localActors.put(
-              Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), Integer.toString(index)));
+          localActors.put(Kind.GATEWAY, context.spawn(actor(Kind.GATEWAY, index), name(index)));
           localActors.put(Kind.PRINTER, context.spawn(Behaviors.stopped(), "printer"));
           startRegions(context.getSystem());
           return Behaviors.empty();
@@ -69,10 +68,18 @@ final class Site {
     sharding.join();
   }
 
-  RecipientRef<Message> locate(Kind kind, long id) {
+  RecipientRef<Object> locate(Kind kind, long id) {
     return kind.isNodeLocal()
         ? Objects.requireNonNull(localActors.get(kind))
-        : sharding.join().entityRefFor(entityTypes.get(kind), Long.toString(id));
+        : sharding.join().entityRefFor(entityTypes.get(kind), name(id));
+  }
+
+  static String name(long id) {
+    return Tag.textIds ? TextIds.of(id) : Long.toString(id);
+  }
+
+  private static long idOf(String name) {
+    return Tag.textIds ? TextIds.number(name) : Long.parseLong(name);
   }
 
   World world() {
@@ -108,26 +115,26 @@ final class Site {
                         .withIdleEntityPassivation(PASSIVATE_AFTER));
           }
           regions.init(
-              Entity.of(type, entity -> actor(kind, Long.parseLong(entity.getEntityId())))
+              Entity.of(type, entity -> actor(kind, idOf(entity.getEntityId())))
                   .withSettings(settings));
         });
     sharding.complete(regions);
   }
 
-  private Behavior<Message> actor(Kind kind, long id) {
+  private Behavior<Object> actor(Kind kind, long id) {
     return Behaviors.setup(
         context ->
             Behaviors.withTimers(
                 timers -> resumed(behavior(new Host(this, kind, id, context, timers), kind, id))));
   }
 
-  private Behavior<Message> behavior(Host host, Kind kind, long id) {
+  private Behavior<Object> behavior(Host host, Kind kind, long id) {
     return isPersistent(kind)
         ? new PersistentEntity(kind, id, host)
         : Behaviors.withStash(16, stash -> PlainActor.of(kind, host, stash));
   }
 
-  private static Behavior<Message> resumed(Behavior<Message> behavior) {
+  private static Behavior<Object> resumed(Behavior<Object> behavior) {
     return Behaviors.supervise(behavior)
         .onFailure(Actor.Failure.class, SupervisorStrategy.resume().withLoggingEnabled(false));
   }

@@ -1,6 +1,7 @@
 package io.causeline.dispatch;
 
 import io.causeline.workload.Message;
+import io.causeline.workload.TextIds;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param truthId the message's send in the ground truth, or the set-up of the timer that sends it
  * @param replyTo who asked, if the message is a request
  */
-record Tag(long truthId, boolean fromTimer, @Nullable ActorRef<Message> replyTo) {
+record Tag(Message message, long truthId, boolean fromTimer, @Nullable ActorRef<Object> replyTo) {
   private static final Map<Identity, Tag> IN_FLIGHT = new ConcurrentHashMap<>();
 
-  private record Identity(Message message) {
+  /** Whether actors are told a message's twin with text ids. It is set before any is made. */
+  static volatile boolean textIds;
+
+  private record Identity(Object message) {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public boolean equals(Object other) {
@@ -30,13 +34,21 @@ record Tag(long truthId, boolean fromTimer, @Nullable ActorRef<Message> replyTo)
     }
   }
 
-  Message attachTo(Message message) {
-    IN_FLIGHT.put(new Identity(message), this);
-    return message;
+  /** Returns the object to tell. */
+  Object attach() {
+    Object told = textIds ? TextIds.of(message) : message;
+    IN_FLIGHT.put(new Identity(told), this);
+    return told;
+  }
+
+  static Message messageOf(Object told) {
+    return told instanceof Message plain
+        ? plain
+        : Objects.requireNonNull(IN_FLIGHT.get(new Identity(told))).message;
   }
 
   /** Takes the tag off a message that is being handled, or is leaving this JVM. */
-  static Tag detachFrom(Message message) {
-    return Objects.requireNonNull(IN_FLIGHT.remove(new Identity(message)));
+  static Tag detachFrom(Object told) {
+    return Objects.requireNonNull(IN_FLIGHT.remove(new Identity(told)));
   }
 }

@@ -22,6 +22,10 @@ public final class TextIds {
     return PREFIX + id;
   }
 
+  public static long number(String id) {
+    return Long.parseLong(id.substring(PREFIX.length()));
+  }
+
   public static TextMessage of(Message message) {
     try {
       return (TextMessage) CONVERTERS.get(Layout.of(message).index()).invokeExact(message);
