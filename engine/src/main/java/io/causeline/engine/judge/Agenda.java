@@ -3,7 +3,6 @@ package io.causeline.engine.judge;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Clause;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -126,8 +125,12 @@ final class Agenda {
   /** The starts and ends of histories. */
   final int[] ofHistories;
 
+  /** A word for each use. */
+  final long[] shape;
+
   /** Makes the agenda of the row at hand. */
-  Agenda(Key key) {
+  Agenda(Key key, long[] shape) {
+    this.shape = shape;
     List<Item> items = new ArrayList<>();
     IntArrayList histories = new IntArrayList();
     for (int use = 0; use < key.row.useCount; use++) {
@@ -140,29 +143,6 @@ final class Agenda {
     }
     triggers = items.toArray(new Item[0]);
     ofHistories = histories.toIntArray();
-  }
-
-  /** A hash of the shape of a row, or 0 if a use is unsure, watching or thinned. */
-  static long shapeOf(Row row, long frontier) {
-    long hash = 1;
-    long any = 0;
-    for (int use = 0, lastCell = 0; use < row.useCount; use++) {
-      long word = row.use(use);
-      int cell = row.cellOf(use);
-      long isLate = (frontier - row.clock(cell)) & Long.MIN_VALUE;
-      long beginsCell = (long) ((lastCell - cell) >>> 31) << Integer.SIZE;
-      hash =
-          (hash
-                  ^ (Use.slotAndState(word)
-                      | (row.words[cell] & Cell.NEW)
-                      | isLate >>> 16
-                      | beginsCell))
-              * 0x9E3779B97F4A7C15L;
-      hash ^= hash >>> 32;
-      any |= word;
-      lastCell = cell;
-    }
-    return (any & (Use.UNSURE | Use.WATCHING)) == 0 ? hash : 0;
   }
 
   private static IntArrayList usesOf(Key key, @Nullable Slot slot) {
