@@ -1,21 +1,18 @@
 package io.causeline.wire;
 
-import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads what a {@link ValueWriter} wrote. */
 final class ValueReader {
   /** A few digits can stand for a long text. No writer comes near this. */
   private static final int SPELT_BYTES_MAX = 4 * BatchHeader.BATCH_BYTES_MAX;
 
-  private static final byte[] ALPHABET = ValueWriter.ALPHABET.getBytes(StandardCharsets.US_ASCII);
-
   private final Columns columns;
   private final ByteWriter spelt = new ByteWriter();
   private final ByteReader again = new ByteReader(new byte[0]);
 
-  /** Three places in the batch for each template: of its start, its first letter and its end. */
-  private final Column templates = new Column();
-
+  private final List<Template> templates = new ArrayList<>();
   private boolean hasUnreadable;
 
   ValueReader(Columns columns) {
@@ -50,7 +47,7 @@ final class ValueReader {
     long[] others = columns.templates.unpack(in, count);
     spelt.clear();
     hasUnreadable = false;
-    templates.count = 0;
+    templates.clear();
     for (int at = 0; at < columns.templates.count; at++) {
       others[at] = spell(in, others[at]);
     }
@@ -92,44 +89,27 @@ final class ValueReader {
     if (template == ValueWriter.NO_TEMPLATE) {
       Values.skip(in);
       spelt.raw(in.bytes(), from, in.position() - from);
+      long code = Values.readCode(again.reset(spelt.bytes(), start));
+      hasUnreadable |= code == Keys.UNREADABLE;
+      spelt.int64(code);
     } else if (template == ValueWriter.NEW_TEMPLATE) {
       int length = Values.enterText(in);
       if (length < 0) {
         throw new WireException("a template is no text");
       }
       in.skip(length);
-      templates.add(from);
-      templates.add((long) in.position() - length);
-      templates.add(in.position());
-      fill(in, templates.count - 3);
-    } else if (template > 0 && template - ValueWriter.FIRST_TEMPLATE < templates.count / 3) {
-      fill(in, 3 * (int) (template - ValueWriter.FIRST_TEMPLATE));
+      var added = new Template(in, from, length);
+      templates.add(added);
+      added.fill(in, spelt);
+    } else if (template > 0 && template - ValueWriter.FIRST_TEMPLATE < templates.size()) {
+      templates.get((int) (template - ValueWriter.FIRST_TEMPLATE)).fill(in, spelt);
     } else {
       throw new WireException("a template is used before it is defined");
     }
-    int end = spelt.size();
+    int end = spelt.size() - Long.BYTES;
     if (end > SPELT_BYTES_MAX) {
       throw new WireException("a batch's values may have at most " + SPELT_BYTES_MAX + " bytes");
     }
-    long code = Values.readCode(again.reset(spelt.bytes(), start));
-    hasUnreadable |= code == Keys.UNREADABLE;
-    spelt.int64(code);
     return BatchValues.wordOf(start, end);
-  }
-
-  private void fill(ByteReader in, int template) {
-    int from = (int) templates.numbers[template];
-    int end = (int) templates.numbers[template + 2];
-    int length = end - (int) templates.numbers[template + 1];
-    byte[] text = spelt.raw(in.bytes(), from, end - from).bytes();
-    // A bit above the digits marks how many of them are left.
-    int digits = 1;
-    for (int at = spelt.size() - length; at < spelt.size(); at++) {
-      if (text[at] == ValueWriter.HOLE) {
-        digits = digits == 1 ? in.int8() | 1 << Byte.SIZE : digits;
-        text[at] = ALPHABET[digits & 15];
-        digits >>>= 4;
-      }
-    }
   }
 }

@@ -254,6 +254,15 @@ public final class Values {
     return first == TEXT;
   }
 
+  /** The length of a usual value, from its first eight bytes with the first one lowest; else -1. */
+  public static int lengthFrom(long bytes) {
+    if ((bytes & 1) == 0) {
+      long ends = ~bytes & 0x8080_8080_8080_8080L;
+      return ends == 0 ? -1 : (Long.numberOfTrailingZeros(ends) + 1) >>> 3;
+    }
+    return (bytes & 0x80FF) == TEXT ? 2 + (int) (bytes >>> Byte.SIZE & 0xFF) : -1;
+  }
+
   public static void skip(ByteReader in) {
     long tag = in.varint();
     if ((tag & 1) != 0) {

@@ -121,15 +121,46 @@ final class EncodedValues {
   /** Whether two events have the same bytes for every variable that both bind. */
   boolean agree(int cell, Layout layout, int otherCell, Layout otherLayout) {
     for (int variable : layout.variables) {
-      if (otherLayout.binds(variable)) {
-        int from = one.seek(cell, layout.places[variable]);
-        int otherFrom = other.seek(otherCell, otherLayout.places[variable]);
-        if (!Arrays.equals(one.bytes, from, one.end(), other.bytes, otherFrom, other.end())) {
-          return false;
-        }
+      if (otherLayout.binds(variable)
+          && !areEqual(cell, layout.places[variable], otherCell, otherLayout.places[variable])) {
+        return false;
       }
     }
     return true;
+  }
+
+  private boolean areEqual(int cell, int place, int otherCell, int otherPlace) {
+    int at = byteOf(cell, place);
+    int otherAt = byteOf(otherCell, otherPlace);
+    int left = (at | otherAt) < 0 ? -1 : Values.lengthFrom(bytesAt(at));
+    if (left < 0) {
+      int from = one.seek(cell, place);
+      int otherFrom = other.seek(otherCell, otherPlace);
+      return Arrays.equals(one.bytes, from, one.end(), other.bytes, otherFrom, other.end());
+    }
+    for (; left > Long.BYTES; left -= Long.BYTES, at += Long.BYTES, otherAt += Long.BYTES) {
+      if (bytesAt(at) != bytesAt(otherAt)) {
+        return false;
+      }
+    }
+    return (bytesAt(at) ^ bytesAt(otherAt)) << (Long.SIZE - Byte.SIZE * left) == 0;
+  }
+
+  /** Where a value begins among the row's bytes, or -1 if an unusual one lies before it. */
+  private int byteOf(int cell, int place) {
+    int at = Long.BYTES * (cell + Cell.valuesAt(row.words[cell]));
+    for (int left = place; left != 0 && at >= 0; left--) {
+      int length = Values.lengthFrom(bytesAt(at));
+      at = length < 0 ? -1 : at + length;
+    }
+    return at;
+  }
+
+  private long bytesAt(int at) {
+    int word = at >>> 3;
+    int shift = Byte.SIZE * (at & 7);
+    long next = row.words[Math.min(word + 1, row.length - 1)];
+    return (row.words[word] >>> shift) | (next << 1 << (Long.SIZE - 1 - shift));
   }
 
   /** Values that have different codes are different. */

@@ -132,6 +132,7 @@ final class Tidying {
     long lastSoon = 0;
     long last = 0;
     boolean seeksReceive = false;
+    boolean keepsEnd = false;
     Slot historyAtHand = null;
     long freedThrough = 0;
     long freedAt = FAR;
@@ -166,13 +167,14 @@ final class Tidying {
           first = Math.min(first, unneededAt);
           lastSoon = Math.max(lastSoon, unneededAt < frontier + SOON ? unneededAt : 0);
         }
+        keepsEnd |= slot.endKeptFor != 0;
         last = Math.max(last, slot.withPersists == null ? clock + slot.keptFor : FAR);
       }
       seeksReceive |= slot.needsFirstReceive && FirstReceives.isLacking(row, cell);
     }
     long pathsEndAt = waypoints.keep();
     long soughtAt = seeksReceive ? seekFirstReceives() : FAR;
-    boolean mayWait = !hasEnd && row.useCount <= FEW_USES;
+    boolean mayWait = !keepsEnd && row.useCount <= FEW_USES;
     expiresWhole =
         mayWait && openCount == 0 && last < frontier + SOON && soughtAt >= FAR && pathsEndAt >= FAR;
     if (expiresWhole) {

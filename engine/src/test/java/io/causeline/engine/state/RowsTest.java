@@ -112,6 +112,30 @@ class RowsTest {
     assertThat((Object) rows.pollDue()).isEqualTo(LongArrayList.of(3));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 11, 1_000, 1_007})
+  void aRowThatExpiresGoesWithNoVisitAndNeverEarly(long slice) {
+    Rows rows = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
+    rows.moveTo(1);
+    for (long key = 1; key <= 2; key++) {
+      store(rows, key, 3, Slices.firstMicro(slice / 2));
+      rows.load(key, row);
+      rows.storeUntil(row, Slices.firstMicro(slice));
+    }
+    store(rows, 2, 3, Rows.AS_BEFORE);
+
+    LongArrayList visited = new LongArrayList();
+    for (long now = 2; now < slice + 16; now++) {
+      rows.moveTo(now);
+      for (LongArrayList due = rows.pollDue(); due != null; due = rows.pollDue()) {
+        visited.addAll(due);
+      }
+      assertThat(now >= slice || rows.size() == 2).isTrue();
+    }
+    assertThat(rows.keys()).containsExactly(2);
+    assertThat(visited.toLongArray()).containsExactly(2);
+  }
+
   @ParameterizedTest(name = "from slice {0}")
   @ValueSource(longs = {1, (1L << 31) - 100, (1L << 34) - 100})
   void noTimerGoesOffLate(long first) {
