@@ -115,6 +115,10 @@ public final class Search {
   private boolean lostLink;
 
   private boolean handOffInDoubt;
+
+  /** One of those is on the forward side. */
+  private boolean handOffAheadInDoubt;
+
   private boolean extended;
   private @Nullable Order result;
 
@@ -329,6 +333,7 @@ public final class Search {
             graph.handOffs.everyWayAcross(edge.record, since, to.clock + skew);
         if (!edge.record.type.isOfName()) {
           handOffInDoubt |= crossing.unsure();
+          handOffAheadInDoubt |= crossing.unsure() && edge.record.type.handsOver();
         } else if (crossing.unsure()) {
           passage.doubt = Doubt.first(passage.doubt, Doubt.ID);
         }
@@ -365,6 +370,7 @@ public final class Search {
       Meeting meeting = meetings.element();
       Answer inOrder = graph.handOffs.inOrder(meeting.forward.record, meeting.backward.record);
       handOffInDoubt |= inOrder == Answer.UNKNOWN;
+      handOffAheadInDoubt |= inOrder == Answer.UNKNOWN;
       if (inOrder == Answer.YES) {
         join(meeting);
       }
@@ -429,7 +435,11 @@ public final class Search {
         return Order.unknown(graph.coverage.doubtOfJournal(from.clock));
       }
       Doubt refused = Doubt.first(passage.doubt, stretches.doubt());
-      return handOffInDoubt || mayHaveMissedTwin(pastHasEnded)
+      boolean unsure = handOffInDoubt || mayHaveMissedTwin(pastHasEnded);
+      if (unsure && nothingLost && asksForRestOfFuture()) {
+        return null;
+      }
+      return unsure && !(nothingLost && hasWholeFuture())
           ? Order.unknown(Doubt.HAND_OFF)
           : refused != null ? Order.unknown(refused) : Order.NO;
     }
@@ -503,6 +513,29 @@ public final class Search {
             && graph.handOffs.mayMissPredecessor(backward.starts(), since, until))
         || (!pastHasEnded
             && graph.handOffs.mayMissSuccessor(forward.reached.records(), since, until));
+  }
+
+  /** Returns false if all is asked, or if too many have heard of the first event. */
+  private boolean asksForRestOfFuture() {
+    if (handOffAheadInDoubt
+        || !forwardIsSure
+        || rounds > ROUNDS_MAX
+        || forward.reached.size() > OLD_RECORDS_FIRST
+        || (forwardFront() == Long.MAX_VALUE && writes.isEmpty())) {
+      return false;
+    }
+    edges.addAll(writes);
+    writes.clear();
+    ask(forward.front() != Long.MAX_VALUE, stops(), List.of());
+    return true;
+  }
+
+  /** Whether all that follows the first event is reached, so that no other hand-off matters. */
+  private boolean hasWholeFuture() {
+    return earliestExit() == Long.MAX_VALUE
+        && writes.isEmpty()
+        && !handOffAheadInDoubt
+        && !graph.handOffs.mayMissSuccessor(forward.reached.records(), since, to.clock + skew);
   }
 
   /** Every record that leads to the later event, and has a later clock than this, is reached. */
