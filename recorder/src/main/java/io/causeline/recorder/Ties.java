@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * monitors can tell that this node's losses do not touch an unrelated node's verdicts.
  */
 final class Ties {
-  /** Past so many the oldest are no longer repeated. The monitors have been told of them. */
+  /** Past so many, former peers are no longer repeated. The monitors have been told of them. */
   private static final int PEERS_MAX = 2048;
 
   private static final int WATCHED = Segment.TIES;
@@ -130,11 +130,18 @@ final class Ties {
         return at;
       }
     }
+    for (int passed = 0; count >= PEERS_MAX && passed < PEERS_MAX && isInTouch(count); passed++) {
+      count++;
+    }
     int at = (int) (count % PEERS_MAX);
     memory.setVolatile(PARTINGS + at, 0);
     memory.setVolatile(PEERS + at, node);
     memory.setVolatile(PEERS_EVER, count + 1);
     return at;
+  }
+
+  private boolean isInTouch(long count) {
+    return memory.getVolatile(PARTINGS + (int) (count % PEERS_MAX)) == 0;
   }
 
   static long timeOf(long parting) {

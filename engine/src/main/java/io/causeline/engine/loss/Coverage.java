@@ -191,7 +191,8 @@ public final class Coverage {
 
   /** Forgets the ties of nodes that have long been gone, unless a loss of theirs is kept. */
   public void dropTies(IntPredicate gone) {
-    IntPredicate forgotten = node -> gone.test(node) && !hasLost(node, 0, Long.MAX_VALUE);
+    // A loss that is no longer told by its node counts for all, whatever their ties.
+    IntPredicate forgotten = node -> gone.test(node) && !known.losses.namesNode(node);
     known.ties.drop(forgotten);
     known.removals.drop(forgotten);
     known.clusters.drop(gone);

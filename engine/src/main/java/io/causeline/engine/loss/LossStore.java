@@ -63,6 +63,10 @@ final class LossStore {
     return ofNodes(hidden).anyMatch(from, to, test);
   }
 
+  boolean namesNode(int node) {
+    return byNode.values().stream().anyMatch(losses -> losses.names(node));
+  }
+
   boolean anyIsOfNode() {
     return !ofNodes(Hidden.EVENTS).isEmpty()
         || !ofNodes(Hidden.STEPS).isEmpty()

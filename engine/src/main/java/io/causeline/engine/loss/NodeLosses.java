@@ -105,6 +105,10 @@ final class NodeLosses {
     return all;
   }
 
+  boolean names(int node) {
+    return byNode.containsKey(node);
+  }
+
   boolean isEmpty() {
     return byNode.isEmpty();
   }
