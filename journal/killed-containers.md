@@ -41,13 +41,26 @@ No message happened to die undelivered in these runs, and they were not made on 
 
 The property test draws such deaths in seeds whose billions digit is 6. It had no failure in 1,500 seeds each from 6000001000, 76000001000 and 136000001000.
 
-## Why `fleet-long-window` still fails
+## Why `fleet-long-window` failed
 
-In eight violations the acknowledgement and the release lie on either side of the owed time, and the search cannot rule out a path through an owed step.
-The owed time lasts until the witness, 2 s, though the JVM died at its start. A shorter default for the witness would only hide that.
+In eight violations the acknowledgement and the release lay on either side of the owed time, and the search could not rule out a path through an owed step.
 
-The likely fix is a tighter end for owed steps: the later of the last record's clock and the latest stamp that arrived, which the agent would keep in the segment.
-That could replace `KilledHosts`. It adds work to every remote receive, and must allow for orders that arrive by crossings, so it was not tried.
+| Option | Verdict |
+|---|---|
+| A shorter default for the witness | It would only hide the cause |
+| End the owed time at the latest stamp that arrived | Not built. It adds work to every remote receive. And it helps only short flows: one of two minutes has six kills in it in [the fleet load](fleet-day.md), however short each is |
+| Count the owed steps in the segment | Not built. It is exact, but costs two atomic writes for each such step |
+| **Note once that the JVM has ever owed a step** | Built. It costs one read for each such step |
+
+Reading the agent showed that few steps can be owed at all. A typed actor's are written as tentative before the handler runs, and a plain classic actor's at once. Only a classic actor that can stash
+owes those that no rule names. An entity's start has no cause, and a write's mark comes before its bytes. So a JVM with no such actor declares `OWED_EVENTS`, and no order can come into what it lost.
+An order can still leave a recorded step for the next incarnation, with no stop between them. The search knew that case from twins. A replay of a journal that the kill cut short orders nothing, like one that fails.
+
+`fleet-long-window` then had 92 of 92 reported under both rules, and `fleet-dead-node` 114 of 115, each in one run on eight quiet cores. The simulator's actors write each step first.
+An application with classic stashing actors gains nothing.
+
+The property test takes the new scope whenever a node happens to owe only such events. One of 3,500 seeds failed, 16000001951, and it has the old scope: the node owed an entity's start together with its first step.
+No agent does that, since it writes the start before any step, and `KilledHosts` relies on it. The test no longer draws it.
 
 ## Three things that the ring did not have
 

@@ -13,7 +13,7 @@ them all back. The names of retired slots and checks piled up in the same way, i
 
 **Cost.** A checkpoint reads its rows twice. That was not measured.
 
-## The heap (record-6b, open in part)
+## The heap (record-6b, and record-6c, which is open)
 
 **How it shows.** A running monitor keeps the old types, slots and checks. At a million types it cannot read new records. A restart clears them.
 
@@ -25,4 +25,9 @@ A reply can then hold two numberings, which `VertexWriterTest` covers.
 **A try that failed.** A key owner's rows live for hours. So after 50 edits each monitor handed its partitions over to a new engine, by their checkpoints. `lab/finds/run record-6b` passed: 118 types became 474 after 100 edits.
 But all monitors then lose at once what no checkpoint holds. That gave [false reports](anew-1-edits-forget-writes.md), and by the code it also drops the witnesses of peers with no agent. It was undone, since the leak is milder.
 
-**What is left to try.** Free a key owner's numbers in place. Types, slots and checks index some ten arrays, and each must be swept. Or put all that a verdict needs into checkpoints first.
+**Fixed for a key owner's types.** `TypeSweep` frees them in place. From one edit on it marks each type that is read, and those in the rows, one partition a turn. At a later edit it frees the rest,
+because every cache by a type's number is dropped then anyway. It begins only when the types have doubled. In `ManyEditsTest`, 60 edits left 248 types without it.
+That test at first passed with the rows left unmarked, probably since the slice owner had decided the old event's condition. With a condition on the trigger's value too, it fails then.
+
+**Left open (record-6c).** The slots and checks of clauses that were changed, removed or switched off. About twenty arrays and maps go by their numbers, and several are renewed only when the count grows.
+One that was missed would give a new clause an old one's state, which is worse than the leak. An edit that leaves a clause alone adds nothing for it.
