@@ -37,6 +37,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Transport;
 import io.causeline.wire.WriteOutcome;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -494,6 +495,28 @@ class CrossingsTest {
     dock.wakes().sends(new Release(7));
     scene.pass(ofSeconds(20));
     assertThat(verdicts()).isEqualTo(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "must not cause Dock sends Release(shipment: s) within 1h",
+    "must be followed by Dock(s) sends Release(shipment: s) within 2 steps"
+  })
+  void anOpenWindowIgnoresAnUnrelatedLossUntilItsOwnTriggerLeadsToAWrite(String clause)
+      throws RuleException {
+    scene = new Scene("rule r { when Payment(s) sends Ack(shipment: s) " + clause + " }");
+    loseAnUnrelatedNode();
+    Sent ack = scene.east.start("Payment", 7).wakes().sends(new Ack(7));
+    Instant at = scene.now();
+    for (int second = 0; second < 10; second++) {
+      scene.east.thread("other flow").writes(10 + second, PROOF);
+      scene.pass(ofSeconds(1));
+    }
+    assertThat(scene.isUnderGap("r", 7, at)).isFalse();
+
+    scene.east.thread("store").takes(ack).writes(2, PROOF);
+    scene.pass(ofSeconds(2));
+    assertThat(scene.isUnderGap("r", 7, at)).isTrue();
   }
 
   @Test

@@ -92,8 +92,38 @@ final class Absence {
         check.relation.forward()
             && closesAt - clock > Timing.NODE_SILENT
             && key.coverage.anyNodeLostEvents(check.target, from, key.moment.frontier())
-            && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
+            && mayHaveLedToWrite(check, trigger, check.relation);
     return mayBeRead ? Doubt.LOSS : null;
+  }
+
+  /**
+   * Whether an open trigger may have led to a write that a lost node has read. If it has not, each
+   * further write during the loss has it looked at again. It throws while it waits.
+   */
+  boolean mayHaveLedToWrite(Check check, int trigger, Relation relation) {
+    long clock = row.clock(trigger);
+    long frontier = key.moment.frontier();
+    long skew = key.skewSince(clock);
+    long code =
+        Trial.code(check, row.id(trigger), Trial.NoteKind.NO_WRITE_THROUGH, relation.ordinal());
+    long shownThrough = Math.max(clock, row.notes.get(code));
+    if (key.type(trigger).event() == EventKind.PERSIST) {
+      return true;
+    } else if (!key.coverage.anyNodeLacksRecords(shownThrough, frontier)) {
+      return false;
+    }
+    key.coverage.awaitWritesAfter(frontier);
+    if (!key.coverage.crossings().wasAnyWritten(shownThrough - skew, frontier + skew)) {
+      return false;
+    }
+    boolean none =
+        orders.asks
+            && key.graph().resume(new Admitted(code), () -> admits(check))
+            && LostNodes.readNothingAfter(key.graph(), row.id(trigger), relation, clock, frontier);
+    if (none) {
+      row.notes.put(row.id(trigger), code, frontier);
+    }
+    return !none;
   }
 
   /**

@@ -144,7 +144,7 @@ final class Judge {
     Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check, clock, to) : null;
     if (uncountable != null) {
       return uncountable;
-    } else if (check.hasSteps && mayStepOnLostNode(check, clock)) {
+    } else if (check.hasSteps && mayStepOnLostNode(check, cell)) {
       return Doubt.LOSS;
     } else if (check.relation == Relation.CAUSED_BY) {
       // Its causes may decide it, and its verdict is due within the clocks' error.
@@ -211,7 +211,7 @@ final class Judge {
     if (mayClose != null && !trial.check.clause.negated()) {
       ruling.settledAt = count.through();
     }
-    if (count.doubt() == null && !ruling.closed && mayStepOnLostNode(trial.check, trial.clock)) {
+    if (count.doubt() == null && !ruling.closed && mayStepOnLostNode(trial.check, trial.cell)) {
       return Doubt.LOSS;
     }
     return Doubt.first(count.doubt(), mayClose);
@@ -221,10 +221,10 @@ final class Judge {
    * Whether a crossing may lead to steps on a lost node, which would close the window unseen. A
    * short window can wait for its deadline, when {@link Absence#beyondCrossing} looks closer.
    */
-  private boolean mayStepOnLostNode(Check check, long clock) {
+  private boolean mayStepOnLostNode(Check check, int trigger) {
     return check.clause.reachMicros() > Timing.NODE_SILENT
-        && key.coverage.anyNodeLacksRecords(clock, key.moment.frontier())
-        && key.coverage.crossings().wasAnyWritten(0, Long.MAX_VALUE);
+        && key.coverage.anyNodeLacksRecords(row.clock(trigger), key.moment.frontier())
+        && absence.mayHaveLedToWrite(check, trigger, Relation.FOLLOWED_BY);
   }
 
   private void doubtUnseenEvents(Trial trial, long to, Ruling ruling) {

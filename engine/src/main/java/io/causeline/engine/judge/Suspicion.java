@@ -129,11 +129,23 @@ final class Suspicion {
     long to = looksBack ? trial.clock : key.moment.frontier();
     boolean owedToo = (doubt != Doubt.LOSS && doubt != Doubt.HISTORY) || trial.check.looksForOwed();
     int viewer = Coverage.viewerFor(trial.check, key.node(trial.cell));
-    Loss related = key.coverage.latestLoss(viewer, from, to, owedToo);
+    Loss related = latestLoss(viewer, from, to, owedToo);
     // A crossing can join the trigger to a node that is otherwise unrelated or cut off.
     return related != null || !mayBeJoinedByCrossing(trial, doubt)
         ? related
-        : key.coverage.latestLoss(Coverage.EVERYWHERE, from, to, owedToo);
+        : latestLoss(Coverage.EVERYWHERE, from, to, owedToo);
+  }
+
+  /** A killed container hides little, so a loss of all of a node's events is the likelier. */
+  private @Nullable Loss latestLoss(int viewer, long from, long to, boolean owedToo) {
+    if (from == 0) {
+      // Any loss of the whole run would do, and the latest is the only guide.
+      return key.coverage.latestLoss(viewer, from, to, owedToo);
+    }
+    Loss ofEvents = key.coverage.latestLoss(viewer, from, to, /* owedToo= */ false);
+    return ofEvents != null || !owedToo
+        ? ofEvents
+        : key.coverage.latestLoss(viewer, from, to, owedToo);
   }
 
   private boolean mayBeJoinedByCrossing(Trial trial, Doubt doubt) {

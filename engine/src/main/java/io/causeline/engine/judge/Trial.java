@@ -112,6 +112,7 @@ final class Trial {
     UNDECIDED_STEP,
     UNDECIDED_STEP_AT,
     NO_WAY_TO_LOST_NODE,
-    ONLY_RELATED
+    ONLY_RELATED,
+    NO_WRITE_THROUGH
   }
 }

@@ -246,7 +246,9 @@ final class TriggerLifecycle {
         && !check.hasSeveralWays;
   }
 
-  /** Flags an open match if a loss may have hidden what settles it. It reads no record. */
+  /**
+   * Flags an open match if a loss may have hidden what settles it. After a skip it asks nothing.
+   */
   void flagIfExposed(Check check, int use) {
     Doubt doubt =
         TriggerState.of(row.use(use)).isUnderGap() || isReportedInFull(check, use)

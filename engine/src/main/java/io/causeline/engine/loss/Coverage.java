@@ -97,12 +97,21 @@ public final class Coverage {
     }
   }
 
-  /** From the first write on, the loss of an unrelated node may touch open matches. */
+  /** A write may join open matches to a lost node that is otherwise unrelated. */
   private void noteWritten(Remark written) {
-    if (hasLossOfNode() && !known.crossings.wasAnyWritten(0, Long.MAX_VALUE)) {
+    if (known.awaitsWrites) {
+      known.awaitsWrites = false;
       noteNewLoss(written.from());
     }
     known.crossings.add(written);
+  }
+
+  /** Has the open matches looked at again once something is written after this time. */
+  public void awaitWritesAfter(long time) {
+    known.awaitsWrites = true;
+    if (known.crossings.wasAnyWritten(time + 1, Long.MAX_VALUE)) {
+      noteNewLoss(time + 1);
+    }
   }
 
   public CrossingUse crossings() {

@@ -45,6 +45,9 @@ final class KnownLosses {
   long earliestNewLoss = Long.MAX_VALUE;
   long latestLossStart;
 
+  /** Whether a new write calls for a look at the open matches. After a restore all get one. */
+  boolean awaitsWrites;
+
   void write(ByteWriter out) {
     clocks.write(out.varint(latestLossStart));
     nodeClocks.write(out);

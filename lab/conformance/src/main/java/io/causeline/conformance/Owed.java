@@ -139,7 +139,7 @@ final class Owed {
             || clause.withinSteps() != Clause.NONE);
   }
 
-  /** A known limit: once anything was written, no long window stays open through any loss. */
+  /** A known limit: once anything was written, a long window may not stay open through a loss. */
   private boolean isKnownToGiveUp(Clause clause) {
     return !Case.STRICT && !beforeWrite.isEmpty() && clause.reachMicros() > Timing.NODE_SILENT;
   }
