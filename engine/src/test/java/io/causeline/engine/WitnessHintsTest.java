@@ -170,6 +170,29 @@ class WitnessHintsTest {
     assertThat(scene.engine.questions()).isZero();
   }
 
+  @ParameterizedTest(name = "overtaken: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBusyActorsEarlierStepsAreDecidedBesideARuleOnItsReceive(boolean overtaken)
+      throws RuleException {
+    Scene scene =
+        new Scene(
+            Freight.CONFIRMED
+                + "rule other { when Truck(s) fails"
+                + " must be preceded by Truck receives Release(shipment: s) within 1s }");
+    Entity truck = scene.west.start("Truck", 7);
+    Entity dock = scene.east.start("Dock", 1);
+    scene.pass(ofSeconds(1));
+    Sent release = dock.wakes().sends(new Release(7));
+    truck.receives((overtaken ? dock : truck).wakes().sends("word"));
+    truck.wakes().wakes().wakes().wakes().wakes();
+    truck.receives(release).sends(new Confirm(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("confirmed").held()).isEqualTo(overtaken ? 0 : 1);
+    assertThat(scene.reports()).hasSize(overtaken ? 1 : 0);
+    assertThat(scene.engine.questions() > 0).isEqualTo(overtaken);
+  }
+
   @Test
   void anEventOfSeveralOtherKeysOnThePathCostsNoQuestion() throws RuleException {
     Scene scene =

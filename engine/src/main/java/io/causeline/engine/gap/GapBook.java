@@ -301,14 +301,19 @@ public final class GapBook {
     triggers.values().removeIf(subject -> !subject.state());
     List<Gap> taken = new ArrayList<>(joins);
     joins.clear();
-    long reach =
-        plan.edition().rules().stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
-    long earliest = checkedThrough - Math.min(checkedThrough, reach) - 2 * progress.skewSince(0);
-    gaps.take().stream()
+    var changed = gaps.take();
+    long earliest = changed.isEmpty() ? 0 : earliestUnsettled(checkedThrough);
+    changed.stream()
         .map(gap -> passed.cut(gap, earliest, openLosses))
         .filter(Objects::nonNull)
         .forEach(taken::add);
     passed.endTurn();
     return new Stated(taken, gaps.takeLateCheckers());
+  }
+
+  private long earliestUnsettled(long checkedThrough) {
+    long reach =
+        plan.edition().rules().stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);
+    return checkedThrough - Math.min(checkedThrough, reach) - 2 * progress.skewSince(0);
   }
 }

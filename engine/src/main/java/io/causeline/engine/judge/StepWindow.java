@@ -96,9 +96,17 @@ final class StepWindow {
   private boolean olderStepsAreNotAfter(Trial trial, int use) {
     int cell = row.cellOf(use);
     return row.useIs(use, Use.OLDER_STEPS_NOT_AFTER_PARENT)
-        && row.words[cell + Cell.PARENT] == trial.record
+        && ancestorOfAnotherActor(cell) == trial.cell
         && key.fallSince(trial.clock) == 0
         && !key.coverage.lacksLinks(trial.clock, row.clock(cell));
+  }
+
+  private int ancestorOfAnotherActor(int cell) {
+    int at = cell;
+    while (at != Row.NO_CELL && row.actor(at) == row.actor(cell)) {
+      at = row.find(row.words[at + Cell.PARENT]);
+    }
+    return at;
   }
 
   /** No step with a lower clock can have begun after the trigger. */

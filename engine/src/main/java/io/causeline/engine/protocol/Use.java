@@ -23,7 +23,8 @@ public final class Use {
   public static final long WATCHING = 1L << 25;
 
   /**
-   * No recorded path leads from the cell's parent to any of its actor's steps before the last N.
+   * No recorded path leads to any of its actor's steps before the last N from the cell's nearest
+   * ancestor that is another actor's.
    */
   public static final long OLDER_STEPS_NOT_AFTER_PARENT = 1L << 26;
 

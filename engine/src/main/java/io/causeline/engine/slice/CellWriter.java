@@ -273,7 +273,8 @@ final class CellWriter {
       walk.reset(key, 0, 0);
     }
     if ((needs & NEEDS_STEPS) != 0) {
-      compareOlderSteps(records, draft, walk.parentAt);
+      compareOlderSteps(
+          records, draft, stepsBack.ofAnotherActor(records, position, key, walk.parentAt));
     }
     boolean goesOn = walk.unfinished && WitnessExchange.mayFind(records.table, walk.parent);
     int senderCount =

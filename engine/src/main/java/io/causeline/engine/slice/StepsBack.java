@@ -18,6 +18,9 @@ final class StepsBack {
   /** A past with more records than this is left to a question. */
   private static final int RECORDS_SEARCHED = 128;
 
+  private static final int OWN_PARENTS_MAX = 8;
+
+  private final CauseWalk causes = new CauseWalk();
   private final IntArrayList open = new IntArrayList();
   private final IntSet seen = new IntOpenHashSet(RECORDS_SEARCHED + 2);
 
@@ -71,6 +74,18 @@ final class StepsBack {
       }
       at = before;
     }
+  }
+
+  /** An event's parent, or the nearest before it that is another actor's. It may be elsewhere. */
+  int ofAnotherActor(Records records, int event, long key, int parent) {
+    int at = parent;
+    for (int left = OWN_PARENTS_MAX;
+        at != PieceTable.ELSEWHERE && records.hops.actor(at) == records.hops.actor(event);
+        left--) {
+      causes.begin(records, at, key, 0);
+      at = left > 0 ? causes.parentAt : PieceTable.ELSEWHERE;
+    }
+    return at;
   }
 
   /** Goes through all of a step's past that is no earlier than the other record. */

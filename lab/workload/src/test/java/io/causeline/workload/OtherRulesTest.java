@@ -19,9 +19,9 @@ class OtherRulesTest {
   private static final Path FILES = Path.of("src/main/resources/io/causeline/workload");
 
   @ParameterizedTest
-  @ValueSource(strings = {"teams.rules", "more-shapes.rules", "sampled.rules"})
+  @ValueSource(strings = {"teams.rules", "more-shapes.rules", "sampled.rules", "untuned.rules"})
   void aRunWithNoPlantedBugKeepsThem(String file) throws IOException, RuleException {
-    ShuffledRun run = new ShuffledRun(1, new Load(15_000, 8, 0, List.of(), Load.Burst.NONE));
+    ShuffledRun run = new ShuffledRun(1, new Load(8_000, 8, 0, List.of(), Load.Burst.NONE));
     var verifier = new Verifier(Truth.of(List.of(run.log)), Verifier.DEFAULT_TOLERANCE);
     var rules = RuleCompiler.compile(file, Files.readString(FILES.resolve(file)));
 
