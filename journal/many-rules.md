@@ -52,6 +52,8 @@ A mutant that dates a first effect too early outlives that test, and fails 2 of 
 
 ## Limits
 
+[Witnesses on demand](witnesses-on-demand.md) has since removed the first and the last.
+
 - A correct flow still needs a search where its order passes from one step of an actor to a later one, and that actor is neither the earlier event's, nor its receiver, nor the key's own.
 - A cell lists at most seven senders, and a sender has one name. An actor with two kinds that different rules name may cost a search.
 - Two events of one key on a path can hide each other's parent, if one has several keys. That is probably why `posted-amount` asks for 2% of its triggers with slow hops.
