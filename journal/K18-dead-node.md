@@ -43,4 +43,30 @@ An earlier `container-killed`, on cores shared with other runs, was overloaded b
 Both tries were undone: they showed no clear gain, and let the other rules come nearer to the leader's gap. `checkedThrough` was over 4 s old at times in the three runs that we read, so the monitors were short of time in any case.
 Pausing late passes at a smaller lag was not tried. The usual lag under this load is 1 to 2 s, so they might never end, and reports would be lost.
 
-**Tests.** `lab/finds/run K18-node-killed K18-long-pause`, expected to fail.
+## On eight cores of their own
+
+The machine's other 24 cores were crowded, and slowed these too: in some runs the simulator fell over 3 s behind. Each row is one run. None had a false, missed or late answer.
+
+| Scenario | At | What broke |
+|---|---|---|
+| `partitioned` | 4267649b | 8 gaps of new keys, up to 15 s after the fault, where 10 s are allowed |
+| `long-pause` | 4267649b | Such gaps up to 28 s after it, an overloaded start, and two chains cut short |
+| `partitioned` | With the first two fixes below | One gap, the leader's, which ended 0.4 s too late |
+| `node-killed` | 8c98575c | 2,183 other triggers unchecked, where 2,038 are allowed; 3 of 4 in flight; and the leader's gap as a second incident |
+| `node-killed` | 1b7c704a | Overloaded from its start, so that the verifier refused the run |
+| `container-killed` | 1b7c704a | An overloaded start, and 4 of 5 in flight. Only 11 triggers were unchecked, and 461 of 463 violations were reported |
+
+| Cause, from the code and the gaps | Fix |
+|---|---|
+| After a silence, keys from before its end leave their searches to the late pass. A clause that gave way moved that end to the present, so new keys went without answers too | The end of the last hole is kept apart |
+| A paused late pass still finishes its searches, and after 3 s of that a clause was blamed for the delay | It counts as late checking while it has keys waiting |
+| A report gained a match while answers were being given up, and kept its causes cut short for good | Such growth waits for a later look |
+| About 1,000 triggers of the exempt rules were named only by key range: a concurrency clause's past 25 a second, and any rule's past 1,000 in one second | A loss of under 15 s lists its keys, and a full gap is followed by another |
+
+Only the audit's runs test these four.
+
+**The one in flight** is a `claim-closed` whose deadline passes just after the death. Release 0.2.0 reported it by assuming a single incarnation, which was [unsound](K6a-single-incarnation.md).
+With a lost machine it cannot be decided, so its suspect now counts there. With a killed container it probably can, since that node's steps are known and none is the claim's.
+That needs a proof about owed starts and stops that was not built, so that run still fails.
+
+**Tests.** `lab/finds/run K18-node-killed K18-container-killed K18-long-pause K18-partitioned`. `lab/finds/open.txt` says which are expected to fail.

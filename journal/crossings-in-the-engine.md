@@ -145,6 +145,21 @@ The doubt about crossings was raised only when a window closed, and this one nev
 The false link was the verifier's mistake (seed 130020077412). The record that pairs a write with its `persists` was lost, so the chain showed both, and linked them in their true order.
 The log has one event for the two. The verifier now accepts that pair, in that order only.
 
+## Needless gaps beside an unrelated death
+
+**unrelated-window.** The first option above was built after all. A trigger's future can gain a write while its key sleeps, but a sweep wakes all keys and holds `checkedThrough` back. So a trigger that has shown
+its future to have no write asks for a sweep at the next write. Sweeps come every 1.5 s at most, and the proofs are rationed, so about 750 open triggers of a clause on a monitor stay checked, and the others are flagged as before.
+The cost of those sweeps under load was not measured. A timer for each trigger was rejected, since `checkedThrough` could pass a write before the timer fired.
+
+**unrelated-causes.** A read's producer had not yet learnt its offset, so the read looked like one of a lost write, and that answer was noted for good. It is now undecided while such a write is awaited.
+
+| Seeds from 100,000,000,000 | Needless gaps |
+|---|---|
+| Before: 1,500 cases of `LOST_MACHINE`, with long windows excused | 32 |
+| After: 1,200 cases of `UNRELATED_DEATH`, with nothing excused | 14, and no wrong answer |
+
+The two sets overlap only in part, so this shows that some remain, and not by how much they fell. Their causes were not traced (unrelated-rare).
+
 ## Two more short chains
 
 | Seed | Cause | Fix |

@@ -1,10 +1,11 @@
-# soak-3: a report left out a matching event that came too late (open)
+# soak-3: a report left out a matching event that came too late (fixed)
 
 **Found by** the property test, in 1 of 320,000 cases. 0.4.0 has it too.
 
-**How it shows.** In seed 32000123368, `must cause Named(x) stops ... through Hub within 1ms` is rightly reported as broken. The actor did stop, after the deadline, and the report should show that stop but does not.
-The verdict and the links are right.
+**How it showed.** In seed 32000123368, `must cause Named(x) stops ... through Hub within 1ms` was rightly reported as broken. The actor did stop, after the deadline, and the report did not show that stop.
 
-**Cause.** Not traced, and no fix was tried.
+**Cause.** Not the stop, as we had guessed. The trigger was a sequence that began before its history's end and finished after it. The end freed the first event, so the next visit found no trigger whose report could grow.
 
-**Test.** `lab/finds/run soak-3`.
+**Fix.** An end frees no earlier event of a sequence while that clause has an open trigger.
+
+**Test.** `HistoryEndTest`, and `lab/finds/run soak-3`.

@@ -64,6 +64,6 @@ The monitor's own `Surroundings.isLate`, `Staffing` and the alert on `checked_la
 ## Limits
 
 - An event whose key is unreadable gives its gap at once, even if it is then withdrawn.
-- In a hot key with no archive, a suspect stays if its forbidden event proves to be none after more than 2 minutes: nothing notes that the walk found no other (slow-held-hot).
-- A gap stays on record when its suspect is reported or cleared, and a trigger that proves held stays counted as unchecked (slow-held).
+- In a hot key with no archive, a suspect stays if its forbidden events prove to be none after more than 2 minutes, unless the walk met only one and the key has dropped no event. That case is noted, and cleared (slow-held-hot).
+- A gap stays on record when its suspect is reported or cleared. A trigger that proves held is counted so (slow-held).
 - A lost outcome is not inferred from the step's followers, so verdicts on that very receive stay unchecked.

@@ -35,13 +35,24 @@ the ids of four declared losses, which were worked out apart from the code, from
 
 A [killed container](killed-containers.md) has a cause and a scope of its own, `KILLED` and `OWED`.
 
+## A cause in each gap
+
+Leaving `Gap` without a cause was a mistake. The next piece of code that had to tell stored gaps apart, to say which were checked late, matched three kinds of sentence again.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The public values | One enum, `Cause`, to which `Doubt` and `LossCause.Kind` map | Their own names. Those are internal, and finer than a client can use |
+| From a remark to its losses | `Loss.of`, for both the store and the gaps | |
+| From a loss to its gaps | `LossGaps.of` gives rules, nodes, times and reason. The intake's early statement of an unheard run had a copy of this | Giving the ids of lasting losses there too. They depend on earlier slices and on the ledger |
+| Causes in the store | For each node, the last eight changes of cause | Spans by cause. A change of cause would count as a new loss, and cost a sweep |
+| `NOT_RECORDED` | Six kinds, in one more word beside the flag. Only old batches still have it | A flag for each. All six hide any event, so the first of a batch is enough |
+
+The enum is loaded with the recorder, since its first use may be by a hook that has run out of stack.
+
+`Digests` gave the same 1,500 lines before and after, with `-Ddigests.without=cause,lostBy`: 500 seeds each from 0, 10,000,000,000 and 76,000,000,000, with 10,866 reports and 4,400 gaps.
+
 ## What remains
 
-- **One function from a loss to its gaps.** `NodeGaps`, `DeclaredLosses`, `UnheardRun`, `LeftPeers`, `Joins` and `GapBook` each make their own ids,
-  and most keep state from slice to slice. With the ids pinned, one function would only dispatch to them. They need one model of an incident first.
-- **One record.** `Notice.Loss`, `Remark` and `Unjudged` share a cause, but are three. The store's `Loss` has no cause, since spans of
-  different causes run together. `UnreadableKeys` and outages are outside the store.
-- **The agent's one-off losses** are all `NOT_RECORDED`, since a batch has one flag and one text for them. "It exited while a thread was recording"
-  needs a flag of its own before it can hide less than all events. An old batch's lasting loss is read as `NOT_RECORDED` too.
-- **A gap has no cause in its JSON.** The ledger and the API group gaps by equal reasons, the lab's checks match on words, and `OldGaps` reads
-  those that 0.1.0 stored.
+- A partition's own skips and forgotten state reach their gaps as `Unjudged`, and not through `LossGaps`. `UnreadableKeys` and outages are outside the store.
+- `OldGaps`, `OldEntries` and `OldFormats` read the sentences that earlier releases stored. Many scripts in `lab/finds`, and many tests, still match on words.
+- The ledger and the webhooks join gaps whose reasons are equal, whatever those say.

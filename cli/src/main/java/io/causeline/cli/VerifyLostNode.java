@@ -40,6 +40,9 @@ final class VerifyLostNode {
   private static final Set<String> MAY_BE_SUSPECTS =
       Set.of("customs-quorum", "claim-paid", "lost-label-copied");
 
+  /** So may the stop of a twin, while the machine could still be reached. */
+  private static final String MAY_BE_SUSPECT_IN_FLIGHT = "claim-closed";
+
   private static final long BATCH_MICROS = 100_000;
   private static final long GONE_MICROS_MAX = 10_000_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
@@ -126,7 +129,11 @@ final class VerifyLostNode {
                     flow.first <= killedAt
                         && (flow.last > killedAt || flow.undelivered > 0)
                         && !flow.onDeadNode,
-                Verdict.Violated::reported,
+                it ->
+                    it.reported()
+                        || (machineLost
+                            && it.suspected()
+                            && it.rule().equals(MAY_BE_SUSPECT_IN_FLIGHT)),
                 IN_FLIGHT_SHARE_MIN),
             reported(
                 "planted violations in flows begun after the removal are reports",
