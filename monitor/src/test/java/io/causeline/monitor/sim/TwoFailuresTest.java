@@ -1,0 +1,52 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One monitor dies, and another is paused during the takeover. */
+class TwoFailuresTest {
+  private final World world = new World(3);
+
+  @AfterEach
+  void close() {
+    world.ledger.close();
+  }
+
+  @ParameterizedTest(name = "{0} ms later, and the leader is {1}")
+  @CsvSource({"1000, neither", "2000, killed", "1000, paused"})
+  void theyCostNoGap(int millis, String leaderIs) {
+    world.monitors.forEach(SimMonitor::start);
+    world.addAgent();
+    world.addAgent();
+    world.timeline.every(
+        60 * MILLI,
+        () -> {
+          world.workload.book();
+          return true;
+        });
+    pass(12 * SECOND);
+    SimMonitor leader = Objects.requireNonNull(world.ledger.leader());
+    List<SimMonitor> others = world.monitors.stream().filter(it -> !it.equals(leader)).toList();
+    SimMonitor paused = leaderIs.equals("paused") ? leader : others.get(1);
+
+    (leaderIs.equals("killed") ? leader : others.get(0)).kill();
+    pass(millis * MILLI);
+    paused.pause(true);
+    pass(1_500 * MILLI);
+    paused.pause(false);
+    pass(15 * SECOND);
+
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  private void pass(long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
