@@ -38,6 +38,15 @@ Added µs a message on the application's dispatchers, against a copy with no age
 **We expected to halve the hooks' time with the second change alone, and got a sixth.** A command writes 3.5 records and wakes 25 threads whatever the path, and the profile is flat:
 no method has over 0.15% of the application's time. Both changes together took away about a third.
 
+| `bench/mirror footprint`, one trace each | Instructions | Code lines | Data lines | Hook calls |
+|---|---|---|---|---|
+| `accounts`, before | 23,200 | 1,119 | 445 | 529 |
+| `accounts`, after all four | 15,000 | 758 | 260 | 604 |
+| `sharded`, as [last counted](short-path-in-the-agent.md#what-each-change-gave) | 4,290 | 378 | 174 | |
+| `sharded`, after all four | 3,850 | 281 | 111 | 439 |
+
+No hook was added or removed. The count of calls rises and falls with how the compiler mixes a hook with its host.
+
 | ns added in the hot loop; three JVMs each, on two cores | Before | After | OpenTelemetry's agent |
 |---|---|---|---|
 | Classic message | 185 | 165 | 271 |
@@ -52,7 +61,7 @@ A third of a classic message's cost is the clock, and a tenth the claim of its s
 
 | Tried | Result |
 |---|---|
-| The lane's references in a small object that is replaced while young, since G1 refined a third more with the agent | 3.9 µs a message before and 4.0 after, against 2.9 with no agent. Dropped. Our next guess is that the agent's state lies between the actors' own objects, on cards that Pekko dirties |
+| The lane's references in a small object that is replaced while young, since G1 refined a third more with the agent | 3.9 µs a message before and 4.0 after, against 2.9 with no agent. In the hot loop a classic message took 26 ns less and a typed one 41 more. Dropped. Our next guess is that the agent's state lies between the actors' own objects, on cards that Pekko dirties |
 | For the sender: more inlining by the quick compiler, hashes that skip the table of texts, and tables that are emptied just before their use | 7.9 µs a message before and 7.6 after, for all three. Kept, since they add little code |
 
 The sender's profile is flat too: copying 43%, TLS and the socket 25%, packing 11%. It takes 0.5 µs a record in a hot loop, and 2 to 3 µs when it wakes with cold caches.
@@ -81,7 +90,8 @@ So the same tenth costs a few percent or forty, by how near the node is to its l
 | `accounts` | 5,035; 6,186 | 101; 111 | 5 |
 | `bookings` | 5,359; 6,624 | 111; 194 | 1 |
 
-Two traps mattered, and are gone: one in the hook of an ask threw away the application's own handler, and one in `Frames.noteUse` threw away three callers. The others are in small methods, or in weaving.
+Two traps mattered: one in the hook of an ask threw away the application's own handler, and one in `Frames.noteUse` threw away three callers.
+That hook is no longer inlined, and the other has no branch; the runs were not repeated. The others are in small methods, or in weaving.
 
 ## Tests
 
