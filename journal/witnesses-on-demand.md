@@ -26,6 +26,9 @@ The first, second and last cures cost every message something, and no rule's tex
 | The first four actors that hear of an event | A planner that notifies three trackers fills them. Not built |
 | **Key owners count the orders that only a question showed, and tell the slice owners** | Chosen. A clause needs over 20 misses, at one in 200 visits, or for steps one in 40. The carrier's kind is read off the path that the search found |
 
+At first 21 misses in a row gave a hint for 5 minutes. One stall or a cold start has that many under any rules, so misses are now set against 3 s of visits.
+A hint for paths or steps lasts 10 s, and eight times as long whenever it is missed again, up to 11 minutes. The figures below are from before that change: learning again raises the 40 s runs to 36,190 questions (`more-shapes`) and 7,355 (`untuned`).
+
 No verdict depends on a hint, so one may be lost. A monitor that restarts learns again. The events that were linked before a hint came still cost their questions.
 
 ## What each gained

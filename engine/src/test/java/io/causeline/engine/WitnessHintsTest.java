@@ -104,7 +104,7 @@ class WitnessHintsTest {
     for (int id = 1; id <= 2; id++) {
       Entity shipment = scene.west.start("Shipment", id);
       shipment.receives(scene.east.start("Bank", id).wakes().sends(new Ack(id)));
-      scene.pass(ofSeconds(30));
+      scene.pass(ofSeconds(5));
       Entity planner = scene.east.start("Planner", id);
       Sent go = planner.receives(shipment.wakes().sends("go")).sends(new Confirm(id));
       scene.pass(ofMillis(300));

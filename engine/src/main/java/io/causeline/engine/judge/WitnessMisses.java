@@ -25,26 +25,40 @@ public final class WitnessMisses {
 
   private static final int VISITS_PER_MISS_OF_STEPS = 40;
 
-  /** Overload causes misses too. A need that lasts is seen again at once. */
-  private static final long HINT_MICROS = 30 * Timing.PROMISE;
+  /** One stall gives many misses at once, so they are set against this much of the work. */
+  private static final int SECONDS_COMPARED = 3;
+
+  /** A cold start or an overload causes misses too, so a hint lasts longer only if it is missed. */
+  private static final long HINT_MICROS_MIN = Timing.PROMISE;
+
+  private static final long HINT_MICROS_MAX = 64 * HINT_MICROS_MIN;
 
   private final class Misses {
-    private int count;
+    private long count;
     private long sinceVisit;
+    private long hintMicros = HINT_MICROS_MIN;
 
     /** When they were last frequent, or 0. */
     long frequentAt;
 
     void add(long now, int visitsPerMiss) {
-      if (visits - sinceVisit > (long) visitsPerMiss * tolerated) {
+      long most = Math.max(tolerated, SECONDS_COMPARED * visitsInLastSecond / visitsPerMiss);
+      if (visits - sinceVisit > most * visitsPerMiss) {
         sinceVisit = visits;
         count = 0;
       }
-      frequentAt = ++count > tolerated ? Math.max(frequentAt, now) : frequentAt;
+      if (++count <= most) {
+        return;
+      }
+      if (frequentAt != 0 && !wereLatelyFrequent(now)) {
+        boolean isMissed = now - frequentAt < hintMicros + HINT_MICROS_MIN;
+        hintMicros = isMissed ? Math.min(HINT_MICROS_MAX, 8 * hintMicros) : HINT_MICROS_MIN;
+      }
+      frequentAt = Math.max(frequentAt, now);
     }
 
     boolean wereLatelyFrequent(long now) {
-      return frequentAt != 0 && now - frequentAt < HINT_MICROS;
+      return frequentAt != 0 && now - frequentAt < hintMicros;
     }
   }
 
@@ -59,6 +73,8 @@ public final class WitnessMisses {
   private final Misses steps = new Misses();
 
   private long visits;
+  private long visitsBeforeThisSecond;
+  private long visitsInLastSecond;
   private WitnessHints sent = WitnessHints.NONE;
   private long sentAt;
   private long reviewedIn;
@@ -95,6 +111,10 @@ public final class WitnessMisses {
     long now = situation.now();
     if (Slices.of(now) == reviewedIn) {
       return;
+    }
+    if (now / Timing.RETRY != Slices.firstMicro(reviewedIn) / Timing.RETRY) {
+      visitsInLastSecond = visits - visitsBeforeThisSecond;
+      visitsBeforeThisSecond = visits;
     }
     reviewedIn = Slices.of(now);
     carriers.keySet().removeIf(carrier -> isRetired(plan, carrier.slot()));
