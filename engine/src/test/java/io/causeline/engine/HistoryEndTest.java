@@ -9,6 +9,7 @@ import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,8 +58,11 @@ class HistoryEndTest {
             }
             """);
     Scene.Entity yard = scene.east.start("Yard", 1);
+    scene.judgesNothing = true;
     send(yard, new Book(1), new Delivered(1));
+    scene.pass(Duration.ofMillis(10));
     send(yard, new Release(1));
+    scene.judgesNothing = false;
     scene.pass(ofSeconds(4));
     send(yard, new Ack(1));
     scene.pass(ofSeconds(2));

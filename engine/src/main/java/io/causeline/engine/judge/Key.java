@@ -1,10 +1,8 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
 import io.causeline.engine.order.Persisted;
@@ -382,22 +380,6 @@ final class Key {
   /** The same for an event that its node has not lost. */
   @Nullable Doubt unreadOrDropped(Check check, int trigger, Slot slot, long from, long to) {
     return coverage.unreadOrDropped(slot, from, to, () -> keyValues(check, trigger));
-  }
-
-  /** The latest loss that could be the reason for a trigger's doubt, or null. */
-  @Nullable Loss culprit(Trial trial, Doubt doubt) {
-    long from =
-        switch (doubt) {
-          case LOSS, HISTORY -> 0;
-          // The slices around a loss lack pieces too, and its entities are started afresh.
-          case ORDER, HAND_OFF, EVIDENCE ->
-              Math.min(trial.clock, row.clock(row.cellAt(0))) - Timing.PROMISE;
-          default -> Long.MAX_VALUE;
-        };
-    long to = trial.check.relation.backward() ? trial.clock : moment.frontier();
-    boolean owedToo = (doubt != Doubt.LOSS && doubt != Doubt.HISTORY) || trial.check.looksForOwed();
-    return coverage.latestLoss(
-        Coverage.viewerFor(trial.check, node(trial.cell)), from, to, owedToo);
   }
 
   private @Nullable List<@Nullable Object> keyValues(Check check, int trigger) {
