@@ -29,6 +29,21 @@ On three of five monitors, a real application then had two late acknowledgements
 The reverse happens too: a late acknowledgement passes through the resolved group "never came". It is counted as a return, and uncounted as it leaves, so the group does not stay `regressed`.
 Its first webhook call may still say so.
 
+## What a second reading found
+
+Each was shown by a failing test, in `AddedWebhooksTest` or `QuietReportsTest`.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Switch a noisy rule off, make it a shadow, switch it on: the receiver's gap stayed open for good. Nor were its suspects cleared | Gaps and suspects were judged by the rule as it was when they were posted | A rule's tags keep when it first alerted and when it last stopped, and each item goes by its own time |
+| After a promotion, a new or delayed webhook got the shadow's suspects and gaps | The same | The same |
+| A report that had paged turned quiet when it grew after a mute or under a shadow rule, so a webhook that was behind never got it | Its triage was made anew, and the feed has only its last form | A report that has alerted stays so |
+| `WebhookGaveUp` fired for deleting quiet reports, or another set's | Every cursor behind a deleted item counted it as missed | The ledger asks the same `Audience` as the webhook does |
+| It also fired when `#values` was added to a URL with old misses | The old webhook and its successor both counted them | Only the successor does |
+| One URL for a set and for all, or also as `--webhook`, got each report twice | Two cursors | It is refused |
+
+Stamping each gap and suspect, as reports are, would also remember a second time as a shadow. But a gap names several rules and is merged again and again. Two times a rule were simpler, and err towards posting.
+
 ## Paging on `history`
 
 The assumption stays in the report, since an untrue history can mislead with no loss at all. A flag says that no loss lies between the window's start and the history's.

@@ -32,7 +32,7 @@ public final class ApiServer implements AutoCloseable {
             backend.ledger()::known,
             routes -> {
               new ReadRoutes(backend, pages).addTo(routes);
-              new WriteRoutes(backend).addTo(routes);
+              new WriteRoutes(backend).addTo(routes, config.webhooks());
               routes.get("/metrics", http -> Metrics.write(http, backend, webhooks));
             });
     webhooks.start();

@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.causeline.ledger.Archive;
+import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.View;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -158,9 +160,20 @@ final class Backlog {
       Page page = feed.changes(PAGE);
       // Read after the page, so that it knows every rule that the page names.
       RuleSet rules = ledger.view().rules();
-      page.changes().stream().filter(it -> audience.wants(it, rules)).forEach(it -> add(it, nanos));
+      page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> add(it, nanos));
       read = page.next();
     }
+  }
+
+  private boolean isWanted(Change change, RuleSet rules) {
+    if (change.report() != null) {
+      return audience.wantsReport(change.report().rule(), change.report().triage(), rules);
+    } else if (change.suspect() != null) {
+      return audience.wantsSuspect(change.suspect().rule(), change.suspect().settledAt(), rules);
+    } else if (change.cleared() != null) {
+      return audience.wantsSuspect(change.cleared().rule(), change.cleared().settledAt(), rules);
+    }
+    return audience.wantsGap(Objects.requireNonNull(change.gap()), rules);
   }
 
   private void add(Change change, long nanos) {

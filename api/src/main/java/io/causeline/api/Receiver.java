@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.report.Json;
 import java.io.IOException;
@@ -79,7 +80,7 @@ final class Receiver {
     return digest(both).replace("-", "").substring(0, 12);
   }
 
-  private static String withoutValues(URI url) {
+  static String withoutValues(URI url) {
     return url.toString().replaceFirst(WITH_VALUES + "$", "");
   }
 

@@ -25,8 +25,10 @@ final class SetRoutes {
 
   private final Backend backend;
   private final Ledger ledger;
+  private final List<URI> configuredWebhooks;
 
-  SetRoutes(Backend backend) {
+  SetRoutes(Backend backend, List<URI> configuredWebhooks) {
+    this.configuredWebhooks = configuredWebhooks;
     this.backend = backend;
     ledger = backend.ledger();
   }
@@ -163,14 +165,27 @@ final class SetRoutes {
     return Boolean.parseBoolean(value);
   }
 
-  private static CompletableFuture<WebhookInfo> addWebhook(
-      String url, @Nullable String set, Changes to) {
+  private void refuseToPostTwice(String url, @Nullable String set) {
+    String twice = "this URL would get reports twice, since ";
+    if (configuredWebhooks.stream().map(Receiver::withoutValues).anyMatch(url::equals)) {
+      throw Refusal.badInput(twice + "the monitors have it as a --webhook");
+    }
+    for (StoredWebhook other : current().webhooks()) {
+      if ((set == null) != (other.set() == null)
+          && url.equals(Receiver.withoutValues(URI.create(other.url())))) {
+        throw Refusal.badInput(twice + "the webhook " + other.id() + " has it; remove that first");
+      }
+    }
+  }
+
+  private CompletableFuture<WebhookInfo> addWebhook(String url, @Nullable String set, Changes to) {
     if (url.length() > URL_CHARACTERS_MOST) {
       throw Refusal.badInput("a webhook's URL has at most " + URL_CHARACTERS_MOST + " characters");
     }
     try {
-      var webhook =
-          new StoredWebhook(Receiver.idOf(ApiConfig.webhook(new URI(url)), set), url, set);
+      URI parsed = ApiConfig.webhook(new URI(url));
+      refuseToPostTwice(Receiver.withoutValues(parsed), set);
+      var webhook = new StoredWebhook(Receiver.idOf(parsed, set), url, set);
       return to.addWebhook(webhook).thenApply(done -> WebhookInfo.of(webhook));
     } catch (URISyntaxException e) {
       throw Refusal.badInput("the webhook's URL is malformed: " + e.getReason());

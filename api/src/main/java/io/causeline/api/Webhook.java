@@ -70,6 +70,11 @@ final class Webhook implements Runnable {
     return failing || hasAside;
   }
 
+  /** Without what the ledger counts. */
+  long givenUpHere() {
+    return givenUp.get();
+  }
+
   long givenUp() {
     // The ledger forgets its count when the webhook is removed.
     long stored = Backlog.missed(backend.ledger(), receiver.cursor());

@@ -48,7 +48,7 @@ final class Webhooks implements AutoCloseable {
   }
 
   /** Starts the webhooks that were added to the cluster, and stops those that were removed. */
-  private synchronized void followLedger() {
+  synchronized void followLedger() {
     if (follower.isShutdown()) {
       return;
     }
@@ -56,7 +56,10 @@ final class Webhooks implements AutoCloseable {
     for (var each : Map.copyOf(added).entrySet()) {
       if (!wanted.contains(each.getKey())) {
         each.getValue().thread().shutdownNow();
-        givenUpByRemoved += each.getValue().webhook().givenUp();
+        Webhook old = each.getValue().webhook();
+        // If only its #values has changed, its successor goes on with the ledger's count.
+        boolean goesOn = wanted.stream().anyMatch(it -> it.id().equals(each.getKey().id()));
+        givenUpByRemoved += goesOn ? old.givenUpHere() : old.givenUp();
         running.remove(added.remove(each.getKey()));
       }
     }

@@ -19,6 +19,7 @@ import io.causeline.report.Json;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,10 +56,10 @@ final class WriteRoutes {
     return strict;
   }
 
-  void addTo(RoutesConfig routes) {
+  void addTo(RoutesConfig routes, List<URI> configuredWebhooks) {
     routes.get("/api/v1/basis", http -> http.json(new Requests.Numbered(ledger.latestChange())));
     routes.get("/api/v1/outage", http -> http.json(new Requests.Numbered(ledger.outage())));
-    new SetRoutes(backend).addTo(routes, this);
+    new SetRoutes(backend, configuredWebhooks).addTo(routes, this);
     new GroupRoutes(ledger).addTo(routes, this);
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);

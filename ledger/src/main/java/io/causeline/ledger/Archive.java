@@ -92,7 +92,7 @@ public interface Archive {
   record Suspect(Report report) {}
 
   /** A suspect that has proved to be no violation. */
-  record Cleared(String id, String rule, String group) {}
+  record Cleared(String id, String rule, String group, Instant settledAt) {}
 
   /** A change as JSON, on one line. */
   record Written(Kind kind, String json) {

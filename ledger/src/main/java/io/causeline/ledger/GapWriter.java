@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ final class GapWriter {
     }
   }
 
-  void deleteIfClosed(String id) {
+  void deleteIfClosed(String id, Function<String, Audience> byCursor, RuleSet rules) {
     StoredGap old = writing.get(Layout.gap(id), StoredGap.class);
     if (old == null || old.gap().to() == null) {
       return;
@@ -82,7 +83,11 @@ final class GapWriter {
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
     head.deleted(
-        old.gap().rules(), Times.micros(old.gap().to()), old.sequence(), new View.Missed(0, 1));
+        old.gap().rules(),
+        Times.micros(old.gap().to()),
+        old.sequence(),
+        new View.Missed(0, 1),
+        cursor -> byCursor.apply(cursor).wantsGap(old.gap(), rules));
     incidents.remove(old.gap());
   }
 

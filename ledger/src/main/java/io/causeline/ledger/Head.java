@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,13 +108,14 @@ final class Head implements Cloneable {
   }
 
   /** Notes that the report or gap of this time and this latest change has been deleted. */
-  void deleted(List<String> rules, long itsTime, long change, View.Missed one) {
+  void deleted(
+      List<String> rules, long itsTime, long change, View.Missed one, Predicate<String> isOwedTo) {
     deletions = knownDeletions().plus(rules, itsTime);
     deletedThrough = Math.max(deletedThrough, itsTime);
     Map<String, View.Missed> now = new HashMap<>(missed);
     cursors.forEach(
         (consumer, read) -> {
-          if (read < change) {
+          if (read < change && isOwedTo.test(consumer)) {
             now.merge(consumer, one, View.Missed::plus);
           }
         });

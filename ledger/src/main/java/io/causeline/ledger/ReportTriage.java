@@ -42,6 +42,11 @@ final class ReportTriage {
     if (old.triage() == Triage.REGRESSED && byOwnMark(old.asPacked()) == Triage.REGRESSED) {
       countReturns(old.asPacked(), -1);
     }
+    if (!Triage.isQuiet(old.triage())) {
+      // It has paged, so it is still owed to a webhook that is behind, and must not page again.
+      Triage next = afterWaiting(grown);
+      return Triage.isQuiet(next) ? null : next;
+    }
     return old.triage() == Triage.SHADOW ? Triage.SHADOW : onJoining(group, grown);
   }
 

@@ -7,10 +7,12 @@ import io.causeline.report.Triage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Merges one entry's reports into the database. A repeat changes nothing. */
 final class ReportWriter {
+  private final RuleSet rules;
   private final Head head;
   private final Database.Writing writing;
   private final GapWriter gaps;
@@ -18,6 +20,7 @@ final class ReportWriter {
   private final ReportTriage triage;
 
   ReportWriter(RuleBook rules, Head head, Database.Writing writing, GapWriter gaps) {
+    this.rules = rules.current();
     this.head = head;
     this.writing = writing;
     this.gaps = gaps;
@@ -80,13 +83,13 @@ final class ReportWriter {
   }
 
   /** Gives the number that existed. */
-  long delete(List<String> ids) {
-    long existed = ids.stream().filter(this::delete).count();
+  long delete(List<String> ids, Function<String, Audience> byCursor) {
+    long existed = ids.stream().filter(id -> delete(id, byCursor)).count();
     deleted.save();
     return existed;
   }
 
-  private boolean delete(String id) {
+  private boolean delete(String id, Function<String, Audience> byCursor) {
     StoredReport old = writing.get(Layout.report(id), StoredReport.class);
     if (old == null) {
       return false;
@@ -95,8 +98,15 @@ final class ReportWriter {
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
+    String rule = old.asPacked().rule();
+    // One that is waiting might yet have alerted.
+    Triage its = old.triage() == Triage.WAITING ? null : old.triage();
     head.deleted(
-        List.of(old.asPacked().rule()), old.settledMicros(), old.sequence(), new View.Missed(1, 0));
+        List.of(rule),
+        old.settledMicros(),
+        old.sequence(),
+        new View.Missed(1, 0),
+        cursor -> byCursor.apply(cursor).wantsReport(rule, its, rules));
     deleted.add(old.asPacked());
     head.reports--;
     head.reportBytes -= old.diskBytes();

@@ -48,7 +48,7 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
     }
     List<NamedSet> sets = setsAfter(edit, setVersion, now);
     boolean same = sets.equals(current.sets()) && rules.equals(current.rules());
-    return same ? this : next(sets, rules, tagsAfter(edit), serial, now);
+    return same ? this : next(sets, rules, tagsAfter(edit, now), serial, now);
   }
 
   private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
@@ -64,11 +64,12 @@ record RuleBook(RuleSet current, List<RuleSet> earlier, int lastVersion, int las
   }
 
   /** Installed rules come last, so that those which were removed longest ago go first. */
-  private Map<String, RuleTags> tagsAfter(SetEdit edit) {
+  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now) {
     Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
     for (RuleSet.Definition rule : edit.rules()) {
-      tags.remove(rule.name());
-      tags.put(rule.name(), edit.tags().getOrDefault(rule.name(), RuleTags.NONE));
+      RuleTags old = tags.remove(rule.name());
+      RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
+      tags.put(rule.name(), old == null ? next : next.after(old, now));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

@@ -150,8 +150,9 @@ final class State {
       retain.retention().requireSound();
       head.retention = retain.retention();
     } else if (command instanceof Command.Expire old) {
-      new ReportWriter(rules, head, writing, gaps).delete(old.reports());
-      old.gaps().forEach(gaps::deleteIfClosed);
+      var audiences = webhooks.audiences();
+      new ReportWriter(rules, head, writing, gaps).delete(old.reports(), audiences);
+      old.gaps().forEach(id -> gaps.deleteIfClosed(id, audiences, rules.current()));
       deletions += (long) old.reports().size() + old.gaps().size();
       old.nodes().forEach(node -> roster.forget(node, head, writing));
     } else if (command instanceof Command.Lost lost) {
@@ -211,7 +212,8 @@ final class State {
       head.fleetOff = !wish.on();
     } else if (command instanceof Command.DeleteReports doomed) {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
-      return new ReportWriter(rules, head, writing, gaps).delete(doomed.ids());
+      return new ReportWriter(rules, head, writing, gaps)
+          .delete(doomed.ids(), webhooks.audiences());
     } else if (command instanceof Command.AdvanceCursor cursor) {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.ledger.Archive.Written;
 import io.causeline.ledger.Layout.SuspectChange;
+import io.causeline.report.Times;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,10 @@ final class SuspectFeed {
   }
 
   void clear(PackedReport suspect, String gap) {
-    append(suspect.id(), new Archive.Cleared(suspect.id(), suspect.rule(), suspect.group()));
+    append(
+        suspect.id(),
+        new Archive.Cleared(
+            suspect.id(), suspect.rule(), suspect.group(), Times.instant(suspect.settledAt())));
     writing.mark(Layout.clearedIn(gap) + suspect.id());
   }
 

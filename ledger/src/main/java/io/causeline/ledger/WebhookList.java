@@ -1,6 +1,9 @@
 package io.causeline.ledger;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The webhooks that were added to the running cluster. Each change gives a new list. */
@@ -24,6 +27,20 @@ record WebhookList(List<StoredWebhook> all) {
       throw new RefusedException("no webhook has the id " + id);
     }
     return new WebhookList(others);
+  }
+
+  /** By cursor. It remembers its answers, since one command may delete thousands of reports. */
+  Function<String, Audience> audiences() {
+    Map<String, Audience> known = new HashMap<>();
+    return cursor -> known.computeIfAbsent(cursor, this::audienceOf);
+  }
+
+  private Audience audienceOf(String cursor) {
+    return all.stream()
+        .filter(webhook -> cursor.startsWith(webhook.cursor()))
+        .map(webhook -> new Audience(webhook.set()))
+        .findAny()
+        .orElse(Audience.ALL);
   }
 
   boolean isOfRemoved(String cursor) {

@@ -12,8 +12,8 @@ class DeletionsTest {
   @Test
   void aDeletionInAnEarlierFormatCountsForEveryRule() throws IOException {
     Head head = Json.MAPPER.readValue("{\"deletedThrough\": 5}", Head.class);
-    head.deleted(List.of("a", "b"), 9, 1, new View.Missed(0, 1));
-    head.deleted(List.of("a"), 7, 2, new View.Missed(1, 0));
+    head.deleted(List.of("a", "b"), 9, 1, new View.Missed(0, 1), cursor -> true);
+    head.deleted(List.of("a"), 7, 2, new View.Missed(1, 0), cursor -> true);
     Head stored = Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(head), Head.class);
 
     assertThat(List.of("a", "b", "c"))

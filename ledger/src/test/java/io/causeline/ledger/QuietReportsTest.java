@@ -139,6 +139,30 @@ class QuietReportsTest {
     assertThat(add(missing())).isNull();
   }
 
+  @Test
+  void aReportThatHasAlertedStaysSoWhenItGrowsUnderAShadowRule() {
+    install(false);
+    Report paged = missing();
+    add(paged);
+
+    install(true);
+
+    assertThat(add(grown(paged))).isNull();
+    assertThat(meter().plainReports()).isEqualTo(1);
+  }
+
+  @Test
+  void aReportThatHasAlertedStaysSoWhenItGrowsIntoAMutedGroup() {
+    add(grown(missing()));
+    Report paged = missing();
+    add(paged);
+
+    mark(LATE, GroupMark.State.MUTED, 0);
+
+    assertThat(add(grown(paged))).isNull();
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
   private void install(boolean shadow) {
     var rules = List.of(new RuleSet.Definition("even", "f", List.of("c")));
     var tags = Map.of("even", new RuleTags("docks", Map.of(), shadow));

@@ -1,0 +1,39 @@
+package io.causeline.ledger;
+
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import io.causeline.report.Triage;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which news one webhook gets.
+ *
+ * @param set null for the news of every set
+ */
+public record Audience(@Nullable String set) {
+  public static final Audience ALL = new Audience(null);
+
+  public boolean wantsReport(String rule, @Nullable Triage triage, RuleSet rules) {
+    return isOwn(rules.tagsOf(rule)) && !Triage.isQuiet(triage);
+  }
+
+  /** The same holds for its clearing. */
+  public boolean wantsSuspect(String rule, Instant settledAt, RuleSet rules) {
+    return wants(rules.tagsOf(rule), settledAt, settledAt);
+  }
+
+  public boolean wantsGap(Gap gap, RuleSet rules) {
+    return gap.rules().isEmpty()
+        || gap.rules().stream().anyMatch(rule -> wants(rules.tagsOf(rule), gap.from(), gap.to()));
+  }
+
+  private boolean wants(RuleTags tags, Instant from, @Nullable Instant to) {
+    return isOwn(tags)
+        && tags.alertedWithin(Times.micros(from), to == null ? Long.MAX_VALUE : Times.micros(to));
+  }
+
+  private boolean isOwn(RuleTags tags) {
+    return set == null || set.equals(tags.set());
+  }
+}
