@@ -17,4 +17,4 @@ No run had a false report, a false link, a silent miss or a changed report.
 [The upgrade blinds clauses that look far back](store-3-upgrade-drops-state.md). The matches that it drops stay in `triggers`, and are not counted as `unchecked`: 19,391 of one rule's 73,044.
 
 **restart-1.** After all five were killed twice, `status` counted every trigger as held or violated. Yet 25 gaps for falling behind had no `checkedLate`
-when `verify` ended, and it gave a `neverCheckedShare` of 64%. The cause is not known.
+when `verify` ended, and it gave a `neverCheckedShare` of 64%. It has [been fixed](open-gap-under-overload.md).

@@ -42,3 +42,9 @@ These were found by reading, and `BurstTest` has the first two.
 | Gaps that name millions of keys held up the ledger | Their number was already limited |
 | Questions jumped to 25,000 a second, so the slices' thread was the bottleneck | Most likely a monitor that was missing from `status`, and whose count then came back. In health that thread is a third busy |
 | The lowered compiler made the JVM's stops long | In a flood, waiting for threads took 2.4 s in all, against 1.2 s. Half as many more reports were stored |
+
+## Still open
+
+Three runs at the full size on new virtual machines, made while these changes came in, all collapsed.
+In each, one monitor was missing from `status` for about 5 s, 10 to 20 s into the burst. Batches came 3 to 7 s late, and the kernel and the host took about 22% of the cores.
+In the last run no JVM was stopped for 0.5 s then. We suspect memory that is touched for the first time, or that the kernel must first free. That is not shown.

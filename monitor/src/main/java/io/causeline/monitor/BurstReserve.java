@@ -11,8 +11,9 @@ import java.util.function.LongSupplier;
 final class BurstReserve {
   /**
    * For each message a second. A tenfold burst of 30 s has 300, and each leaves about 100 bytes.
+   * The rest is for the young generation, and for garbage that waits to be collected.
    */
-  private static final long HEAP_BYTES_PER_RATE = 30_000;
+  private static final long HEAP_BYTES_PER_RATE = 45_000;
 
   /** Under this rate even a burst finds its memory in time. */
   private static final long RATE_MIN = 20_000;

@@ -97,9 +97,9 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return Math.max(SMALL_HEAP_BYTES, ofHeap(0.5));
   }
 
-  /** How much of the heap may be taken ahead of a burst. The collector keeps the rest free. */
+  /** How much of the heap may be taken ahead of a burst. A long one fills all of it. */
   long reservedHeapBytesMax() {
-    return spareBytes() < 0 ? 0 : ofHeap(0.8);
+    return spareBytes() < 0 ? 0 : heapBytes;
   }
 
   /** Whether Linux could still hand out a quarter of the memory. Other monitors may share it. */
