@@ -68,7 +68,7 @@ Each has a test of the records, and none has one of a verdict.
 
 | Find | Cause | State |
 |---|---|---|
-| `killed-send` | A message with no past got its send together with its step, which may be owed | Fixed. If a rule names the send, it is written before the handler runs, as it is for a tentative step |
+| `killed-send` | A message with no past got its send together with its step, which may be owed | Fixed. If a rule names the send, it is written before the handler runs, as it is for a tentative step. That still missed a factory's message that lay in a mailbox, so what sharding sends is now written at once |
 | `killed-reply` | A framework's function may only pass a reply on, so its receive waits until the callback sends, waits or ends | Fixed. The segment counts such running callbacks |
 | `killed-number` | The finder lacks the dead sender's tables of tentative and withdrawn steps | Fixed. They are saved with each batch, as are the records that await an outcome. A test runs one random script twice, kills one of the two senders, and demands equal records |
 

@@ -47,6 +47,8 @@ public final class OwingApp {
                 EntityTypeKey.create(String.class, "Dock"),
                 entity -> {
                   listener.tell(new Hello(), ActorRef.noSender());
+                  // This one stays in the mailbox.
+                  listener.tell(new Hello(), ActorRef.noSender());
                   return Behaviors.ignore();
                 }))
         .tell(new ShardingEnvelope<>("1", "wake"));

@@ -52,7 +52,7 @@ class OwedIT {
     assertThat(whileBlocked.all())
         .filteredOn(entry -> entry.message().equals("Hello"))
         .map(entry -> entry.kind() + " " + entry.actorId())
-        .containsExactly("ROOT (framework)");
+        .containsExactly("ROOT (framework)", "ROOT (framework)");
   }
 
   @ParameterizedTest

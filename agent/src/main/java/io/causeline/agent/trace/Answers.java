@@ -62,13 +62,29 @@ final class Answers {
     if (cell == null && endsRelaying(frame, message)) {
       out.causelineCarry(frame.record, frame.tick, message);
     } else if (cell == null || !answers(frame, cell, message)) {
-      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
+      sendWithNoPast(frame, message, out);
     } else if (!cell.conduct.keepsState() && !Stamp.isRecord(frame.record)) {
       out.causelineCarry(Stamp.NONE, 0, message);
     } else {
       open(frame, cell);
       Node.recorder().send(frame.context, message);
       out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
+    }
+  }
+
+  /**
+   * Such a send becomes a root when it is received. But sharding also runs the application's own
+   * code, such as an entity's factory, and a killed container's ring must have that code's sends.
+   */
+  private static void sendWithNoPast(Frame frame, Object message, Slot out) {
+    if (frame.cell != null
+        && frame.cell.doesSharding
+        && Messages.isApplications(message)
+        && Node.recorder().watchesFrameworksSend(message)) {
+      Node.recorder().root(frame.context, Activation.FRAMEWORK_THREAD, message);
+      out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
+    } else {
+      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
     }
   }
 

@@ -93,7 +93,7 @@ class LaneTest {
     public void causelineQuiet(boolean quiet) {}
   }
 
-  private static final class Envelope extends Slot implements Parcel {
+  static final class Envelope extends Slot implements Parcel {
     private final Object message;
 
     Envelope(Object message) {
