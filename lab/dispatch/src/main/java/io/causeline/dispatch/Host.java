@@ -93,10 +93,12 @@ final class Host implements Context {
           long send = lane.send(message);
           if (kind == Kind.PRINTER) {
             lane.deadLetter(send);
-          } else {
-            new Tag(message, send, false, null).attach();
           }
-          site.locate(kind, id).tell(message);
+          Object told =
+              kind == Kind.PRINTER
+                  ? Tag.asTold(message)
+                  : new Tag(message, send, false, null).attach();
+          site.locate(kind, id).tell(told);
         });
   }
 

@@ -36,9 +36,13 @@ record Tag(Message message, long truthId, boolean fromTimer, @Nullable ActorRef<
 
   /** Returns the object to tell. */
   Object attach() {
-    Object told = textIds ? TextIds.of(message) : message;
+    Object told = asTold(message);
     IN_FLIGHT.put(new Identity(told), this);
     return told;
+  }
+
+  static Object asTold(Message message) {
+    return textIds ? TextIds.of(message) : message;
   }
 
   static Message messageOf(Object told) {
