@@ -48,3 +48,24 @@ probably because a send with several receives now has the earliest in a piece as
 The profile is flat. Of linking, decoding is 27%, the walks and cells 22%, matching 17%, the scan 13%, the archive's keys 5%, `ClockFalls` 3% and the index 3%.
 Each record is written four times: as a piece's columns, into `Records`, into `Hops`, and as keys. A decoded slice takes 114 bytes a message.
 The next step would be to keep only `Hops` and the packed pieces, and to decode a piece again when a question reaches it.
+
+## A second pass
+
+Linking still took about 380 ns in real monitors, and the aim was half. **That is missed too: the gain is about a fifth.** These were [measured as the agendas were](agendas.md#how-it-was-measured), once each.
+A message has 1.43 records, 9.9 packed numbers, 0.31 cells, 0.75 hops of walks and 1.67 keys in the index.
+
+| Change, by itself | Measured | Before | After | Kept |
+|---|---|---|---|---|
+| A record's type and the kinds of its links come from a table by its form | `Decoder.put` | 39 | 24 | Yes |
+| The scan writes a byte of flags, and lists are picked from 64 of those at a time | `PieceScan` | 55 | 43 | Yes |
+| Four narrow numbers are unpacked from one read | Columns | | No difference showed | Yes |
+| Events that fit the same routes share a `Filing`, and values are packed in words | `Events` | 65 to 73 | 48 | Yes |
+| The ends of the 60 partitions' arrays are read before cells are written there | Witnesses and cells | 111 to 117 | 88 | Yes |
+| All hops are swept into the cache before the walks | The same | 164 | 153, as the rest of linking in that run | No |
+| A legend's new forms go to its end, twelve at most | Legends, in a run's seconds 5 to 10 | A tenth of linking | A twentieth, on another tape | Yes |
+| A text's holes are filled eight at a time | Spelling text ids | 97 | 80 | Yes |
+
+Without the last two, linking went from 467 to 386 ns. A quarter of all pieces had brought a changed legend even after 20 s, since rare forms keep turning up.
+Two thirds of what spelling still takes is the hash of each text, which goes letter by letter and cannot change, since gaps name its partitions.
+
+We had blamed the walks for their share of the profile. Much of it was the wait for earlier writes to 60 cold places, which the profile shows at whatever comes next.

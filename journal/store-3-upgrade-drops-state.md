@@ -20,3 +20,6 @@ a reader of it would have to guess. We did not try one. The changelog's upgrade 
 `preceded by`, with `within 1h` and with no window, reported 0 of 25 violations each, new keys included. `must not be preceded by` reported 0 of the 15 with an old ack.
 All lay under gaps. With a restart of 0.6.0 in place of the upgrade, all 65 were reports. So a whole archive does not make up for a lost checkpoint.
 A reader of format 6 would be the fix, and has not been tried. `lab/finds/run store-3c` is expected to fail.
+
+**The dropped matches stayed open in the counts,** for good, so a gate waited for them. A pass that begins with no state, and cannot replay everything, now says so with its totals.
+The ledger then counts that partition's earlier open matches as unchecked. `LostMatchesTest` has both cases. It has not been run across a real upgrade.

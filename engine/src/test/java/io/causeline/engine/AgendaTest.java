@@ -8,6 +8,8 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.RecordKind;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +46,17 @@ class AgendaTest {
           1 0 0 | poor 9 A1 B1 next A1 1 A1 | when A() then B() must be preceded by A()
           2 0 0 | poor 9 A1 B1 next A1 3 B1 | when A() must be followed by B() within 5s
           1 1 0 | A1 49 B1 next A1 90 B1    | when B() must be preceded by A() within 5s
+          0 1 0 | A1 B1                     | when A() must not be followed by B() within 2s
+          0 1 0 | A1 C1 B1                  | when B() must be preceded by A() unless C() between
+          1 0 0 | A1 relay relay B1         | when B() must be preceded by A() through Relay within 5s
+          0 1 0 | A1 relay relay B1         | when B() must be preceded by A() through Payment within 5s
+          1 0 0 | C1 A1 5 B1                | H when A() must be followed by B()
+          0 0 1 | C1 A1 lose B1             | H when A() must be followed by B()
+          0 1 0 | A1                        | when A() must be followed by B() within 2s
+          0 0 1 | poor 9 A1 52 B1           | when B() must be preceded by A() within 5s
+          0 0 1 | poor 9 A1 153 B1          | when B() must not be preceded by A() within 15s
+          0 0 1 | poor 11 A1 153 B1         | when B() must not be preceded by A() within 15s
+          1 0 0 | A1 150 B1                 | when A() must be followed by Dock(1) sends  B() within 2 steps
           """)
   void bothPathsGiveTheseVerdicts(String verdicts, String sends, String rule) throws RuleException {
     Scene quick = play(true, rule, sends);
@@ -57,9 +70,28 @@ class AgendaTest {
         .isEqualTo(verdicts);
   }
 
+  @Test
+  void aStepThatIsWithdrawnHoldsNothing() throws RuleException {
+    var scene =
+        new Scene(
+            """
+            rule r {
+              when Shop sends Load(shipment: s)
+              must be followed by Dock receives Load(shipment: s) within 2s
+            }""");
+    SlowDock yard = new SlowDock(scene).beginsSlowStep();
+    scene.pass(ofSeconds(1));
+    yard.ends(RecordKind.WITHDRAWN);
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.counts("r").held()).isZero();
+    assertThat(scene.reports()).hasSize(1);
+  }
+
   /**
    * A send is a type and a value. One actor makes them, but for those in lower case. A number lets
-   * so many tenths of a second pass, and "next" goes on to another key.
+   * so many tenths of a second pass, and "next" goes on to another key. After a "relay", a new
+   * actor sends for a message from the last.
    */
   private static Scene play(boolean quickly, String rule, String sends) throws RuleException {
     var config = new EngineConfig(64 << 20);
@@ -74,10 +106,17 @@ class AgendaTest {
     Entity dock = scene.east.start("Dock", 1);
     Entity other = scene.west.start("Dock", 2);
     long key = 7;
+    int relays = 0;
+    Scene.Sent last = scene.fromOutside(new C(0, 0));
     boolean poor = false;
     for (String send : sends.split(" ", -1)) {
       if (send.equals("next")) {
         key++;
+      } else if (send.equals("relay")) {
+        last = relays == 0 ? last : dock.sends(new C(0, 0));
+        dock = scene.east.start("Relay", relays++).receives(last);
+      } else if (send.equals("lose")) {
+        scene.west.declaresLoss("its ring was full");
       } else if (send.equals("poor")) {
         poor = true;
       } else if (Character.isDigit(send.charAt(0))) {
@@ -85,8 +124,13 @@ class AgendaTest {
           scene.east.statesClockError(ofMillis(poor ? 200 : 0));
           scene.pass(ofMillis(100));
         }
+      } else if (relays > 0) {
+        dock.sends(message(send, key));
       } else {
-        (Character.isLowerCase(send.charAt(0)) ? other : dock).wakes().sends(message(send, key));
+        last =
+            (Character.isLowerCase(send.charAt(0)) ? other : dock)
+                .wakes()
+                .sends(message(send, key));
       }
     }
     scene.pass(ofSeconds(6));
