@@ -30,6 +30,7 @@ The small tape has 300,000 messages a second (seed 812), and the large one 1.5 m
 | No safepoints in counted loops; also no unrolling; the default limits on traps | All judging, large, in four JVMs at once | 675 | 680; 682; 675 | No |
 
 All that was kept, but for the second row, took judging from 406 to 363 ns on the large tape, before any row had expired.
+With text ids it went from 732 to 687, and under the hundred rules of `teams.rules` from 1,868 to 1,815, both at a low rate on crowded cores.
 
 ## The design
 

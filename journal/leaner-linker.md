@@ -65,7 +65,8 @@ A message has 1.43 records, 9.9 packed numbers, 0.31 cells, 0.75 hops of walks a
 | A legend's new forms go to its end, twelve at most | Legends, in a run's seconds 5 to 10 | A tenth of linking | A twentieth, on another tape | Yes |
 | A text's holes are filled eight at a time | Spelling text ids | 97 | 80 | Yes |
 
-Without the last two, linking went from 467 to 386 ns. A quarter of all pieces had brought a changed legend even after 20 s, since rare forms keep turning up.
+Without the last two, linking went from 467 to 386 ns. With text ids it went from 704 to 601, and under `teams.rules` from 1,159 to 994.
+A quarter of all pieces had brought a changed legend even after 20 s, since rare forms keep turning up.
 Two thirds of what spelling still takes is the hash of each text, which goes letter by letter and cannot change, since gaps name its partitions.
 
 We had blamed the walks for their share of the profile. Much of it was the wait for earlier writes to 60 cold places, which the profile shows at whatever comes next.
