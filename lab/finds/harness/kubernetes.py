@@ -1,14 +1,16 @@
 """An API server and its etcd on this machine, with no kubelet. Scripts write the statuses."""
 
 import json
+import os
 import shutil
 import ssl
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Any
 
-from .processes import execute, launch
+from .processes import Done, execute, launch
 from .script import PORT, give_up, wait_for
 from .workspace import Workspace
 
@@ -17,11 +19,12 @@ ADMIN_TOKEN = "for-this-run-only"
 
 class ApiServer:
     def __init__(self, run: Workspace) -> None:
-        if not all(map(shutil.which, ["etcd", "kube-apiserver", "kubectl"])):
-            give_up("it needs etcd, kube-apiserver and kubectl on the PATH")
+        if not all(map(shutil.which, ["etcd", "kube-apiserver", "kubectl", "helm"])):
+            give_up("it needs etcd, kube-apiserver, kubectl and helm on the PATH")
         self.url = f"https://127.0.0.1:{PORT + 90}"
-        self.work = run.work
         self.authority = run.work / "certificates/apiserver.crt"
+        self.run = run
+        self.config = self.write_config()
         store, peer = f"http://127.0.0.1:{PORT + 91}", f"http://127.0.0.1:{PORT + 92}"
         key = run.work / "accounts.key"
         execute("openssl", "genrsa", "-out", key, 2048)
@@ -39,6 +42,24 @@ class ApiServer:
             run.processes.append(launch(words, run.work / f"{words[0]}.log"))
         if not wait_for(self.is_ready, 90):
             give_up("the API server did not start")
+
+    def write_config(self) -> Path:
+        """Every tool gets this file in place of the user's, so it can reach no other server."""
+        cluster = {"server": self.url, "certificate-authority": str(self.authority)}
+        config = {
+            "clusters": [{"name": "run", "cluster": cluster}],
+            "users": [{"name": "run", "user": {"token": ADMIN_TOKEN}}],
+            "contexts": [{"name": "run", "context": {"cluster": "run", "user": "run"}}],
+            "current-context": "run",
+        }
+        return self.run.file("kubeconfig", json.dumps(config))
+
+    def start_controllers(self) -> None:
+        """From now on, workloads get pods, and pods get disks and machines."""
+        controllers = "--controllers=statefulset,deployment,replicaset,persistentvolume-binder"
+        options = [f"--kubeconfig={self.config}", "--secure-port=0", "--leader-elect=false"]
+        for words in (["kube-controller-manager", controllers], ["kube-scheduler"]):
+            self.run.processes.append(launch(words + options, self.run.work / f"{words[0]}.log"))
 
     def is_ready(self) -> bool:
         try:
@@ -59,16 +80,30 @@ class ApiServer:
             urllib.request.build_opener(urllib.request.ProxyHandler({}), tls).open(request)
         )
 
-    def kubectl(self, *words: object) -> str:
-        """It reads no configuration, so it can reach no other server."""
-        options = f"""--kubeconfig=/dev/null --server={self.url} --token={ADMIN_TOKEN}
-            --certificate-authority={self.authority} --cache-dir={self.work}/kubectl"""
-        return execute("kubectl", *options.split(), *words).stdout
+    def execute(self, *command: object, **options: Any) -> Done:
+        """Runs kubectl, helm or a shell, with none of the user's settings."""
+        settings = {"PATH": os.environ["PATH"], "HOME": self.run.work, "KUBECONFIG": self.config}
+        return execute(*command, env=settings, **options)
 
-    def account(self, name: str) -> Path:
+    def kubectl(self, *words: object) -> str:
+        return self.execute("kubectl", *words).stdout
+
+    def end_container(self, namespace: str, pod: str, container: str, state: str) -> None:
+        """Says what a kubelet would. Its times are rounded down to the second."""
+        ended = {"exitCode": 137, "finishedAt": time.strftime("%FT%TZ", time.gmtime())}
+        status = {
+            "name": container,
+            "image": "app",
+            "state": {"running": {}},
+            state: {"terminated": ended},
+        }
+        path = f"namespaces/{namespace}/pods/{pod}/status"
+        self.call("PATCH", path, {"status": {"containerStatuses": [status]}})
+
+    def account(self, name: str, namespace: str = "default") -> Path:
         """The folder that a pod of this service account would have."""
-        folder = self.work / name
+        folder = self.run.work / name
         folder.mkdir()
-        (folder / "token").write_text(self.kubectl("create", "token", name))
+        (folder / "token").write_text(self.kubectl("create", "token", name, "-n", namespace))
         shutil.copy(self.authority, folder / "ca.crt")
         return folder

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """
-`causeline witness` against a real API server, with only the rights of the shipped manifest.
+`causeline witness` against a real API server, with only the rights of the chart.
 Pekko applications are frozen, so all fall silent. Only those whose end Kubernetes proves may be gone.
 """
 
@@ -30,13 +30,6 @@ def create_pod(name: str) -> str:
 
 def delete_pod(name: str) -> None:
     kubernetes.call("DELETE", f"{PODS}/{name}?gracePeriodSeconds=0")
-
-
-def end_container(pod: str, state: str) -> None:
-    """Says what a kubelet would. Its times are rounded down to the second."""
-    ended = {"exitCode": 137, "finishedAt": time.strftime("%FT%TZ", time.gmtime())}
-    status = {"name": "app", "image": "app", "state": {"running": {}}, state: {"terminated": ended}}
-    kubernetes.call("PATCH", f"{PODS}/{pod}/status", {"status": {"containerStatuses": [status]}})
 
 
 def states() -> dict[int, str]:
@@ -76,8 +69,7 @@ def witness(account: str) -> list[object]:
 
 with ProgramRun(RULES, "Desk.java") as run:
     kubernetes = ApiServer(run)
-    for manifest in ("monitors", "witness"):
-        kubernetes.kubectl("apply", "-f", f"deploy/kubernetes/{manifest}.yaml")
+    kubernetes.execute("helm", "install", "causeline", "deploy/helm")
     kubernetes.kubectl("create", "serviceaccount", "nobody")
     refused = execute(*witness("nobody"), check=False)
     say("with no rights:", refused.text.splitlines()[-1])
@@ -96,11 +88,11 @@ with ProgramRun(RULES, "Desk.java") as run:
 
     uid = create_pod("web-0")
     first = start_and_freeze("web-0", uid)
-    end_container("web-0", "lastState")
+    kubernetes.end_container("default", "web-0", "app", "lastState")
     second = start_and_freeze("web-0", uid)
     expect_gone("a container, but not its successor or its namesake", first)
 
-    end_container("web-0", "state")
+    kubernetes.end_container("default", "web-0", "app", "state")
     delete_pod("web-0")
     expect_gone("a container whose pod was then deleted at once", first, second)
 

@@ -1,0 +1,49 @@
+# Build it from ../Dockerfile. An empty tag is the chart's version.
+image: {repository: causeline, tag: "", pullSecrets: []}
+
+# Each holds one folder of `causeline credentials`. The chart makes none of them.
+secrets:
+  monitor: causeline-monitor
+  agent: causeline-agent # In each application's namespace.
+  admin: causeline-admin # For the witness.
+  reader: causeline-reader # For the PodMonitor.
+
+monitors:
+  # Later, follow a rise with `causeline monitors add`, and precede a fall with `monitors remove`.
+  count: 5
+  cpu: 4
+  memory: 16Gi
+  storage: 100Gi
+  storageClass: ""
+  # Further options of `causeline monitor`, such as --archive-size=60g, and of its JVM.
+  args: []
+  javaOptions: ""
+  # At most two of the first five in a zone, so they need three zones. Without it, a zone's loss can stop the cluster.
+  spreadOverZones: true
+  # Addresses with no namespace, which agents in other namespaces cannot reach. A cluster keeps its
+  # addresses, so this is for the disks of one that the manifests of 0.5.0 made.
+  shortNames: false
+  priorityClassName: ""
+  nodeSelector: {}
+  tolerations: []
+
+witness:
+  enabled: true
+  waitSeconds: 30
+
+# Each gets a patch that attaches the agent, and the witness watches its namespace.
+applications:
+  - name: app
+    # container: its name
+    # namespace: the release's
+    # variable: JAVA_TOOL_OPTIONS   The patch replaces it. If you use it, name JDK_JAVA_OPTIONS.
+    # options: {link-hosts: "*.svc.cluster.local"}
+    # sysNice: false                Lets a root container's agent ship at idle priority.
+
+# Both need the Prometheus Operator.
+prometheus:
+  podMonitor: false
+  # --set-file prometheus.alerts=deploy/prometheus/alerts.yml
+  alerts: ""
+  # Those by which your Prometheus selects them.
+  labels: {}

@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""
+Installs the Helm chart on a real API server, whose controllers and scheduler make and place its pods.
+Then it runs those pods' commands, until the witness has ended the node of a patched application.
+"""
+
+import collections
+import json
+import signal
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+import kubelet
+from checks import desk_command, expect, expect_soon
+from harness.api import Json
+from harness.builds import build
+from harness.cluster import Cluster
+from harness.kubernetes import ApiServer
+from harness.processes import Done, execute, launch
+from harness.program import Program
+
+VALUES = """
+image: {repository: registry.example/causeline, pullSecrets: [registry]}
+monitors: {memory: 1Gi, args: [--threads=1], javaOptions: "-XX:TieredStopAtLevel=1"}
+witness: {waitSeconds: 0}
+applications:
+  - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS, options: {spool-mb: 8}}
+  - {name: till, namespace: shop, sysNice: true}
+"""
+
+
+def helm(*words: object, check: bool = True) -> Done:
+    chart = ["causeline", "deploy/helm", "-n", "watch", "-f", run.file("values.yaml", VALUES)]
+    return server.execute("helm", *words, *chart, check=check)
+
+
+def pods(app: str, namespace: str = "watch") -> list[Json]:
+    return list(server.call("GET", f"namespaces/{namespace}/pods?labelSelector=app={app}")["items"])
+
+
+def machines() -> list[str]:
+    return [pod["spec"]["nodeName"] for pod in pods("causeline") if "nodeName" in pod["spec"]]
+
+
+def monitors_by_zone() -> list[int]:
+    return sorted(collections.Counter(name[0] for name in machines()).values())
+
+
+def add_zone(zone: str) -> None:
+    """Three machines, and a disk for each."""
+    for name in (f"{zone}{number}" for number in range(3)):
+        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": zone}
+        room = {"allocatable": {"cpu": "64", "memory": "64Gi", "pods": "99"}}
+        server.call("POST", "nodes", {"metadata": {"name": name, "labels": labels}, "status": room})
+        server.call("PATCH", f"nodes/{name}", {"spec": {"taints": None}})
+        disk = {
+            "capacity": {"storage": "100Gi"},
+            "accessModes": ["ReadWriteOnce"],
+            "hostPath": {"path": "/unused"},
+        }
+        server.call("POST", "persistentvolumes", {"metadata": {"name": name}, "spec": disk})
+
+
+def check_values() -> None:
+    server.execute("helm", "lint", "--strict", "deploy/helm")
+    release = execute(run.program, "--version").stdout.split()[-1]
+    expect("the image is of this release", f"/causeline:{release}" in helm("template").stdout, True)
+    for value, cause in {
+        "monitors.cont=5": "cont",
+        "monitors.count=41": "count",
+        "applications[0].name=till": "two applications are named till",
+        r"applications[0].options.link-hosts=a\,b": "link-hosts",
+    }.items():
+        refused = helm("template", "--set", value, check=False)
+        expect(f"{value} is refused", (refused.returncode, cause in refused.stderr), (1, True))
+    short = helm("template", "--set", "monitors.shortNames=true").stdout
+    expect("short names are those of 0.5.0", '"causeline-0.causeline:7400,' in short, True)
+    alerts = Path("deploy/prometheus/alerts.yml")
+    with_alerts = helm(
+        "template", "--set=prometheus.podMonitor=true", f"--set-file=prometheus.alerts={alerts}"
+    ).stdout
+    changed = [line for line in alerts.read_text().splitlines() if line not in with_alerts]
+    expect("the alerts pass unchanged", changed, [])
+
+
+def install() -> None:
+    for namespace, roles in {"watch": ["monitor", "admin"], "shop": ["agent"]}.items():
+        server.kubectl("create", "namespace", namespace)
+        for role in roles:
+            secret = f"create secret generic causeline-{role} -n {namespace}".split()
+            server.kubectl(*secret, f"--from-file={run.keys / role}")
+    server.kubectl("label", "namespace", "watch", "pod-security.kubernetes.io/enforce=restricted")
+    for name, image in {"desk": "jvm", "till": "till"}.items():
+        server.kubectl(
+            "-n", "shop", "create", "deployment", name, f"--image={image}", "--replicas=0"
+        )
+    server.kubectl(*"-n shop set resources deployment/desk --limits=cpu=1,memory=1Gi".split())
+    server.kubectl(*"-n shop set env deployment/desk JAVA_TOOL_OPTIONS=-Down=1".split())
+    for line in helm("install").stdout.splitlines():
+        if line.startswith("  kubectl "):
+            server.execute("sh", "-c", line)
+    server.kubectl(*"-n shop scale deployment desk till --replicas=1".split())
+
+
+def check_places() -> None:
+    add_zone("a")
+    add_zone("b")
+    server.start_controllers()
+    expect_soon(
+        "a monitor waits for a third zone",
+        lambda: "topology spread" in json.dumps(pods("causeline")),
+        True,
+    )
+    expect_soon("two zones take four monitors", monitors_by_zone, [2, 2])
+    add_zone("c")
+    expect_soon("a third takes the fifth", monitors_by_zone, [1, 2, 2])
+
+
+def check_rights() -> None:
+    user = "--as=system:serviceaccount:watch:causeline-witness"
+    for wish in ("list pods -n default", "delete pods -n shop", "get secrets -n watch"):
+        answer = server.execute("kubectl", "auth", "can-i", user, *wish.split(), check=False)
+        expect(f"the witness may not {wish}", answer.stdout.strip(), "no")
+
+
+def start(pod: Json, places: dict[str, str]) -> None:
+    words, environment = kubelet.command(server, pod, pod["spec"]["containers"][0], places)
+    run.processes.append(launch(words, run.work / f"{pod['metadata']['name']}.log", environment))
+
+
+def start_monitors() -> dict[str, str]:
+    places = {"/opt/causeline": str(build()), "0.0.0.0": "127.0.0.1"}
+    monitors = pods("causeline")
+    service = server.call("GET", f"namespaces/watch/services/{monitors[0]['spec']['subdomain']}")
+    found = [
+        service["spec"].get(it) for it in ("clusterIP", "publishNotReadyAddresses", "selector")
+    ]
+    expect("a monitor has a name before it is ready", found, ["None", True, {"app": "causeline"}])
+    for number, pod in enumerate(monitors):
+        places["{hostname}.{subdomain}.watch.svc:7400".format(**pod["spec"])] = run.address(number)
+    places["localhost:7403"] = f"localhost:{run.api_port(0)}"
+    first = monitors[0]["spec"]["containers"][0]
+    options = kubelet.command(server, monitors[0], first, places).environment["CAUSELINE_OPTS"]
+    expect("it knows its memory limit", options.split()[0], f"-XX:MaxRAM={1 << 30}")
+    probe = kubelet.command(
+        server, monitors[0], first | first["readinessProbe"]["exec"] | {"args": []}, places
+    ).words
+    expect("it is ready only once steady", probe[-1].endswith("/api/v1/steady"), True)
+    for pod in monitors[:4]:
+        start(pod, places)
+    # This is curl's code for an answer that is an error.
+    expect_soon(
+        "four monitors are not ready", lambda: server.execute(*probe, check=False).returncode, 22
+    )
+    start(monitors[4], places)
+    expect_soon("five become ready", lambda: server.execute(*probe, check=False).returncode, 0)
+    return places
+
+
+def nodes() -> dict[str, str]:
+    return {node["name"]: node["state"] for node in run.call(0, "status")[1].get("nodes", [])}
+
+
+def check_agent_and_witness(places: dict[str, str]) -> None:
+    account = server.account("causeline-witness", "watch")
+    places["https://kubernetes.default.svc"] = server.url
+    places["/var/run/secrets/kubernetes.io/serviceaccount"] = str(account)
+    start(pods("causeline-witness")[0], places)
+    (pod,), (till,) = pods("desk", "shop"), pods("till", "shop")
+    expect("a patched pod stays Guaranteed", pod["status"]["qosClass"], "Guaranteed")
+    rights = [it["securityContext"]["capabilities"] for it in till["spec"]["containers"]]
+    expect("sysNice gives that right", rights, [{"add": ["SYS_NICE"]}])
+    optional = [it["secret"].get("optional") for it in pod["spec"]["volumes"] if "secret" in it]
+    expect("an application starts without the secret", optional, [True])
+    execute(*kubelet.command(server, pod, pod["spec"]["initContainers"][0], places).words)
+    (container,) = pod["spec"]["containers"]
+    environment = kubelet.command(server, pod, container, places).environment
+    expect("it keeps its own options", environment["JAVA_TOOL_OPTIONS"], "-Down=1")
+
+    rules = {"name": "rules", "text": "rule none { never Clerk sends Shipped }"}
+    expect_soon("a rule is installed", lambda: run.call(0, "rules", rules)[0], 200)
+    settings = map("=".join, environment.items())
+    desk = Program("desk", ["env", *settings, *desk_command(run)], run.work / "desk.log")
+    run.programs.append(desk)
+    desk.wait_for("ready")
+    name = pod["metadata"]["name"]
+    expect_soon("its agent joins from another namespace", nodes, {name: "live"})
+
+    def is_reported() -> bool:
+        desk.tell("ship 1")
+        return bool(run.call(0, "status")[1].get("reports"))
+
+    expect_soon("its violation is reported", is_reported, True)
+    desk.signal(signal.SIGKILL)
+    expect_soon("killed, it is silent", nodes, {name: "silent"})
+    server.end_container("shop", name, container["name"], "state")
+    expect_soon("the witness ends it on Kubernetes' word", nodes, {name: "gone"})
+
+
+def check_upgrade_and_removal() -> None:
+    helm("upgrade", "--set", "monitors.count=9,witness.enabled=false")
+    expect_soon("nine monitors have a machine each", lambda: len(set(machines())), 9)
+    left = server.kubectl("get", "clusterroles,roles,deployments", "-A", "-o", "name")
+    expect("a witness that is off has no rights", "causeline" in left, False)
+    server.execute("helm", "uninstall", "causeline", "-n", "watch")
+    disks = server.call("GET", "namespaces/watch/persistentvolumeclaims")["items"]
+    owners = [disk["metadata"].get("ownerReferences") for disk in disks]
+    expect("the disks outlast the release", owners, [None] * 9)
+
+
+with Cluster(5, "") as run:
+    server = ApiServer(run)
+    run.use_tls()
+    check_values()
+    install()
+    check_places()
+    check_rights()
+    check_agent_and_witness(start_monitors())
+    check_upgrade_and_removal()
