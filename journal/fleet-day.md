@@ -21,8 +21,8 @@ Each is a single run. None had a false report, a silent miss or a late answer. T
    The rule was there because such a gap may stand in for a loss that never got its own. Now a killed node's last moment always gets its own, and a node's gap looks only at that node's losses.
 3. **A doubt on one side of a search spoilt the other side's proof.** A busy actor that moves by a kill has no stop, and lies in the past of most releases. But if all that follows the acknowledgement is known, no other hand-off matters.
    The search now finishes a small forward side before it gives up.
-
-What stays a suspect is a missing `stops` whose window has a kill in it: 8 of the 1,624. That the entity lived elsewhere proves nothing, since a pattern also matches a plain actor of that kind and name.
+4. **A missing `stops` was only a suspect if its window had a kill in it:** 8 of the 1,624. The first idea was to prove that the entity lived elsewhere. That is unsound, since a pattern also matches a plain actor of that kind and name.
+   But no stop is ever owed. The agent records it after `postStop`, and before the mailbox closes, an adapter ends or a watcher is told. An actor that is killed earlier is like one whose `postStop` hangs, or whose JVM exits meanwhile: it has not stopped.
 
 The first runs also had short chains, which were the simulator's own fault: at a hand-off its ground truth put each stop into the actor's last step.
 

@@ -25,8 +25,15 @@ class KilledContainerTest {
   }
 
   @Test
-  void anEventThatIsRecordedAfterTheFactMayBeMissing() throws RuleException {
+  void aRuleOnStopsIsDecided() throws RuleException {
     Scene scene = killedBeforeARelease("must be preceded by Payment(s) stops within 1h");
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void anEventThatIsRecordedAfterTheFactMayBeMissing() throws RuleException {
+    Scene scene = killedBeforeARelease("must be preceded by Payment(s) fails within 1h");
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.suspects()).hasSize(1);
   }

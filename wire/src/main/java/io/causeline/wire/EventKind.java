@@ -15,9 +15,10 @@ public enum EventKind {
 
   /**
    * Whether it can have happened before its record is written. A send or a receive that a rule
-   * names is published before the message leaves, or the handler runs.
+   * names is published before the message leaves, or the handler runs. An actor has stopped only
+   * once its mailbox closes or a watcher is told, and that record too comes first.
    */
   public boolean mayBeOwed() {
-    return this != SEND && this != RECEIVE;
+    return this != SEND && this != RECEIVE && this != STOP;
   }
 }

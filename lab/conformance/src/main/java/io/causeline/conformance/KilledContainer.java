@@ -35,12 +35,7 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
 
   /** A send that is owed stands for a confirmed write or an unhandled message. */
   private static final Set<RecordKind> AFTER_THE_FACT =
-      Set.of(
-          RecordKind.START,
-          RecordKind.STOP,
-          RecordKind.FAIL,
-          RecordKind.DEAD_LETTER,
-          RecordKind.SEND);
+      Set.of(RecordKind.START, RecordKind.FAIL, RecordKind.DEAD_LETTER, RecordKind.SEND);
 
   static KilledContainer draw(Recording recording, long diedBy, long tickMicros, Dice dice) {
     int node = recording.nodes.size();
@@ -77,7 +72,7 @@ record KilledContainer(int node, long shippedThrough, long foundAt, Set<Entry> o
   /** A write's mark is made before any byte leaves, as a send's record is. */
   private static boolean mayBeOwed(Entry entry) {
     if (entry.shape == null) {
-      return true;
+      return entry.kind != RecordKind.STOP;
     }
     Mark mark = entry.shape.mark();
     EventKind event =
