@@ -26,8 +26,8 @@ A reply can then hold two numberings, which `VertexWriterTest` covers.
 But all monitors then lose at once what no checkpoint holds. That gave [false reports](anew-1-edits-forget-writes.md), and by the code it also drops the witnesses of peers with no agent. It was undone, since the leak is milder.
 
 **Fixed for a key owner's types.** `TypeSweep` frees them in place. From one edit on it marks each type that is read, and those in the rows, one partition a turn. At a later edit it frees the rest,
-because every cache by a type's number is dropped then anyway. It begins only when the types have doubled. In `ManyEditsTest`, 60 edits left 248 types without it.
+because every cache by a type's number is dropped then anyway. It begins only when the types have doubled. In `ManyEditsTest`, 60 edits left 248 types without it. In `record-6b`, a whole monitor now goes from 133 to 784 in 100 edits.
 That test at first passed with the rows left unmarked, probably since the slice owner had decided the old event's condition. With a condition on the trigger's value too, it fails then.
 
 **Left open (record-6c).** The slots and checks of clauses that were changed, removed or switched off. About twenty arrays and maps go by their numbers, and several are renewed only when the count grows.
-One that was missed would give a new clause an old one's state, which is worse than the leak. An edit that leaves a clause alone adds nothing for it.
+One that was missed would give a new clause an old one's state, which is worse than the leak. An edit that leaves a clause alone adds nothing for it. In `record-6c`, 100 edits take 42 checks to 442.
