@@ -57,6 +57,17 @@ No hook was added or removed. The count of calls rises and falls with how the co
 Only the second row's ranges are apart. Three of the six classic runs did not ship every record, since the sender shared the two cores, and that flatters them.
 A third of a classic message's cost is the clock, and a tenth the claim of its slot.
 
+## What it did to latency
+
+Three rounds of `bench/mirror` by turns on an idle machine, in percent with 95% intervals. The figures before are from another day, so this is no paired comparison.
+
+| | p50 before | p50 after | p99 before | p99 after |
+|---|---|---|---|---|
+| `sharded` | +4.1 (3.4 to 4.9) | +3.2 (2.2 to 4.2) | +6.3 (2.2 to 10.6) | +4.0 (-0.5 to 8.8) |
+| `accounts` | +14.6 (12.9 to 16.4) | +9.9 (9.2 to 10.5) | +16.8 (8.8 to 25.3) | +12.8 (1.0 to 26.0) |
+
+Only the median of `accounts` has clearly fallen, by the same third as the hooks' time. No rise was halved, and the promise stays broken.
+
 ## What gave nothing
 
 | Tried | Result |
