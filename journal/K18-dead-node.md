@@ -55,6 +55,9 @@ The machine's other 24 cores were crowded, and slowed these too: in some runs th
 | `node-killed` | 8c98575c | 2,183 other triggers unchecked, where 2,038 are allowed; 3 of 4 in flight; and the leader's gap as a second incident |
 | `node-killed` | 1b7c704a | Overloaded from its start, so that the verifier refused the run |
 | `container-killed` | 1b7c704a | An overloaded start, and 4 of 5 in flight. Only 11 triggers were unchecked, and 461 of 463 violations were reported |
+| `partitioned` | 42a3a91b | Beside a full CI run: an overloaded start, 485 gaps of new keys, and 29 gaps that came too late |
+| `partitioned` | 5f98d0d4 | Nothing. All 509 violations were reported, though 58% of the triggers lay under a gap |
+| `node-killed` | 5f98d0d4 | 2,441 other triggers unchecked, where 2,041 are allowed |
 
 | Cause, from the code and the gaps | Fix |
 |---|---|
