@@ -13,6 +13,10 @@ Each is a single run. None had a false report, a silent miss or a late answer. T
 | Before, with a profiler | 1,000 | 30,000 | 100 | 0 | 159 of 165 | 17.5% |
 | With 1 and 2 | 300 | 20,000 | 200 | 0 | 1,608 of 1,624, which is 99.01% | 0.003% |
 | With 1 and 2 | 300 | 20,000 | 200 | 1 | 602 of 651, and the rest were suspects | 0.9%; 0.04% of later flows |
+| With all four, and others' changes | 300 | 20,000 | 200 | 0 | All 1,623 | 0.0004% |
+
+The two runs of 300 nodes with no lost machine had seed 2 and a bug rate of 0.01, and the one with a lost machine had 0.003.
+The full size was tried once on 32 cores, without the fourth fix. It had printed nothing when it was ended after 880 s. It is not known whether the load, late checking or `verify` took that time.
 
 ## Causes
 
