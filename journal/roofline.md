@@ -157,3 +157,17 @@ So the monitors are five times from the limit. The profile is still flat. One of
 4593ae9c failed the fivefold burst and then passed the tenfold. In the failed run the kernel had 22% of all cores, which we take for the first use of that machine's memory.
 Monitors now [take their memory ahead](memory-ahead-of-a-burst.md). Why 36 of that run's answers came after 10 s was not found.
 The tenfold run that passed left 13% of the machine idle. The one that failed has no profile. Its first late answers were to triggers of the burst's last 3 s, and the latest took 14.1 s.
+
+## Later bursts
+
+Each is `bench/burst 10` with a new seed, as a new machine's first run.
+
+| Commit, and what it adds | Under a gap | Late answers | Longest delay |
+|---|---|---|---|
+| bd26883b | 75% | 595 | 11.2 s |
+| 3f272ac5: [an open gap under overload](open-gap-under-overload.md), and [less feedback](what-feeds-on-itself.md) | 81% | 0 | 8.8 s |
+| e1871153: six collector threads, and pieces kept for questions | It collapsed too, and `verify` was killed | | |
+| 29f43675: the whole heap is touched ahead, not 70% | 0 | 0 | 7.0 s |
+
+Each failed run carried the full rate for 10 to 20 s, and then stalled with idle cores. We first blamed a full budget, and then the collector, whose longest pause proved to be 0.7 s.
+The first use of the heap's last part fits, and so does the earlier pass on a machine that had run before. But the last row has other changes too, and is one run.
