@@ -13,6 +13,7 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -71,15 +72,18 @@ final class StepWindow {
   Answer admits(Trial trial, int use) {
     int cell = row.cellOf(use);
     long clock = row.clock(cell);
-    if (key.coverage.lacksStepIds(trial.check.steppedKind(), trial.clock, clock)) {
+    long early = readEarlyBy(trial);
+    if (key.coverage.lacksStepIds(trial.check.steppedKind(), trial.clock - early, clock)) {
       orders.doubt = Doubt.ID;
       return Answer.UNKNOWN;
     }
     long earliest = earliestAfter(trial, row.id(cell));
     long lastOlderStep = row.id(cell) - Use.recordsBack(row.use(use));
     if (clock - Use.microsBack(row.use(use)) < earliest
-        || (lastOlderStep <= trial.record && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
-        || olderStepsAreNotAfter(trial, use)
+        || (early == 0
+            && lastOlderStep <= trial.record
+            && Stamp.node(row.id(cell)) == Stamp.node(trial.record))
+        || (early == 0 && olderStepsAreNotAfter(trial, use))
         || (!row.is(cell, Cell.ON_STRAND)
             && !trial.check.asksAgainLater
             && key.allUpToAreBefore(lastOlderStep, earliest))) {
@@ -111,7 +115,14 @@ final class StepWindow {
 
   /** No step with a lower clock can have begun after the trigger. */
   private long earliestAfter(Trial trial) {
-    return trial.clock - (key.fallSince(trial.clock) == 0 ? 0 : trial.skew);
+    return trial.clock - readEarlyBy(trial) - (key.fallSince(trial.clock) == 0 ? 0 : trial.skew);
+  }
+
+  /** A query may read a stored event, and so lead to steps, before its persist is recorded. */
+  private long readEarlyBy(Trial trial) {
+    return key.type(trial.cell).event() == EventKind.PERSIST
+        ? key.readEarlyBy(trial.check, trial.clock)
+        : 0;
   }
 
   /** The same for the steps on the node of a record. */
@@ -121,7 +132,7 @@ final class StepWindow {
       return earliest;
     }
     long skew = key.coverage.nodeClocks.skewBetween(trial.record, record, earliest);
-    return Math.max(earliest, trial.clock - skew);
+    return Math.max(earliest, trial.clock - readEarlyBy(trial) - skew);
   }
 
   private Order findWhetherInWindow(Trial trial, int cell) {
@@ -266,8 +277,8 @@ final class StepWindow {
   }
 
   private @Nullable Doubt uncountable(Trial trial, long from, long to) {
-    return key.coverage.uncountable(
-        trial.check, Math.max(from, trial.clock), Math.max(to, trial.clock));
+    long start = trial.clock - readEarlyBy(trial);
+    return key.coverage.uncountable(trial.check, Math.max(from, start), Math.max(to, start));
   }
 
   /** Two actors that have one name have no one count. */
