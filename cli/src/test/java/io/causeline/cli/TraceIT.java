@@ -22,9 +22,11 @@ import io.causeline.wire.protocol.Credentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +53,7 @@ class TraceIT {
   private static final Map<Object, Integer> receives = new LinkedHashMap<>();
 
   private static final Map<StoryQuery, Story> told = new LinkedHashMap<>();
+  private static final Map<Report, Story> toldAtOnce = new LinkedHashMap<>();
 
   @BeforeAll
   @Timeout(180)
@@ -59,14 +62,43 @@ class TraceIT {
     cluster = LocalCluster.open(dir);
     reader = Clients.of(cluster.monitors(), dir.resolve("credentials/reader"));
     Path log = scratch.resolve("truth");
-    causeline("sim", "--truth", log, "--nodes=4", "--rate=2000", "--seconds=4", "--bug-rate=0.2")
-        .succeeded();
+    var sim =
+        new FutureTask<>(
+            () ->
+                causeline(
+                    "sim",
+                    "--truth",
+                    log,
+                    "--nodes=4",
+                    "--rate=2000",
+                    "--seconds=4",
+                    "--bug-rate=0.2"));
+    new Thread(sim).start();
+    while (!sim.isDone() || toldAtOnce.isEmpty()) {
+      tellOfTheLatestReport();
+      Thread.sleep(100);
+    }
+    sim.get().succeeded();
     Truth truth = Truth.open(log);
     var verifier = new Verifier(truth, Verifier.DEFAULT_TOLERANCE);
     audit = verifier.auditOfStories(RuleSets.compile(reader.sets().texts()).all(), null);
     truth.forEachInCausalOrder(TraceIT::count);
     Instant end = Times.instant(verifier.endMicros()).plusSeconds(1);
     Packaged.await(() -> end.isBefore(reader.status().checkedThrough()));
+  }
+
+  private static void tellOfTheLatestReport() {
+    reader.reports().stream()
+        .filter(it -> it.rule().equals("paid-release"))
+        .max(Comparator.comparing(Report::settledAt))
+        .ifPresent(
+            report ->
+                toldAtOnce.computeIfAbsent(
+                    report,
+                    it ->
+                        reader.story(
+                            StoryQuery.ofKey(String.valueOf(it.bindings().get("s")), "1h"),
+                            progress -> {})));
   }
 
   private static void count(TruthEvent event) {
@@ -110,6 +142,12 @@ class TraceIT {
     assertThat(told.values().stream().flatMap(story -> story.verdicts().stream()))
         .extracting(Story.Verdict::outcome)
         .contains(Outcome.HELD, Outcome.VIOLATED);
+  }
+
+  @Test
+  @Order(1)
+  void aStoryHasTheTriggerOfAReportThatHasOnlyJustCome() {
+    toldAtOnce.forEach((report, story) -> assertThat(story.matches()).contains(report.trigger()));
   }
 
   @Test

@@ -385,7 +385,7 @@ public final class Engine {
       StoryQuery query,
       CapturePlan captured,
       Function<Function<byte[], List<byte[]>>, Sources> sources) {
-    return new Telling(query, situation(), captured)
+    return new Telling(query, situation(), captured, 0)
         .tell(sources.apply(message -> monitors.stream().map(it -> it.answer(message)).toList()));
   }
 

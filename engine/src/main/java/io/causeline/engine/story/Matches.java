@@ -9,6 +9,7 @@ import io.causeline.wire.Slices;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,18 @@ final class Matches {
     this.missing = missing;
   }
 
-  void find(LongConsumer progress) {
+  /** {@code soFar} is given all the matches whenever there are more. */
+  void find(LongConsumer progress, Consumer<Collection<Vertex>> soFar) {
     long first = scan.slices().first();
     long last = Math.min(scan.slices().last(), scan.before().slice());
     long stretch = SLICES_LEAST;
     while (last >= first && !hasMore) {
       Span slices = new Span(Math.max(first, last - stretch + 1), last);
+      int before = found.size();
       ScanReply reply = read(slices);
+      if (found.size() > before) {
+        soFar.accept(records());
+      }
       if (slices.first() == first && reply.latestEarlier >= scan.from()) {
         first -= SLICES_BEFORE;
       }

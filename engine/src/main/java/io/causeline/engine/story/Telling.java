@@ -46,13 +46,19 @@ public final class Telling {
   private final Advice advice;
   private final long lastSlice;
 
-  public Telling(StoryQuery query, Situation situation, CapturePlan captured) {
+  /**
+   * {@code reported} is when the latest report was settled, which {@code checkedThrough} can trail.
+   */
+  public Telling(StoryQuery query, Situation situation, CapturePlan captured, long reported) {
     this.query = query;
     advice = new Advice(query, captured);
     plan.install(situation.rules());
     roster.set(situation.roster());
     roster.setForgotten(situation.forgottenNodes());
-    long checked = Math.min(situation.rosterTime(), Collections.min(situation.checkedThrough()));
+    long sealed =
+        Math.max(
+            Collections.min(situation.checkedThrough()), Slices.lastMicro(Slices.of(reported)));
+    long checked = Math.min(situation.rosterTime(), sealed);
     lastSlice = Slices.endedBy(Math.max(checked, situation.rosterTime() - ARRIVED_AFTER));
     long latest = Slices.lastMicro(lastSlice);
     StoryQuery.Page page = query.page();
@@ -102,7 +108,8 @@ public final class Telling {
     Asker asker = new Asker(sources);
     Missing missing = new Missing(roster);
     Matches found = new Matches(asker, scan, missing);
-    found.find(sources::searchedBackTo);
+    Verdicts verdicts = new Verdicts(plan, roster, asker, sources);
+    found.find(sources::searchedBackTo, verdicts::expect);
     sources.searchedBackTo(from);
 
     var flow = new Flow(scan.value(), Advice.carriers(found.records(), scan));
@@ -117,7 +124,7 @@ public final class Telling {
             ? advice.onNoMatch(found.recordsFrom() < from)
             : advice.onMatches(matches, scan, plan));
 
-    Verdicts verdicts = new Verdicts(matches, plan, roster, asker, sources);
+    verdicts.expect(matches);
     Chain chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
     Focus focus = matches.isEmpty() ? null : focus(chain, linking, notes);
     if (focus == null && chain.lacksEvents()) {

@@ -3,11 +3,14 @@ package io.causeline.engine.story;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.Roster;
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,10 +27,13 @@ final class Verdicts {
 
   private final Sources sources;
   private final Roster roster;
-  private final List<Trigger> triggers;
+  private final Plan plan;
+  private final Asker asker;
+  private final Set<FiledTrigger> asked = new HashSet<>();
+  private List<Trigger> triggers = List.of();
 
   /** For the triggers that their keys' owners no longer keep, a time by which they were decided. */
-  private final Map<Trigger, Long> decidedBy = new HashMap<>();
+  private final Map<FiledTrigger, Long> decidedBy = new HashMap<>();
 
   /** Reports are listed by each of their values, and by their rule. */
   private record Listing(@Nullable String rule, @Nullable String key) {
@@ -37,17 +43,30 @@ final class Verdicts {
     }
   }
 
-  /** It asks the keys' owners at once, so that the ledger can catch up while other work is done. */
-  Verdicts(List<Vertex> matches, Plan plan, Roster roster, Asker asker, Sources sources) {
-    this.sources = sources;
+  Verdicts(Plan plan, Roster roster, Asker asker, Sources sources) {
+    this.plan = plan;
     this.roster = roster;
-    triggers = matches.stream().flatMap(match -> Trigger.of(match, plan).stream()).toList();
-    List<Trigger> byKey =
-        triggers.stream()
-            .filter(it -> it.isSure)
-            .sorted(Comparator.comparingLong(it -> it.filed().key()))
+    this.asker = asker;
+    this.sources = sources;
+  }
+
+  /**
+   * Takes the matches so far, and asks their keys' owners, so that the ledger catches up meanwhile.
+   */
+  void expect(Collection<Vertex> matches) {
+    triggers =
+        matches.stream()
+            .filter(match -> !match.type.isTentative())
+            .flatMap(match -> Trigger.of(match, plan).stream())
             .toList();
-    long[] times = asker.decidedBy(byKey.stream().map(Trigger::filed).toList());
+    List<FiledTrigger> byKey =
+        triggers.stream()
+            .filter(it -> it.isSure && !it.record.type.isUndecided())
+            .map(Trigger::filed)
+            .filter(asked::add)
+            .sorted(Comparator.comparingLong(FiledTrigger::key))
+            .toList();
+    long[] times = asker.decidedBy(byKey);
     for (int at = 0; at < times.length; at++) {
       if (times[at] != 0) {
         decidedBy.put(byKey.get(at), times[at]);
@@ -84,7 +103,7 @@ final class Verdicts {
    * which is then seldom written.
    */
   private boolean wasDecidedWhileNodesRan(Trigger trigger) {
-    Long time = decidedBy.get(trigger);
+    Long time = decidedBy.get(trigger.filed());
     return time != null
         && time + EARLY_MICROS < trigger.record.clock + trigger.check.clause.reachMicros()
         && !roster.anyRanBetween(
@@ -93,7 +112,7 @@ final class Verdicts {
 
   /** It waits until the ledger has what that owner had found by then. */
   private boolean isDoneAtItsOwner(Trigger trigger) {
-    Long time = decidedBy.get(trigger);
+    Long time = decidedBy.get(trigger.filed());
     return time != null && sources.checkedThrough(trigger.partition(), time) >= time;
   }
 

@@ -9,16 +9,19 @@ import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.story.BadQuery;
 import io.causeline.engine.story.Respondent;
 import io.causeline.engine.story.Telling;
+import io.causeline.ledger.Search;
 import io.causeline.monitor.check.KeyStage;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Situations;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
+import io.causeline.report.Report;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
 import io.causeline.wire.CapturePlan;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -99,7 +102,7 @@ public final class Stories implements AutoCloseable {
   /** The story, or after a moment its progress. A job that is not known here begins again. */
   public Story tell(StoryQuery query, @Nullable String jobId) {
     Job known = jobId == null ? null : jobs.get(jobId);
-    Job job = known != null && known.query.equals(query) ? known : begin(query);
+    Job job = known != null && known.query.equals(query) ? known : begin(query, latestReported());
     job.askedAt = now();
     try {
       Story story =
@@ -131,7 +134,12 @@ public final class Stories implements AutoCloseable {
     return failure instanceof RuntimeException known ? known : new IllegalStateException(failure);
   }
 
-  private synchronized Job begin(StoryQuery query) {
+  private long latestReported() {
+    List<Report> latest = around.ledger().archive().proven().search(Search.ALL, null, 1).reports();
+    return latest.isEmpty() ? 0 : Times.micros(latest.get(0).settledAt());
+  }
+
+  private synchronized Job begin(StoryQuery query, long reported) {
     jobs.values().removeIf(job -> !job.isWanted());
     Situation situation = situation();
     if (situation == null || !around.isCurrent(around.ledger().view())) {
@@ -141,7 +149,7 @@ public final class Stories implements AutoCloseable {
     }
     try {
       var captured = CapturePlan.decode(parts.rulebook.current().plan());
-      Job job = new Job(query, new Telling(query, situation, captured));
+      Job job = new Job(query, new Telling(query, situation, captured, reported));
       jobs.put(job.id, job);
       return job;
     } catch (BadQuery bad) {
