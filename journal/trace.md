@@ -22,6 +22,20 @@ because nothing says whether the rest of the sequence happened.
 - Seed 119 said `held` of a trigger that was reported just after. A gap can say that it was checked late before the late report is stored. A story now asks the key's owner too.
 - The first story on an idle cluster took 7 s, probably waiting for `checkedThrough`. A trigger that was decided while nodes ran no longer waits.
 - With 400 nodes on TLS, the simulator and five monitors on 8 cores fell behind at the handshakes. A story then took 100 s, until after the load had ended.
+- A story ended at `checkedThrough`, which trails a fresh report. Of 33 stories asked for as their reports came, 19 lacked the trigger and one was empty.
+  It now reaches the latest report too, and none of 33 did. `TraceIT`'s check of this failed in one of two runs without the fix.
+- Verdicts waited for the ledger only after the search. They now ask the keys' owners as matches are found. The gain under load is not measured.
+
+## Times
+
+By `bench/trace`, for the last two minutes. All are from before the last two fixes.
+
+| Messages a second | Log read | A key, ms | An actor, ms | A busy actor's page, ms | Checking |
+|---|---|---|---|---|---|
+| 1.5 million, 32 quiet cores | By piece | 1664, 2929, 1737, 1958, 1488, 1923 | 2673, 2309, 2127, 1871, 2187, 2100 | 208 to 479 | Lag up to 625 ms, no gap |
+| 300,000, 8 cores of a busy machine | 128 KB | 2943, 1488, 1321, 1319, 1287, 1137 | 1572, 1310, 1514, 2496, 1331, 2124 | 247 to 1181 | Lag up to 634 ms. The simulator fell 2.1 s behind, and there were 158 gaps, whose cause was not found |
+
+From the archives alone, the first run's 225 million messages took 6.3 s just after a restart, and then 1.4 s.
 
 ## Evidence
 
