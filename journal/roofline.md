@@ -158,6 +158,12 @@ So the monitors are five times from the limit. The profile is still flat. One of
 Monitors now [take their memory ahead](memory-ahead-of-a-burst.md). Why 36 of that run's answers came after 10 s was not found.
 The tenfold run that passed left 13% of the machine idle. The one that failed has no profile. Its first late answers were to triggers of the burst's last 3 s, and the latest took 14.1 s.
 
+## After agendas and a leaner linker
+
+dadb07da gave 485, 573 and 549 thousand messages a core-second, taking turns with 00d70a08 at 227, 337 and 299. The medians' ratio is 1.83.
+In the last run judging took 476 ns, linking and answers 313, the network 239, the ledger, the API and the collector 211, the compilers 191, agents 128, the archive 97, and checkpoints and the log 50.
+That is 1,820 in all, with threads that ended, and still five times the limit. Some of those threads were linking, so its figure is too low.
+
 ## Later bursts
 
 Each is `bench/burst 10` with a new seed, as a new machine's first run.

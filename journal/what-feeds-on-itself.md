@@ -47,4 +47,4 @@ These were found by reading, and `BurstTest` has the first two.
 
 Three runs at the full size on new virtual machines, made while these changes came in, all collapsed.
 In each, one monitor was missing from `status` for about 5 s, 10 to 20 s into the burst. Batches came 3 to 7 s late, and the kernel and the host took about 22% of the cores.
-In the last run no JVM was stopped for 0.5 s then. We suspect memory that is touched for the first time, or that the kernel must first free. That is not shown.
+In the last run no JVM was stopped for 0.5 s then. We suspect memory that is touched for the first time, or that the kernel must first free. That is not shown, though [the next run](roofline.md#later-bursts), with the whole heap touched ahead, passed.
