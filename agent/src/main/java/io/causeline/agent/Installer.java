@@ -1,17 +1,17 @@
 package io.causeline.agent;
 
 import io.causeline.agent.hooks.AllHooks;
-import io.causeline.agent.trace.Call;
 import io.causeline.agent.trace.CallSites;
-import io.causeline.agent.trace.Debt;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Sends;
+import io.causeline.agent.trace.actors.DeferredRecord;
+import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.weave.Weaver;
 import io.causeline.recorder.CallStamps;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.MemoryNode;
-import io.causeline.recorder.Modules;
 import io.causeline.recorder.ShipperKeeper;
+import io.causeline.recorder.fields.Modules;
 import io.causeline.wire.CapturePlan;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
@@ -71,7 +71,7 @@ public final class Installer {
 
   private static void exit() {
     try {
-      Debt.settleAll();
+      DeferredRecord.settleAll();
     } catch (Throwable failure) {
       Node.hookFailed(failure);
     }

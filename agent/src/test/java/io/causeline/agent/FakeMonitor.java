@@ -5,8 +5,8 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Sighting;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -129,30 +129,30 @@ final class FakeMonitor implements AutoCloseable {
       socket.setTcpNoDelay(true);
       DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       OutputStream out = socket.getOutputStream();
-      Frame.Hello hello = (Frame.Hello) Frames.read(in);
+      AgentMessage.Hello hello = (AgentMessage.Hello) AgentMessages.read(in);
       Session node = nodes.computeIfAbsent(hello.token(), token -> register(hello.name()));
       out.write(
-          Frames.encode(
-              new Frame.Welcome(
+          AgentMessages.encode(
+              new AgentMessage.Welcome(
                   CLUSTER,
                   node.node(),
                   node.joinedAt(),
                   0,
                   node.next().get(),
                   List.of(address()))));
-      out.write(Frames.encode(new Frame.Plan(plan.encode(), false, 0)));
+      out.write(AgentMessages.encode(new AgentMessage.Plan(plan.encode(), false, 0)));
       while (true) {
-        Frame frame = Frames.read(in);
-        if (frame instanceof Frame.Ping ping) {
-          out.write(Frames.encode(new Frame.Pong(ping.nonce(), now(), 0)));
-        } else if (frame instanceof Frame.Batch batch) {
+        AgentMessage frame = AgentMessages.read(in);
+        if (frame instanceof AgentMessage.Ping ping) {
+          out.write(AgentMessages.encode(new AgentMessage.Pong(ping.nonce(), now(), 0)));
+        } else if (frame instanceof AgentMessage.Batch batch) {
           if (manner == Manner.STALLS) {
             return;
           }
-          out.write(Frames.encode(new Frame.Ack(store(node, batch.bytes()))));
-        } else if (frame instanceof Frame.Seen seen) {
+          out.write(AgentMessages.encode(new AgentMessage.Ack(store(node, batch.bytes()))));
+        } else if (frame instanceof AgentMessage.Seen seen) {
           sightings.add(Sighting.decode(seen.sighting()));
-        } else if (frame instanceof Frame.Goodbye) {
+        } else if (frame instanceof AgentMessage.Goodbye) {
           socket.close();
         }
       }

@@ -1,8 +1,8 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -142,21 +142,22 @@ public final class ApiClient {
   }
 
   /** Passes on the reports that fit, in the search's order, up to a limit. */
-  public void search(Search search, long limit, Consumer<Report> consumer) {
+  public void search(ReportSearch search, long limit, Consumer<Report> consumer) {
     search("reports", search, limit, consumer);
   }
 
   /** The same for suspects. */
-  public void suspects(Search search, long limit, Consumer<Report> consumer) {
+  public void suspects(ReportSearch search, long limit, Consumer<Report> consumer) {
     search("suspects", search, limit, consumer);
   }
 
-  private void search(String path, Search search, long limit, Consumer<Report> consumer) {
+  private void search(String path, ReportSearch search, long limit, Consumer<Report> consumer) {
     String next = null;
     for (long left = limit; left > 0; ) {
       String query =
           Math.min(left, ReadRoutes.PAGE_MOST) + Query.of(search) + Query.parameter("page", next);
-      Archive.Page page = read("/api/v1/" + path + "?limit=" + query, Archive.Page.class);
+      StoredFindings.Page page =
+          read("/api/v1/" + path + "?limit=" + query, StoredFindings.Page.class);
       page.reports().forEach(consumer);
       next = page.next();
       left = next == null ? 0 : left - page.reports().size();
@@ -164,21 +165,22 @@ public final class ApiClient {
   }
 
   /** Reports that look like one bug, largest group first. */
-  public List<Archive.Group> groups() {
-    return groupsOf(Search.ALL);
+  public List<StoredFindings.Group> groups() {
+    return groupsOf(ReportSearch.ALL);
   }
 
-  /** The same for the reports that fit; see {@link Archive#groupsOf(Search)}. */
-  public List<Archive.Group> groupsOf(Search search) {
+  /** The same for the reports that fit; see {@link StoredFindings#groupsOf(Search)}. */
+  public List<StoredFindings.Group> groupsOf(ReportSearch search) {
     return groups("/api/v1/groups", search);
   }
 
-  public List<Archive.Group> suspectGroups(Search search) {
+  public List<StoredFindings.Group> suspectGroups(ReportSearch search) {
     return groups("/api/v1/suspects/groups", search);
   }
 
-  private List<Archive.Group> groups(String path, Search search) {
-    return List.of(read(path + Query.of(search).replaceFirst("^&", "?"), Archive.Group[].class));
+  private List<StoredFindings.Group> groups(String path, ReportSearch search) {
+    return List.of(
+        read(path + Query.of(search).replaceFirst("^&", "?"), StoredFindings.Group[].class));
   }
 
   /** Passes on each change after a position, up to the present, and returns the new position. */
@@ -224,12 +226,12 @@ public final class ApiClient {
    */
   public void follow(
       long after, Consumer<Change> consumer, Consumer<String> outages, Runnable startsAgain) {
-    follow(Archive.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
+    follow(StoredFindings.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
   }
 
   /** The same for some kinds of change. */
   public void follow(
-      Set<Archive.Written.Kind> kinds,
+      Set<StoredFindings.Written.Kind> kinds,
       long after,
       Consumer<Change> consumer,
       Consumer<String> outages,
@@ -245,19 +247,20 @@ public final class ApiClient {
   /** The same for a reader that only passes the JSON on. */
   public void followJson(
       long after,
-      Consumer<Archive.Change<Archive.Written>> consumer,
+      Consumer<StoredFindings.Change<StoredFindings.Written>> consumer,
       Consumer<String> outages,
       Runnable startsAgain) {
-    followJson(Archive.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
+    followJson(StoredFindings.Written.REPORTS_AND_GAPS, after, consumer, outages, startsAgain);
   }
 
   private void followJson(
-      Set<Archive.Written.Kind> kinds,
+      Set<StoredFindings.Written.Kind> kinds,
       long after,
-      Consumer<Archive.Change<Archive.Written>> consumer,
+      Consumer<StoredFindings.Change<StoredFindings.Written>> consumer,
       Consumer<String> outages,
       Runnable startsAgain) {
-    String wanted = kinds.stream().map(Archive.Written.Kind::word).collect(Collectors.joining(","));
+    String wanted =
+        kinds.stream().map(StoredFindings.Written.Kind::word).collect(Collectors.joining(","));
     long position = after;
     String lineage = null;
     boolean told = false;
@@ -308,8 +311,8 @@ public final class ApiClient {
     return List.of(read("/api/v1/catalog", Sighting[].class));
   }
 
-  public Stored stored() {
-    return read("/api/v1/retention", Stored.class);
+  public StorageUse stored() {
+    return read("/api/v1/retention", StorageUse.class);
   }
 
   /** Sets every limit. What is past one is deleted for good. */

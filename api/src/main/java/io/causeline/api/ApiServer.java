@@ -1,6 +1,6 @@
 package io.causeline.api;
 
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.javalin.Javalin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +23,7 @@ public final class ApiServer implements AutoCloseable {
       throw Refusal.badInput("listening on " + config.listen() + " needs credentials");
     }
     Webhooks webhooks = new Webhooks(config.webhooks(), backend);
-    Pages pages = new Pages(backend.ledger(), credentials != null);
+    PageFailover pages = new PageFailover(backend.ledger(), credentials != null);
     Javalin server =
         WebServer.start(
             config.listen(),

@@ -3,7 +3,7 @@ package io.causeline.api;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +30,9 @@ public interface Backend {
    * Compiles and installs a set's file, and waits until it is acknowledged. A bad file changes
    * nothing, and throws {@link Refusal#badInput} with {@code name:line:column: cause}.
    */
-  RuleSet applyRules(SetFile file, Changes changes);
+  StoredRules applyRules(SetFile file, Changes changes);
 
-  CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes);
+  CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes);
 
   /** Takes the operator's word that the silent nodes of this name have stopped for good. */
   CompletableFuture<Void> nodeGone(String name, Changes changes);

@@ -1,9 +1,9 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -120,7 +120,7 @@ final class Backlog {
   }
 
   boolean isDeleted(News item) {
-    Archive archive = ledger.archive();
+    StoredFindings archive = ledger.archive();
     return !(item instanceof News.OfCleared)
         && (item instanceof News.OfGap
                 ? archive.gap(item.id())
@@ -155,17 +155,17 @@ final class Backlog {
     }
     Feed feed =
         new Feed(ledger, ledger.archive(), read, lineage)
-            .giving(EnumSet.allOf(Archive.Written.Kind.class));
+            .giving(EnumSet.allOf(StoredFindings.Written.Kind.class));
     for (int pages = 0; pages < PAGES_AT_ONCE && read < ledger.view().sequence(); pages++) {
       Page page = feed.changes(PAGE);
       // Read after the page, so that it knows every rule that the page names.
-      RuleSet rules = ledger.view().rules();
+      StoredRules rules = ledger.view().rules();
       page.changes().stream().filter(it -> isWanted(it, rules)).forEach(it -> add(it, nanos));
       read = page.next();
     }
   }
 
-  private boolean isWanted(Change change, RuleSet rules) {
+  private boolean isWanted(Change change, StoredRules rules) {
     if (change.report() != null) {
       return audience.wantsReport(change.report().rule(), change.report().triage(), rules);
     } else if (change.suspect() != null) {

@@ -1,6 +1,6 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +11,13 @@ public record Change(
     @Nullable Report report,
     @Nullable Gap gap,
     @Nullable Report suspect,
-    Archive.@Nullable Cleared cleared) {
+    StoredFindings.@Nullable Cleared cleared) {
   static Change of(long position, Record value) {
     return new Change(
         position,
         value instanceof Report report ? report : null,
         value instanceof Gap gap ? gap : null,
-        value instanceof Archive.Suspect suspect ? suspect.report() : null,
-        value instanceof Archive.Cleared cleared ? cleared : null);
+        value instanceof StoredFindings.Suspect suspect ? suspect.report() : null,
+        value instanceof StoredFindings.Cleared cleared ? cleared : null);
   }
 }

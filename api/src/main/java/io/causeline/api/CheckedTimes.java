@@ -1,6 +1,6 @@
 package io.causeline.api;
 
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
@@ -30,7 +30,7 @@ record CheckedTimes(List<Span> running, Map<String, List<Span>> removed) {
 
   static CheckedTimes of(View view) {
     Map<String, List<Span>> removed = new TreeMap<>();
-    for (RuleSet.Removed rule : view.rules().removed()) {
+    for (StoredRules.Removed rule : view.rules().removed()) {
       removed
           .computeIfAbsent(rule.name(), none -> new ArrayList<>())
           .add(Span.of(rule.installedAt(), rule.removedAt()));

@@ -1,6 +1,6 @@
 package io.causeline.api;
 
-import io.causeline.ledger.MonitorTrust;
+import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.report.Json;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.LocalUser;

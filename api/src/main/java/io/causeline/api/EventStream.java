@@ -2,7 +2,7 @@ package io.causeline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,9 +45,9 @@ final class EventStream implements AutoCloseable {
   }
 
   /** No changes are written as a comment, which shows that the monitor is still current. */
-  static String text(List<Archive.Change<Archive.Written>> changes) {
+  static String text(List<StoredFindings.Change<StoredFindings.Written>> changes) {
     StringBuilder text = new StringBuilder(changes.isEmpty() ? ":\n\n" : "");
-    for (Archive.Change<Archive.Written> change : changes) {
+    for (StoredFindings.Change<StoredFindings.Written> change : changes) {
       text.append(ID).append(change.sequence()).append('\n');
       text.append(EVENT).append(change.value().kind().word()).append('\n');
       text.append(DATA).append(change.value().json()).append("\n\n");
@@ -65,9 +65,9 @@ final class EventStream implements AutoCloseable {
   }
 
   /** Null once the stream has ended, broken or fallen silent, or the thread is interrupted. */
-  Archive.@Nullable Change<Archive.Written> next() {
+  StoredFindings.@Nullable Change<StoredFindings.Written> next() {
     long position = 0;
-    var kind = Archive.Written.Kind.REPORT;
+    var kind = StoredFindings.Written.Kind.REPORT;
     String json = null;
     try {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
@@ -76,10 +76,11 @@ final class EventStream implements AutoCloseable {
         } else if (line.startsWith(DATA)) {
           json = line.substring(DATA.length());
         } else if (line.isEmpty() && json != null) {
-          return new Archive.Change<>(position, new Archive.Written(kind, json));
+          return new StoredFindings.Change<>(position, new StoredFindings.Written(kind, json));
         } else if (line.startsWith(EVENT)) {
           kind =
-              Archive.Written.Kind.valueOf(line.substring(EVENT.length()).toUpperCase(Locale.ROOT));
+              StoredFindings.Written.Kind.valueOf(
+                  line.substring(EVENT.length()).toUpperCase(Locale.ROOT));
         }
       }
       return null;

@@ -1,7 +1,7 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import java.time.Duration;
 import java.util.List;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feed {
   private final Ledger ledger;
-  private final Archive proven;
+  private final StoredFindings proven;
   private final String lineage;
-  private Set<Archive.Written.Kind> kinds = Archive.Written.REPORTS_AND_GAPS;
+  private Set<StoredFindings.Written.Kind> kinds = StoredFindings.Written.REPORTS_AND_GAPS;
   private long position;
 
   /**
@@ -29,7 +29,7 @@ final class Feed {
    *
    * @param lineageOfPosition null if the reader does not say
    */
-  Feed(Ledger ledger, Archive archive, long position, @Nullable String lineageOfPosition) {
+  Feed(Ledger ledger, StoredFindings archive, long position, @Nullable String lineageOfPosition) {
     this.ledger = ledger;
     proven = archive.proven();
     View view = ledger.view();
@@ -41,7 +41,7 @@ final class Feed {
   }
 
   /** Says what {@link #changes}, {@link #written} and {@link #json} give. */
-  Feed giving(Set<Archive.Written.Kind> wanted) {
+  Feed giving(Set<StoredFindings.Written.Kind> wanted) {
     kinds = wanted;
     return this;
   }
@@ -59,7 +59,7 @@ final class Feed {
     if (ledger.view().sequence() > position) {
       return true;
     }
-    Archive fresh = ledger.archiveFromNow();
+    StoredFindings fresh = ledger.archiveFromNow();
     boolean changed = awaitChange(wait);
     if (!changed) {
       fresh.gap("");
@@ -71,7 +71,7 @@ final class Feed {
   Page changes(int limit) {
     return page(
         written(limit).stream()
-            .map(it -> new Archive.Change<>(it.sequence(), it.value().parsed()))
+            .map(it -> new StoredFindings.Change<>(it.sequence(), it.value().parsed()))
             .toList());
   }
 
@@ -83,16 +83,16 @@ final class Feed {
     return page(read(proven::gapsAfter, limit));
   }
 
-  List<Archive.Change<Archive.Written>> written(int limit) {
+  List<StoredFindings.Change<StoredFindings.Written>> written(int limit) {
     return read((after, most) -> proven.jsonAfter(after, most, kinds), limit);
   }
 
   /** The JSON of {@link #changes}, made without parsing the reports. */
   String json(int limit) {
-    List<Archive.Change<Archive.Written>> changes = written(limit);
+    List<StoredFindings.Change<StoredFindings.Written>> changes = written(limit);
     StringBuilder json = new StringBuilder("{\"changes\":[");
     String comma = "";
-    for (Archive.Change<Archive.Written> change : changes) {
+    for (StoredFindings.Change<StoredFindings.Written> change : changes) {
       json.append(comma).append("{\"position\":").append(change.sequence());
       json.append(",\"").append(change.value().kind().word()).append("\":");
       json.append(change.value().json()).append('}');
@@ -102,10 +102,10 @@ final class Feed {
     return json.append(",\"lineage\":\"").append(lineage).append("\"}").toString();
   }
 
-  private <T> List<Archive.Change<T>> read(
-      BiFunction<Long, Integer, List<Archive.Change<T>>> after, int limit) {
+  private <T> List<StoredFindings.Change<T>> read(
+      BiFunction<Long, Integer, List<StoredFindings.Change<T>>> after, int limit) {
     long end = Math.max(position, ledger.view().sequence());
-    List<Archive.Change<T>> changes = after.apply(position, limit);
+    List<StoredFindings.Change<T>> changes = after.apply(position, limit);
     requireSameLineage();
     // An empty page steps to the feed's known end, past the positions of deleted reports.
     position = changes.isEmpty() ? end : changes.get(changes.size() - 1).sequence();
@@ -136,7 +136,7 @@ final class Feed {
     }
   }
 
-  private Page page(List<? extends Archive.Change<? extends Record>> stored) {
+  private Page page(List<? extends StoredFindings.Change<? extends Record>> stored) {
     List<Change> changes = stored.stream().map(it -> Change.of(it.sequence(), it.value())).toList();
     return new Page(changes, position, !changes.isEmpty(), lineage);
   }

@@ -1,9 +1,9 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.Duration;
@@ -69,7 +69,7 @@ final class GroupRoutes {
     }
     List<String> ids =
         ledger.archive().groups().stream()
-            .map(Archive.Group::id)
+            .map(StoredFindings.Group::id)
             .filter(id -> id.startsWith(start))
             .toList();
     if (ids.isEmpty()) {

@@ -1,8 +1,8 @@
 package io.causeline.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.Gap;
 import io.causeline.report.Incident;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ record Notification(
     }
   }
 
-  static Notification of(List<News> news, boolean withValues, RuleSet rules) {
+  static Notification of(List<News> news, boolean withValues, StoredRules rules) {
     Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
     Map<Kind, Map<String, News.OfReport>> suspects = new LinkedHashMap<>();
     List<String> cleared = new ArrayList<>();
@@ -111,7 +111,7 @@ record Notification(
   }
 
   private static List<Group> groups(
-      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues, RuleSet rules) {
+      Map<Kind, Map<String, News.OfReport>> byKind, boolean withValues, StoredRules rules) {
     return byKind.values().stream()
         .map(it -> group(List.copyOf(it.values()), withValues, rules))
         .toList();
@@ -124,7 +124,7 @@ record Notification(
         VERSION, text.formatted(what, status), List.of(), List.of(), List.of(), List.of());
   }
 
-  private static Group group(List<News.OfReport> reports, boolean withValues, RuleSet rules) {
+  private static Group group(List<News.OfReport> reports, boolean withValues, StoredRules rules) {
     News.OfReport first = reports.get(0);
     Kind kind = first.kind();
     RuleTags tags = rules.tagsOf(kind.rule());

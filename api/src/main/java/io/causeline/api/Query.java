@@ -1,8 +1,8 @@
 package io.causeline.api;
 
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Archive.Written.Kind;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredFindings.Written.Kind;
 import io.causeline.report.Trace;
 import io.javalin.http.Context;
 import java.net.URLEncoder;
@@ -24,8 +24,8 @@ final class Query {
 
   private Query() {}
 
-  static Search search(Context http) {
-    return new Search(
+  static ReportSearch search(Context http) {
+    return new ReportSearch(
             filter(http, "rule"),
             filter(http, "key"),
             filter(http, "actor"),
@@ -45,7 +45,7 @@ final class Query {
                         "a trace is 32 hexadecimal digits, or a whole traceparent header"));
   }
 
-  static Search orderedSearch(Context http) {
+  static ReportSearch orderedSearch(Context http) {
     return switch (Objects.requireNonNullElse(text(http, "order"), "latest")) {
       case "latest" -> search(http);
       case "earliest" -> search(http).fromTheEarliest();
@@ -54,7 +54,7 @@ final class Query {
   }
 
   /** The parameters that {@link #orderedSearch} reads back, each after an ampersand. */
-  static String of(Search search) {
+  static String of(ReportSearch search) {
     return parameter("rule", search.rule())
         + parameter("key", search.key())
         + parameter("actor", search.actor())
@@ -142,7 +142,7 @@ final class Query {
   static Set<Kind> kinds(Context http) {
     String words = text(http, "kinds");
     return words == null
-        ? Archive.Written.REPORTS_AND_GAPS
+        ? StoredFindings.Written.REPORTS_AND_GAPS
         : Stream.of(words.split(",", -1)).map(Query::kind).collect(Collectors.toSet());
   }
 

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
@@ -40,7 +40,7 @@ final class ReadRoutes {
       Json.MAPPER.copy().addMixIn(Report.class, NoChain.class);
 
   private final Backend backend;
-  private final Pages pages;
+  private final PageFailover pages;
   private final Turns turns = new Turns(8, Duration.ofSeconds(2));
 
   /** A follower is never refused for want of a turn. While it waits, it is sent a sign of life. */
@@ -49,7 +49,7 @@ final class ReadRoutes {
   /** Each follower holds a thread, so they may not have them all. */
   private final Semaphore followers = new Semaphore(FOLLOWERS_MOST);
 
-  ReadRoutes(Backend backend, Pages pages) {
+  ReadRoutes(Backend backend, PageFailover pages) {
     this.pages = pages;
     this.backend = backend;
   }
@@ -75,7 +75,7 @@ final class ReadRoutes {
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
     routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
     routes.get("/api/v1/pages", http -> http.json(pages.probes()));
-    routes.get(Pages.PROBE, pages::answerProbe);
+    routes.get(PageFailover.PROBE, pages::answerProbe);
     // A story takes turns of its own, and holds none while it waits for the other monitors.
     routes.get(
         StoryParameters.PATH,
@@ -87,7 +87,7 @@ final class ReadRoutes {
     routes.head("/api/v1/*", http -> http.status(405).header("Allow", "GET"));
   }
 
-  private Archive archive() {
+  private StoredFindings archive() {
     return backend.ledger().archive();
   }
 
@@ -211,7 +211,7 @@ final class ReadRoutes {
     View view = backend.ledger().view();
     View.Storage storage = view.storage();
     http.json(
-        new Stored(
+        new StorageUse(
             storage.retention(),
             view.reports(),
             storage.reportBytes(),
@@ -285,7 +285,7 @@ final class ReadRoutes {
     return feed(http, after, archive());
   }
 
-  private Feed feed(Context http, long after, Archive archive) {
+  private Feed feed(Context http, long after, StoredFindings archive) {
     return new Feed(backend.ledger(), archive, after, Query.text(http, "lineage"))
         .giving(Query.kinds(http));
   }

@@ -1,8 +1,8 @@
 package io.causeline.api;
 
 import io.causeline.ledger.NamedSet;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.Times;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ public record SetInfo(String name, int version, Instant appliedAt, List<Rule> ru
   /** A rule, and whom it alerts. */
   public record Rule(String name, Map<String, String> labels, boolean shadow) {}
 
-  static List<SetInfo> allOf(RuleSet installed) {
+  static List<SetInfo> allOf(StoredRules installed) {
     List<SetInfo> sets = new ArrayList<>();
     for (NamedSet set : installed.sets()) {
       List<Rule> rules = new ArrayList<>();

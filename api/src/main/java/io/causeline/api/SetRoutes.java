@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.SetVersion;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.javalin.config.RoutesConfig;
@@ -84,12 +84,12 @@ final class SetRoutes {
   }
 
   /** With the version of all the rules, which also rises with a switch or another set's edit. */
-  private static RuleFile defaultFile(RuleSet rules) {
+  private static RuleFile defaultFile(StoredRules rules) {
     return new RuleFile(rules.version(), rules.textOf(NamedSet.DEFAULT));
   }
 
   /** Only its history has the version of a set that was removed. */
-  private RuleFile file(String set, RuleSet rules) {
+  private RuleFile file(String set, StoredRules rules) {
     return rules
         .set(set)
         .map(it -> new RuleFile(it.version(), it.text()))
@@ -139,7 +139,7 @@ final class SetRoutes {
                         .formatted(set, version)));
   }
 
-  private RuleSet apply(Context http, String set, Requests.ApplyRules file, Changes to) {
+  private StoredRules apply(Context http, String set, Requests.ApplyRules file, Changes to) {
     return backend.applyRules(
         new SetFile(set, file.name(), file.text(), false, restartOthers(http)), to);
   }

@@ -2,8 +2,8 @@ package io.causeline.api;
 
 import io.causeline.ledger.Known;
 import io.causeline.ledger.RefusedException;
-import io.causeline.ledger.RenewedCredentials;
 import io.causeline.ledger.UnavailableException;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.report.Json;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -52,7 +52,7 @@ final class WebServer {
     return start(listen, credentials, otherPages, () -> Known.NOTHING, paths);
   }
 
-  /** For paths that change something, and so ask {@link Arrivals}. */
+  /** For paths that change something, and so ask {@link ArrivalPort}. */
   static Javalin start(
       InetSocketAddress listen,
       @Nullable RenewedCredentials credentials,
@@ -72,7 +72,7 @@ final class WebServer {
                 setup.jetty.addConnector(
                     (jetty, http) -> connector(jetty, http, listen, credentials, known));
                 setup.routes.before(new Guard(listen.getHostString(), credentials, otherPages));
-                setup.routes.after(Arrivals::beforeAnswer);
+                setup.routes.after(ArrivalPort::beforeAnswer);
                 answerFailures(setup.routes);
                 paths.accept(setup.routes);
               })
@@ -126,7 +126,7 @@ final class WebServer {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
     var connector =
-        new Arrivals(
+        new ArrivalPort(
             jetty,
             known,
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));

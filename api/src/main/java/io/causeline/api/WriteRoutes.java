@@ -82,7 +82,7 @@ final class WriteRoutes {
     routes.post(
         "/api/v1/monitors/recover",
         http -> {
-          Known known = Arrivals.knownBefore(http);
+          Known known = ArrivalPort.knownBefore(http);
           long[] outage = basis(http, 1);
           List<String> lost = body(http, Requests.Recover.class).lost();
           answer(
@@ -147,7 +147,7 @@ final class WriteRoutes {
         "/api/v1/" + path,
         http -> {
           // Taken before the body is read, which may take any time.
-          long known = Arrivals.knownBefore(http).change();
+          long known = ArrivalPort.knownBefore(http).change();
           long[] named = basis(http, 3);
           Basis basis =
               named == null

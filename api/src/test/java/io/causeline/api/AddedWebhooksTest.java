@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -129,7 +129,7 @@ class AddedWebhooksTest {
   }
 
   private Instant install(boolean shadow) {
-    var rules = List.of(new RuleSet.Definition("paid", "f", List.of("c")));
+    var rules = List.of(new StoredRules.Definition("paid", "f", List.of("c")));
     var tags = Map.of("paid", new RuleTags("payments", Map.of(), shadow));
     var edit = new SetEdit("payments", "" + shadow, rules, tags, Map.of());
     return Times.instant(ledger.editSet(edit).join().appliedAt());

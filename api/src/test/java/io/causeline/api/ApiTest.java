@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
-import io.causeline.ledger.Search;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
@@ -75,7 +75,7 @@ class ApiTest {
   void pagesThroughEveryReportOnce() {
     monitor.store(Samples.reports(1000, 250, "paged"));
     List<Report> found = new ArrayList<>();
-    client.search(new Search("paged", null, null, null, null, null), 240, found::add);
+    client.search(new ReportSearch("paged", null, null, null, null, null), 240, found::add);
 
     assertThat(found)
         .extracting(Report::id)
@@ -90,7 +90,7 @@ class ApiTest {
     monitor.store(Samples.reports(80_300, 300, "ordered"));
     monitor.store(Samples.reports(80_000, 300, "ordered"));
     List<Report> found = new ArrayList<>();
-    Search all = new Search("ordered", null, null, null, null, null);
+    ReportSearch all = new ReportSearch("ordered", null, null, null, null, null);
     client.search(all.fromTheEarliest(), Long.MAX_VALUE, found::add);
 
     assertThat(found).hasSize(600).isSortedAccordingTo(Comparator.comparing(Report::settledAt));
@@ -123,7 +123,7 @@ class ApiTest {
   private static List<Integer> keyed(@Nullable String key, @Nullable String actor) {
     List<Integer> found = new ArrayList<>();
     client.search(
-        new Search("keyed", key, actor, null, null, null),
+        new ReportSearch("keyed", key, actor, null, null, null),
         9,
         report -> found.add(Integer.parseInt(report.id(), 16) - 90_000));
     return found;
@@ -134,7 +134,7 @@ class ApiTest {
     Gap gap = Samples.gap("suspecting", false, List.of("doubted"));
     monitor.store(List.of(), gap.withSuspects(Samples.reports(73_000, 3, "doubted")));
     List<Report> found = new ArrayList<>();
-    client.suspects(new Search("doubted", null, null, null, null, null), 2, found::add);
+    client.suspects(new ReportSearch("doubted", null, null, null, null, null), 2, found::add);
 
     assertThat(found)
         .extracting(Report::id)
@@ -146,7 +146,8 @@ class ApiTest {
   void searchesForTextThatMeansSomethingInAUrl() {
     monitor.store(List.of(Samples.report(2000, "odd", "a&b=c +é%20#")));
     List<Report> found = new ArrayList<>();
-    client.search(new Search(null, null, "Dock/a&b=c +é%20#", null, null, null), 9, found::add);
+    client.search(
+        new ReportSearch(null, null, "Dock/a&b=c +é%20#", null, null, null), 9, found::add);
 
     assertThat(found).extracting(Report::id).containsExactly(Samples.id(2000));
   }
@@ -503,7 +504,7 @@ class ApiTest {
 
   @Test
   void aReportMovesToTheGroupThatItsLateMatchShowsAndASearchCountsOnlyWhatFits() {
-    Search all = new Search("grouped", null, null, null, null, null);
+    ReportSearch all = new ReportSearch("grouped", null, null, null, null, null);
     List<Report> whole =
         Samples.reports(9000, 3, "grouped").stream().map(ApiTest::withLateMatch).toList();
     monitor.store(
@@ -529,7 +530,7 @@ class ApiTest {
         .containsExactly(
             "2 [Shipment sends CaptureAck to Ledger, unordered since Shipment sends Request]",
             "1 []");
-    assertThat(client.groupsOf(new Search("grouped", "9001", null, null, null, null)))
+    assertThat(client.groupsOf(new ReportSearch("grouped", "9001", null, null, null, null)))
         .singleElement()
         .satisfies(
             group -> {

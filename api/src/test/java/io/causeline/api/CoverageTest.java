@@ -3,7 +3,7 @@ package io.causeline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.CheckedTimes.Span;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Json;
 import io.causeline.report.NodeState;
@@ -32,7 +32,7 @@ class CoverageTest {
   void aRemovedRuleIsRememberedAndAGapIsFoundByItsKey(@TempDir Path dir) throws Exception {
     try (TestMonitor monitor = new TestMonitor(dir);
         ApiServer server = monitor.serve()) {
-      List<RuleSet.Definition> paid = List.of(new RuleSet.Definition("paid", "1"));
+      List<StoredRules.Definition> paid = List.of(new StoredRules.Definition("paid", "1"));
       long installed = monitor.ledger().applyRules("paid", paid).get().appliedAt();
       long removed = monitor.ledger().applyRules("", List.of()).get().appliedAt();
       monitor.ledger().applyRules("paid", paid).get();

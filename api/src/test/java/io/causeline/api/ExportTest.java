@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.util.JsonFormat;
-import io.causeline.api.export.Chain;
+import io.causeline.api.export.ChainLayout;
 import io.causeline.api.export.Export;
 import io.causeline.report.Event;
 import io.causeline.report.Json;
@@ -30,7 +30,7 @@ class ExportTest {
 
   @Test
   void linksOutrankClocks() {
-    assertThat(new Chain(Samples.report(1, "paid", "D-1")).events())
+    assertThat(new ChainLayout(Samples.report(1, "paid", "D-1")).events())
         .extracting(Event::id)
         .containsExactly("ask", "got", "release", "ack");
   }
@@ -103,7 +103,7 @@ class ExportTest {
   void aLongIdThatEndsInZeroKeepsItsDigits() {
     String id = "123456789012345678901234567890";
 
-    assertThat(Chain.values(Map.of("id", new BigDecimal(id)))).isEqualTo("id: " + id);
+    assertThat(ChainLayout.values(Map.of("id", new BigDecimal(id)))).isEqualTo("id: " + id);
   }
 
   @Test
@@ -139,7 +139,8 @@ class ExportTest {
                 Stream.of(new Link(alsoLeadsOn, "e6", Link.Kind.SAME_ACTOR)))
             .distinct()
             .toList();
-    return new Chain(Samples.report(1, "paid", "D-1").withChain(true, List.of(), events, links))
+    return new ChainLayout(
+            Samples.report(1, "paid", "D-1").withChain(true, List.of(), events, links))
         .folded().stream().map(row -> row.events().size()).toList();
   }
 
@@ -165,7 +166,8 @@ class ExportTest {
             .toList();
     List<Event> events = Stream.concat(ticks.stream(), plain.events().stream()).toList();
 
-    Chain chain = new Chain(plain.withChain(true, List.of("ack", "t500"), events, plain.links()));
+    ChainLayout chain =
+        new ChainLayout(plain.withChain(true, List.of("ack", "t500"), events, plain.links()));
 
     assertThat(chain.folded())
         .extracting(row -> row.events().size())

@@ -2,8 +2,8 @@ package io.causeline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import java.nio.file.Path;
@@ -26,12 +26,12 @@ class GroupsTest {
               .findFirst()
               .orElseThrow();
 
-      for (Search search :
+      for (ReportSearch search :
           List.of(
-              new Search(null, null, null, null, Instant.EPOCH, null),
-              new Search(null, null, dock, null, null, null))) {
-        List<Archive.Group> groups = monitor.ledger().archive().groupsOf(search);
-        assertThat(groups).extracting(Archive.Group::count).containsExactly(5_002L, 1L);
+              new ReportSearch(null, null, null, null, Instant.EPOCH, null),
+              new ReportSearch(null, null, dock, null, null, null))) {
+        List<StoredFindings.Group> groups = monitor.ledger().archive().groupsOf(search);
+        assertThat(groups).extracting(StoredFindings.Group::count).containsExactly(5_002L, 1L);
         assertThat(groups).isEqualTo(monitor.ledger().archive().groups());
       }
     }

@@ -3,9 +3,9 @@ package io.causeline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Times;
@@ -35,7 +35,7 @@ class MetricsTest {
   void start(@TempDir Path dir) throws Exception {
     monitor = new TestMonitor(dir);
     server = monitor.serve();
-    var rule = new RuleSet.Definition("paid", "paid");
+    var rule = new StoredRules.Definition("paid", "paid");
     installedAt =
         monitor.ledger().applyRules("paid", List.of(rule)).join().rules().get(0).installedAt();
     count(1, 7, 1);
@@ -50,7 +50,7 @@ class MetricsTest {
   @Test
   void showsARulesSetAndLabels() throws Exception {
     var tags = new RuleTags("payments", Map.of("team", "a \"b\"", "le", "1"), true);
-    var rules = List.of(new RuleSet.Definition("paid", ""));
+    var rules = List.of(new StoredRules.Definition("paid", ""));
     var others = monitor.ledger().view().rules().versionsBeside("payments");
     monitor
         .ledger()

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Findings;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -48,22 +48,23 @@ class SuspectsApiTest {
     suspect("billed", 10, 5);
     monitor.store(Samples.reports(1, 1, "paid"));
 
-    assertThat(client.suspectGroups(Search.ALL))
-        .extracting(Archive.Group::rule, Archive.Group::count, Archive.Group::example)
+    assertThat(client.suspectGroups(ReportSearch.ALL))
+        .extracting(
+            StoredFindings.Group::rule, StoredFindings.Group::count, StoredFindings.Group::example)
         .containsExactly(tuple("billed", 5L, Samples.id(14)), tuple("paid", 2L, Samples.id(3)));
     assertThat(groups("paid", null))
-        .extracting(Archive.Group::id)
+        .extracting(StoredFindings.Group::id)
         .containsExactly(client.groups().get(0).id());
     Object key = client.suspect(Samples.id(11)).bindings().values().iterator().next();
     assertThat(groups(null, key.toString()))
-        .extracting(Archive.Group::count, Archive.Group::example)
+        .extracting(StoredFindings.Group::count, StoredFindings.Group::example)
         .containsExactly(tuple(1L, Samples.id(11)));
   }
 
   @Test
   void aFollowerHearsOfEachAndOfItsClearing() throws Exception {
     BlockingQueue<Change> heard = new LinkedBlockingQueue<>();
-    Set<Archive.Written.Kind> kinds = Set.of(Archive.Written.Kind.SUSPECT);
+    Set<StoredFindings.Written.Kind> kinds = Set.of(StoredFindings.Written.Kind.SUSPECT);
     Thread follower = new Thread(() -> client.follow(kinds, 0, heard::add, text -> {}, () -> {}));
     follower.start();
     try {
@@ -72,7 +73,9 @@ class SuspectsApiTest {
       }
       clear(99);
       clear(2);
-      assertThat(heard.take().cleared()).extracting(Archive.Cleared::id).isEqualTo(Samples.id(2));
+      assertThat(heard.take().cleared())
+          .extracting(StoredFindings.Cleared::id)
+          .isEqualTo(Samples.id(2));
     } finally {
       follower.interrupt();
       follower.join();
@@ -89,7 +92,10 @@ class SuspectsApiTest {
     assertThat(changes("?kinds=suspect,report"))
         .satisfiesExactly(
             it -> assertThat(it.suspect()).extracting(Report::id).isEqualTo(Samples.id(3)),
-            it -> assertThat(it.cleared()).extracting(Archive.Cleared::id).isEqualTo(Samples.id(1)),
+            it ->
+                assertThat(it.cleared())
+                    .extracting(StoredFindings.Cleared::id)
+                    .isEqualTo(Samples.id(1)),
             it -> assertThat(it.report()).extracting(Report::id).isEqualTo(Samples.id(2)));
     assertThatThrownBy(() -> changes("?kinds=suspects")).hasMessageContaining("kinds must list");
   }
@@ -104,8 +110,8 @@ class SuspectsApiTest {
     monitor.ledger().submit(new Findings(List.of(), List.of(), ids, Map.of(), Map.of())).join();
   }
 
-  private List<Archive.Group> groups(@Nullable String rule, @Nullable String key) {
-    return client.suspectGroups(new Search(rule, key, null, null, null, null));
+  private List<StoredFindings.Group> groups(@Nullable String rule, @Nullable String key) {
+    return client.suspectGroups(new ReportSearch(rule, key, null, null, null, null));
   }
 
   private List<Change> changes(String query) throws IOException {

@@ -5,8 +5,8 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RaftLedger;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredRules;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -118,7 +118,7 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
-  public RuleSet applyRules(SetFile file, Changes changes) {
+  public StoredRules applyRules(SetFile file, Changes changes) {
     var others = ledger.view().rules().versionsBeside(file.set());
     try {
       return changes
@@ -130,7 +130,7 @@ final class TestMonitor implements Backend, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes) {
+  public CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes) {
     return changes.switchRule(name, on);
   }
 

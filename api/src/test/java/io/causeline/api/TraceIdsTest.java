@@ -3,8 +3,8 @@ package io.causeline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +24,8 @@ class TraceIdsTest {
       assertThat(found(client, trace)).containsExactly(Samples.id(11));
       assertThat(found(client, "00-" + trace.toUpperCase(Locale.ROOT) + "-b7ad6b7169203331-01"))
           .hasSize(1);
-      assertThat(client.groupsOf(Search.ALL.inTrace(trace)))
-          .extracting(Archive.Group::count)
+      assertThat(client.groupsOf(ReportSearch.ALL.inTrace(trace)))
+          .extracting(StoredFindings.Group::count)
           .containsExactly(1L);
       assertThatThrownBy(() -> found(client, "0af7")).hasMessageContaining("32 hexadecimal digits");
 
@@ -36,7 +36,7 @@ class TraceIdsTest {
 
   private static List<String> found(ApiClient client, String trace) {
     List<String> ids = new ArrayList<>();
-    client.search(Search.ALL.inTrace(trace), 100, report -> ids.add(report.id()));
+    client.search(ReportSearch.ALL.inTrace(trace), 100, report -> ids.add(report.id()));
     return ids;
   }
 }

@@ -3,7 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
 import io.causeline.api.Status;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.report.Incident;
 import io.causeline.rules.RuleException;
@@ -99,7 +99,7 @@ final class GateCommand implements Callable<Integer> {
     List<ProcessHandle> applications = left.stream().filter(GatedJvms::hasFramework).toList();
     Status status = wait.status();
 
-    Search all = new Search(null, null, null, null, null, null);
+    ReportSearch all = new ReportSearch(null, null, null, null, null, null);
     client.search(all, SHOWN_MOST, report -> Out.paragraph(ReportText.of(report)));
     Incident.of(client.gaps()).stream()
         .limit(SHOWN_MOST)

@@ -1,7 +1,7 @@
 package io.causeline.cli;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.GroupMark;
+import io.causeline.ledger.StoredFindings;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -13,7 +13,7 @@ final class GroupsText {
   private GroupsText() {}
 
   /** {@code counted} is "reports" or "suspects". */
-  static String of(String counted, List<Archive.Group> groups) {
+  static String of(String counted, List<StoredFindings.Group> groups) {
     Table table =
         new Table(counted, "rule", "clause", "group", "latest", "state", "chain ends with");
     groups.forEach(

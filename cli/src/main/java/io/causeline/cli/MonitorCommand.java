@@ -5,7 +5,7 @@ import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;
 import io.causeline.monitor.OptimisingCompiler;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -91,7 +91,7 @@ final class MonitorCommand implements Callable<Integer> {
       names = "--archive-copies",
       paramLabel = "N",
       description = "How many monitors keep each old record, from 1 to 3. Default: 3.")
-  int archiveCopies = Standing.COPIES;
+  int archiveCopies = MonitorState.COPIES;
 
   @Option(
       names = "--state-size",

@@ -1,6 +1,6 @@
 package io.causeline.cli;
 
-import io.causeline.api.export.Chain;
+import io.causeline.api.export.ChainLayout;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
 import io.causeline.report.HangsOn;
@@ -43,14 +43,14 @@ final class ReportText {
     page.fact("id", report.id());
     page.fact("clause " + report.clause(), report.clauseText().replaceAll("\\s*\\n\\s*", " "));
     page.fact("missing", report.missing());
-    Chain chain = new Chain(report);
+    ChainLayout chain = new ChainLayout(report);
     chain.findings().stream().limit(LISTED_MOST).forEach(finding -> page.fact("why", finding));
     page.fact(
         "beware",
         report.neverMatched() && report.matches().isEmpty()
             ? "no event has ever matched that pattern; is it misspelt?"
             : null);
-    page.fact("with", report.bindings().isEmpty() ? null : Chain.values(report.bindings()));
+    page.fact("with", report.bindings().isEmpty() ? null : ChainLayout.values(report.bindings()));
     page.fact("settled", report.settledAt());
     Trace.of(report.events()).stream()
         .limit(LISTED_MOST)
@@ -131,7 +131,7 @@ final class ReportText {
         "keys",
         gap.keys() == null
             ? null
-            : listed(gap.keys().stream().map(key -> "(" + Chain.values(key) + ")").toList()));
+            : listed(gap.keys().stream().map(key -> "(" + ChainLayout.values(key) + ")").toList()));
     page.fact("key ranges", listed(gap.keyRanges()));
     page.fact("since", checkedLate(gap));
     page.fact("suspects", gap.suspects().isEmpty() ? null : gap.suspects().size());
@@ -172,11 +172,11 @@ final class ReportText {
     }
   }
 
-  private static Table events(Chain chain) {
+  private static Table events(ChainLayout chain) {
     Table table = new Table("#", "after", "ms", "node", "actor", "step", "event");
     Map<String, Integer> numbers = new HashMap<>();
     Instant start = null;
-    for (Chain.Row row : chain.folded()) {
+    for (ChainLayout.Row row : chain.folded()) {
       row.events().forEach(event -> numbers.put(event.id(), numbers.size() + 1));
       if (row.isFolded()) {
         table.row("...", "", "", "", "", "", "(" + row.text() + ")");
@@ -192,12 +192,12 @@ final class ReportText {
           event.node(),
           event.who(),
           event.step(),
-          Chain.what(event) + notes(chain, event));
+          ChainLayout.what(event) + notes(chain, event));
     }
     return table;
   }
 
-  static String linksInto(Event event, Chain chain, Map<String, Integer> numbers) {
+  static String linksInto(Event event, ChainLayout chain, Map<String, Integer> numbers) {
     return chain.linksInto(event).stream()
         .map(link -> numbers.get(link.from()) + sign(link))
         .collect(Collectors.joining(" "));
@@ -211,9 +211,9 @@ final class ReportText {
     };
   }
 
-  static String notes(Chain chain, Event event) {
+  static String notes(ChainLayout chain, Event event) {
     String actorClass = event.kind() == Event.Kind.SEND ? event.actorClass() : null;
-    String place = Chain.lines(event);
+    String place = ChainLayout.lines(event);
     if (place.isEmpty() && actorClass != null) {
       place = TypeNames.simpleName(actorClass);
     }

@@ -4,8 +4,8 @@ import io.causeline.api.ApiClient;
 import io.causeline.api.Change;
 import io.causeline.api.Refusal;
 import io.causeline.api.export.Export;
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import java.io.IOException;
@@ -83,7 +83,7 @@ final class ReportsCommand implements Callable<Integer> {
     if (selects) {
       selection.find(client, Objects.requireNonNullElse(limit, Long.MAX_VALUE), this::printOnce);
     } else {
-      client.search(Search.ALL.fromTheEarliest(), Long.MAX_VALUE, this::printOnce);
+      client.search(ReportSearch.ALL.fromTheEarliest(), Long.MAX_VALUE, this::printOnce);
     }
     if (printed.isEmpty() && format == null) {
       Out.line(
@@ -125,7 +125,7 @@ final class ReportsCommand implements Callable<Integer> {
     }
   }
 
-  private void printGroups(List<Archive.Group> all) {
+  private void printGroups(List<StoredFindings.Group> all) {
     if (format != null) {
       all.forEach(Out::json);
       return;

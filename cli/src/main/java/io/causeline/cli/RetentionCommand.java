@@ -3,7 +3,7 @@ package io.causeline.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.causeline.api.ApiClient;
-import io.causeline.api.Stored;
+import io.causeline.api.StorageUse;
 import io.causeline.ledger.Retention;
 import java.io.IOException;
 import java.util.Locale;
@@ -61,7 +61,7 @@ final class RetentionCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ApiClient client = cluster.client();
-    Stored stored = client.stored();
+    StorageUse stored = client.stored();
     Retention old = stored.retention();
     Retention kept =
         new Retention(

@@ -2,8 +2,8 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Refusal;
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Report;
 import io.causeline.rules.Spelling;
 import java.time.Instant;
@@ -51,7 +51,7 @@ final class SearchOptions {
   @Nullable Instant to;
 
   boolean picksAll() {
-    return search().equals(Search.ALL);
+    return search().equals(ReportSearch.ALL);
   }
 
   /** Refuses options of a list that do not go together. */
@@ -73,28 +73,28 @@ final class SearchOptions {
     client.search(checked(client), limit, consumer);
   }
 
-  Search checked(ApiClient client) {
+  ReportSearch checked(ApiClient client) {
     if (rule != null) {
       requireKnown(rule, client);
     }
     return search();
   }
 
-  List<Archive.Group> groups(ApiClient client) {
+  List<StoredFindings.Group> groups(ApiClient client) {
     if (rule != null) {
       requireKnown(rule, client);
     }
     return client.groupsOf(search());
   }
 
-  private Search search() {
+  private ReportSearch search() {
     if (actor != null && !actor.contains("/")) {
       throw Refusal.badInput("--actor takes a kind and an id, such as Dock/D-12");
     }
     if (from != null && to != null && from.isAfter(to)) {
       throw Refusal.badInput("--from is later than --to");
     }
-    return new Search(rule, key, actor, group, from, to).inTrace(trace);
+    return new ReportSearch(rule, key, actor, group, from, to).inTrace(trace);
   }
 
   /** A misspelt name must not pass for a rule that holds. A removed rule may still have reports. */

@@ -1,6 +1,6 @@
 package io.causeline.cli;
 
-import io.causeline.api.export.Chain;
+import io.causeline.api.export.ChainLayout;
 import io.causeline.report.Event;
 import io.causeline.report.Story;
 import java.time.Duration;
@@ -25,7 +25,7 @@ final class StoryText {
 
   static String of(Story story, String subject) {
     List<String> parts = new ArrayList<>(List.of(Text.safe(headline(story, subject))));
-    Chain chain = new Chain(story.events(), story.links());
+    ChainLayout chain = new ChainLayout(story.events(), story.links());
     Map<String, Integer> numbers = new HashMap<>();
     chain.events().forEach(event -> numbers.put(event.id(), numbers.size() + 1));
     if (!story.events().isEmpty()) {
@@ -64,7 +64,7 @@ final class StoryText {
                 : "Records reach back to " + second(kept) + ".");
   }
 
-  private static Table events(Story story, Chain chain, Map<String, Integer> numbers) {
+  private static Table events(Story story, ChainLayout chain, Map<String, Integer> numbers) {
     Table table = new Table("#", "after", "time (UTC)", "id", "node", "actor", "step", "event");
     Deque<Story.Loss> losses = new ArrayDeque<>(story.losses());
     Runnable addLoss =
@@ -83,7 +83,7 @@ final class StoryText {
           event.node(),
           event.who(),
           event.step(),
-          Chain.what(event) + ReportText.notes(chain, event) + mark(event, story));
+          ChainLayout.what(event) + ReportText.notes(chain, event) + mark(event, story));
     }
     while (!losses.isEmpty()) {
       addLoss.run();

@@ -2,7 +2,7 @@ package io.causeline.cli;
 
 import io.causeline.api.ApiClient;
 import io.causeline.api.Change;
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Report;
 import java.io.IOException;
 import java.util.HashSet;
@@ -51,7 +51,7 @@ final class SuspectsCommand implements Callable<Integer> {
       print(client.suspect(id));
     } else if (follow) {
       client.follow(
-          Set.of(Archive.Written.Kind.SUSPECT, Archive.Written.Kind.REPORT),
+          Set.of(StoredFindings.Written.Kind.SUSPECT, StoredFindings.Written.Kind.REPORT),
           0,
           this::printChange,
           outage -> System.err.println(Text.safeLines(outage)),
@@ -100,7 +100,7 @@ final class SuspectsCommand implements Callable<Integer> {
     }
   }
 
-  private void printGroups(List<Archive.Group> all) {
+  private void printGroups(List<StoredFindings.Group> all) {
     if (json) {
       all.forEach(Out::json);
     } else {

@@ -137,7 +137,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
     awaitLateChecking(client, giveUp);
     Status status = client.status();
-    // Gaps first: a gap can narrow in favour of a report, but a report never gives way to a gap.
+    // Gaps first: a gap can narrow in favour of a report, but a gap never replaces a report.
     List<Gap> gaps = client.gaps().stream().map(compactor::compactWithSuspects).toList();
     Map<String, Instant> installedAt = new HashMap<>();
     for (Status.Rule rule : status.rules()) {

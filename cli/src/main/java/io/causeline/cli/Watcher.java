@@ -3,7 +3,7 @@ package io.causeline.cli;
 import io.causeline.api.ApiClient;
 import io.causeline.api.Change;
 import io.causeline.api.Refusal;
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.verifier.SightingLog;
 import java.io.IOException;
@@ -88,8 +88,8 @@ final class Watcher implements AutoCloseable {
   }
 
   /** In a flood, parsing each report would make this client the slowest stage. */
-  private void note(Archive.Change<Archive.Written> change) {
-    if (change.value().kind() == Archive.Written.Kind.GAP) {
+  private void note(StoredFindings.Change<StoredFindings.Written> change) {
+    if (change.value().kind() == StoredFindings.Written.Kind.GAP) {
       log.saw((Gap) change.value().parsed());
     } else {
       log.sawReport(change.value().json());

@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 public record Audience(@Nullable String set) {
   public static final Audience ALL = new Audience(null);
 
-  public boolean wantsReport(String rule, @Nullable Triage triage, RuleSet rules) {
+  public boolean wantsReport(String rule, @Nullable Triage triage, StoredRules rules) {
     return isOwn(rules.tagsOf(rule)) && !Triage.isQuiet(triage);
   }
 
   /** The same holds for its clearing. */
-  public boolean wantsSuspect(String rule, Instant settledAt, RuleSet rules) {
+  public boolean wantsSuspect(String rule, Instant settledAt, StoredRules rules) {
     return wants(rules.tagsOf(rule), settledAt, settledAt);
   }
 
-  public boolean wantsGap(Gap gap, RuleSet rules) {
+  public boolean wantsGap(Gap gap, StoredRules rules) {
     return gap.rules().isEmpty()
         || gap.rules().stream().anyMatch(rule -> wants(rules.tagsOf(rule), gap.from(), gap.to()));
   }

@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import io.causeline.ledger.store.Codec;
+import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +16,7 @@ abstract class ChangeCommands implements Changes {
   abstract CompletableFuture<Done> change(String subject, Command command);
 
   @Override
-  public CompletableFuture<RuleSet> editSet(SetEdit edit) {
+  public CompletableFuture<StoredRules> editSet(SetEdit edit) {
     return change("set " + edit.set(), new Command.EditSet(edit))
         .thenApply(done -> done.view().rules());
   }
@@ -36,7 +38,7 @@ abstract class ChangeCommands implements Changes {
   }
 
   @Override
-  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
+  public CompletableFuture<StoredRules> switchRule(String rule, boolean on) {
     return change("rule " + rule, new Command.SwitchRule(rule, on))
         .thenApply(done -> done.view().rules());
   }

@@ -11,10 +11,11 @@ public interface Changes {
   String MUST_STAY = " must stay until the others have made the copies that are lacking";
 
   /** Installs one set's file. Installing its current one again changes nothing. */
-  CompletableFuture<RuleSet> editSet(SetEdit edit);
+  CompletableFuture<StoredRules> editSet(SetEdit edit);
 
   /** The same in a cluster that has only the default set. */
-  default CompletableFuture<RuleSet> applyRules(String text, List<RuleSet.Definition> rules) {
+  default CompletableFuture<StoredRules> applyRules(
+      String text, List<StoredRules.Definition> rules) {
     return editSet(SetEdit.ofOnlySet(text, rules));
   }
 
@@ -32,7 +33,7 @@ public interface Changes {
       String group, GroupMark.@Nullable State state, long seconds, String note);
 
   /** Off opens a gap for the rule. On closes it, and installs the rule anew. */
-  CompletableFuture<RuleSet> switchRule(String rule, boolean on);
+  CompletableFuture<StoredRules> switchRule(String rule, boolean on);
 
   /** Stores the operator's wish for all runs of the node with this name. */
   CompletableFuture<Void> switchNode(String name, boolean on);

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.ledger.store.Database;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
@@ -10,22 +11,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a source only once it is known to be current. */
-final class CurrentArchive implements Archive {
+public final class CurrentArchive implements StoredFindings {
   /** Where the reports and gaps are. */
-  interface Source {
-    <T> T query(Function<Archive, T> query);
+  public interface Source {
+    <T> T query(Function<StoredFindings, T> query);
   }
 
   private final Source source;
   private final Runnable awaitCurrent;
 
-  CurrentArchive(Source source, Runnable awaitCurrent) {
+  public CurrentArchive(Source source, Runnable awaitCurrent) {
     this.source = source;
     this.awaitCurrent = awaitCurrent;
   }
 
   @Override
-  public Archive proven() {
+  public StoredFindings proven() {
     awaitCurrent.run();
     return new CurrentArchive(source, () -> {});
   }
@@ -66,22 +67,22 @@ final class CurrentArchive implements Archive {
   }
 
   @Override
-  public Page search(Search search, @Nullable String page, int limit) {
+  public Page search(ReportSearch search, @Nullable String page, int limit) {
     return query(archive -> archive.search(search, page, limit));
   }
 
   @Override
-  public Page suspects(Search search, @Nullable String page, int limit) {
+  public Page suspects(ReportSearch search, @Nullable String page, int limit) {
     return query(archive -> archive.suspects(search, page, limit));
   }
 
   @Override
-  public List<Group> groupsOf(Search search) {
+  public List<Group> groupsOf(ReportSearch search) {
     return query(archive -> archive.groupsOf(search));
   }
 
   @Override
-  public List<Group> suspectGroups(Search search) {
+  public List<Group> suspectGroups(ReportSearch search) {
     return query(archive -> archive.suspectGroups(search));
   }
 
@@ -92,10 +93,10 @@ final class CurrentArchive implements Archive {
 
   @Override
   public List<Sighting> catalog() {
-    return query(Archive::catalog);
+    return query(StoredFindings::catalog);
   }
 
-  private <T> T query(Function<Archive, T> query) {
+  private <T> T query(Function<StoredFindings, T> query) {
     awaitCurrent.run();
     try {
       return source.query(query);

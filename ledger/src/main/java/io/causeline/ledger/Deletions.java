@@ -14,7 +14,7 @@ public record Deletions(long ofAnyRule, Map<String, Long> byRule) {
   /** Every entry writes these, and the names of removed rules would pile up. */
   private static final int RULES_MOST = 1000;
 
-  static Deletions ofUnknownRules(long through) {
+  public static Deletions ofUnknownRules(long through) {
     return new Deletions(through, Map.of());
   }
 
@@ -23,7 +23,7 @@ public record Deletions(long ofAnyRule, Map<String, Long> byRule) {
     return Math.max(ofAnyRule, byRule.getOrDefault(rule, 0L));
   }
 
-  Deletions plus(List<String> rules, long time) {
+  public Deletions plus(List<String> rules, long time) {
     Map<String, Long> more = new HashMap<>(byRule);
     rules.forEach(rule -> more.merge(rule, time, Math::max));
     return more.size() > RULES_MOST

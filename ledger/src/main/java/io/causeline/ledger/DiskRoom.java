@@ -36,7 +36,7 @@ public final class DiskRoom {
   private static final long SPARE_DELETED_BELOW_BYTES = 16 * MEGABYTE;
   private static final long FLOOR_BYTES = 4 * MEGABYTE;
 
-  /** About what the {@link NativeLibraries} take. */
+  /** About what the {@code NativeLibraries} take. */
   private static final long START_BYTES = 20 * MEGABYTE;
 
   private static final long LOOK_AGAIN_MILLIS = 200;
@@ -45,12 +45,12 @@ public final class DiskRoom {
 
   private final Path dir;
   private final Path spare;
-  private final Limits limits;
+  private final LedgerSizes limits;
   private final long reserveBytes;
   private boolean spareWritten;
   private volatile boolean low;
 
-  DiskRoom(Path dir, Limits limits) {
+  public DiskRoom(Path dir, LedgerSizes limits) {
     this.dir = dir;
     this.limits = limits;
     spare = dir.resolve(SPARE);
@@ -64,7 +64,7 @@ public final class DiskRoom {
   }
 
   /** Gives up the spare file if a start would take the disk to where that is due. */
-  static void makeRoomToStart(Path dir, Limits limits) throws IOException {
+  public static void makeRoomToStart(Path dir, LedgerSizes limits) throws IOException {
     if (limits.freeBytes().applyAsLong(dir) < START_BYTES + SPARE_DELETED_BELOW_BYTES) {
       Files.deleteIfExists(dir.resolve(SPARE));
     }
@@ -72,10 +72,10 @@ public final class DiskRoom {
 
   /** A monitor that exited instead would stay away after room was made. */
   public static void awaitRoomToStart(Path dir) throws IOException {
-    awaitRoomToStart(dir, Limits.DEFAULT);
+    awaitRoomToStart(dir, LedgerSizes.DEFAULT);
   }
 
-  static void awaitRoomToStart(Path dir, Limits limits) throws IOException {
+  static void awaitRoomToStart(Path dir, LedgerSizes limits) throws IOException {
     Path existing = dir.toAbsolutePath();
     while (!Files.exists(existing) && existing.getParent() != null) {
       existing = existing.getParent();
@@ -98,12 +98,12 @@ public final class DiskRoom {
     }
   }
 
-  boolean low() {
+  public boolean low() {
     return low;
   }
 
   /** Looks at the disk, and fails if it is too full to write to. */
-  void check() throws IOException {
+  public void check() throws IOException {
     long free = limits.freeBytes().applyAsLong(dir);
     low = free < reserveBytes + (low ? RECOVERY_BYTES : 0);
     if (free < SPARE_DELETED_BELOW_BYTES && Files.deleteIfExists(spare)) {

@@ -13,10 +13,10 @@ public final class Format {
   public static final int CURRENT = 6;
 
   /** Data from a later release, which this one could only misread. */
-  static final class TooNew extends RuntimeException {
+  public static final class TooNew extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    TooNew(String what, long format, @Nullable String release) {
+    public TooNew(String what, long format, @Nullable String release) {
       super(
           "%s has stored format %d, from %s, and release %s reads up to format %d; use a newer release"
               .formatted(
@@ -30,7 +30,7 @@ public final class Format {
 
   private Format() {}
 
-  static void requireReadable(String what, long format, @Nullable String release) {
+  public static void requireReadable(String what, long format, @Nullable String release) {
     if (format > CURRENT) {
       throw new TooNew(what, format, release);
     }

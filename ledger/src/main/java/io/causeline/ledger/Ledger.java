@@ -38,13 +38,13 @@ public interface Ledger extends Changes, AutoCloseable {
   Runnable onChange(Consumer<View> listener);
 
   /** Reports and gaps. */
-  Archive archive();
+  StoredFindings archive();
 
   /**
    * The same, but sure to hold only what was acknowledged before this call. It is for a reader that
    * will wait before it reads: the proof is made meanwhile, in an entry that is due anyway.
    */
-  Archive archiveFromNow();
+  StoredFindings archiveFromNow();
 
   /**
    * Stores findings. Unlike other writes, it is retried for as long as the ledger is open, so that
@@ -102,7 +102,7 @@ public interface Ledger extends Changes, AutoCloseable {
   Known known();
 
   /** Gives the installed rules their clauses' names, if this text is still the one installed. */
-  CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules);
+  CompletableFuture<Void> nameClauses(String text, List<StoredRules.Definition> rules);
 
   /** Stores how far a consumer, such as a webhook, has read. A cursor only moves forward. */
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);

@@ -40,7 +40,7 @@ public record LedgerConfig(
     this(dir, self, founders, credentials, clock, () -> 0, null);
   }
 
-  InetSocketAddress listenAddress() {
+  public InetSocketAddress listenAddress() {
     InetSocketAddress own = NetUtils.createSocketAddr(self.ledgerAddress());
     return bind == null ? own : new InetSocketAddress(bind, own.getPort());
   }

@@ -10,9 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One of the ledger's two threads. Once it is stopped, it refuses tasks and drops timers. */
-final class LedgerThread implements Executor, Timers {
+public final class LedgerThread implements Executor, DelayedTasks {
   /** Waking a thread is most of what an idle ledger costs, so a healthy one looks less often. */
-  static final long CALM_TICK_MILLIS = 400;
+  public static final long CALM_TICK_MILLIS = 400;
 
   private static final long TICK_MILLIS = 100;
   private static final Logger LOG = LoggerFactory.getLogger(LedgerThread.class);

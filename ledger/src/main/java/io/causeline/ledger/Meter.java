@@ -21,7 +21,7 @@ public record Meter(
     long reportedAt) {
   public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0);
 
-  Meter plus(RuleCounts change) {
+  public Meter plus(RuleCounts change) {
     var gains =
         new RuleCounts(
             Math.max(0, change.triggers()),
@@ -35,7 +35,7 @@ public record Meter(
     return new Meter(counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt);
   }
 
-  Meter plusReport(boolean assumes, long now) {
+  public Meter plusReport(boolean assumes, long now) {
     return new Meter(
         counts,
         plainReports + (assumes ? 0 : 1),
@@ -44,7 +44,7 @@ public record Meter(
         now);
   }
 
-  Meter plusQuietReport(long now) {
+  public Meter plusQuietReport(long now) {
     return new Meter(counts, plainReports, assumingReports, quietReports + 1, now);
   }
 }

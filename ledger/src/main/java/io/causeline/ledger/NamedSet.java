@@ -4,7 +4,7 @@ package io.causeline.ledger;
  * One team's rule file, as installed.
  *
  * @param version counts this set's texts from 1. The default set's take the number of the {@link
- *     RuleSet} that first had them, which is what {@code rules apply} prints
+ *     StoredRules} that first had them, which is what {@code rules apply} prints
  * @param appliedAt microseconds of cluster time
  */
 public record NamedSet(String name, int version, long appliedAt, String text) {

@@ -1,6 +1,11 @@
 package io.causeline.ledger;
 
-import io.causeline.ledger.Layout.StoredGap;
+import io.causeline.ledger.store.Database;
+import io.causeline.ledger.store.GapWriter;
+import io.causeline.ledger.store.Head;
+import io.causeline.ledger.store.Layout;
+import io.causeline.ledger.store.Layout.StoredGap;
+import io.causeline.ledger.store.State;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -20,7 +25,7 @@ import java.util.Objects;
  * @param promisedBefore {@link View#promisedThrough} as it was before the latest entry
  * @param lateThrough what was settled after this time had its report, or another gap, in time
  */
-record OverloadGap(
+public record OverloadGap(
     List<String> ids, int rulesVersion, long behindAt, long promisedBefore, long lateThrough) {
 
   /** While it is open, the time that readers are told is this far behind the ledger's. */
@@ -38,7 +43,7 @@ record OverloadGap(
   private static final long LATE_MICROS = 9_500_000;
 
   /** Stores these open gaps, in place of any earlier ones, which start further back. */
-  static void open(List<Gap> parts, State state, Database.Writing writing) {
+  public static void open(List<Gap> parts, State state, Database.Writing writing) {
     Head head = state.head;
     List<String> named = parts.stream().flatMap(part -> part.rules().stream()).toList();
     // The rules may have changed while the leader's write was on its way. It then asks again.
@@ -62,7 +67,7 @@ record OverloadGap(
   }
 
   /** Call it before an entry's commands. Its time is about when the entry before it was stored. */
-  static void follow(long time, State state, Database.Writing writing) {
+  public static void follow(long time, State state, Database.Writing writing) {
     Head head = state.head;
     OverloadGap before = head.overloadGap;
     if (before == null) {

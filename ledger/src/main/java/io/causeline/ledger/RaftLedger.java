@@ -1,6 +1,30 @@
 package io.causeline.ledger;
 
-import io.causeline.ledger.Peers.Call;
+import io.causeline.ledger.membership.Membership;
+import io.causeline.ledger.membership.Observer;
+import io.causeline.ledger.membership.Pauses;
+import io.causeline.ledger.membership.Removals;
+import io.causeline.ledger.membership.Supervisor;
+import io.causeline.ledger.membership.Voter;
+import io.causeline.ledger.membership.Warnings;
+import io.causeline.ledger.raft.Outbox;
+import io.causeline.ledger.raft.PeerCalls;
+import io.causeline.ledger.raft.PeerCalls.Call;
+import io.causeline.ledger.raft.RaftInstance;
+import io.causeline.ledger.raft.Replica;
+import io.causeline.ledger.raft.Urgency;
+import io.causeline.ledger.security.Loopback;
+import io.causeline.ledger.security.MonitorTrust;
+import io.causeline.ledger.security.Renewal;
+import io.causeline.ledger.security.RenewedCredentials;
+import io.causeline.ledger.store.Codec;
+import io.causeline.ledger.store.Command;
+import io.causeline.ledger.store.DataFolder;
+import io.causeline.ledger.store.FindingsSplitter;
+import io.causeline.ledger.store.Position;
+import io.causeline.ledger.store.RecentChanges;
+import io.causeline.ledger.store.Store;
+import io.causeline.ledger.store.SubstituteGaps;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -41,7 +65,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
-  static final long WRITE_MILLIS = 10_000;
+  public static final long WRITE_MILLIS = 10_000;
 
   /** Lets a read ride out an election. */
   private static final long READ_MILLIS = 3_000;
@@ -54,7 +78,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final DataFolder folder;
   private final Views views;
   private final Replica replica;
-  private final Peers peers;
+  private final PeerCalls peers;
   private final @Nullable Renewal renewal;
   private final Observer observer;
   private final Supervisor supervisor;
@@ -62,7 +86,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final Pauses pauses = new Pauses(System::nanoTime);
 
   /** The life that has seen a write of its own come back, and so has caught up. */
-  private @Nullable Life provenLife;
+  private @Nullable RaftInstance provenLife;
 
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> roomTold = CompletableFuture.completedFuture(null);
@@ -75,7 +99,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** Opens the data and the port, and joins the cluster in the background. */
   public static Ledger open(LedgerConfig config) throws IOException {
-    return open(config, Limits.DEFAULT);
+    return open(config, LedgerSizes.DEFAULT);
   }
 
   /** Says that a ledger's folder, if there is one, was not written where it now is. */
@@ -83,7 +107,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     DataFolder.expectMarkOutside(dir);
   }
 
-  static Ledger open(LedgerConfig config, Limits limits) throws IOException {
+  static Ledger open(LedgerConfig config, LedgerSizes limits) throws IOException {
     if (config.credentials() == null && !Loopback.holds(config.listenAddress())) {
       throw new IOException(Loopback.refusal(config.listenAddress().getHostString()));
     }
@@ -106,7 +130,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     return ledger;
   }
 
-  private RaftLedger(LedgerConfig config, Limits limits) throws IOException {
+  private RaftLedger(LedgerConfig config, LedgerSizes limits) throws IOException {
     RenewedCredentials credentials =
         config.credentials() == null ? null : new RenewedCredentials(config.credentials());
     GrpcTlsConfig tls = credentials == null ? null : MonitorTrust.mutualTls(credentials);
@@ -115,7 +139,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     folder = new DataFolder(config.dir(), limits);
     views = new Views(config.founders());
     replica = new Replica(folder, this::onStored);
-    peers = new Peers(tls, Format.CURRENT);
+    peers = new PeerCalls(tls, Format.CURRENT);
     observer = new Observer(config.self().name(), peers, outbox.session, this::onStored, events);
     supervisor =
         new Supervisor(
@@ -139,7 +163,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public Archive archive() {
+  public StoredFindings archive() {
     return new CurrentArchive(this::query, () -> await(barrier(urgencyOfReads())));
   }
 
@@ -153,7 +177,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public Archive archiveFromNow() {
+  public StoredFindings archiveFromNow() {
     CompletableFuture<?> barrier = barrier(Urgency.ROUTINE);
     return new CurrentArchive(this::query, () -> await(barrier));
   }
@@ -226,7 +250,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules) {
+  public CompletableFuture<Void> nameClauses(String text, List<StoredRules.Definition> rules) {
     return write(new Command.NameClauses(text, rules));
   }
 
@@ -400,7 +424,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
    * Reads nothing older than the view. While a monitor is given a vote, either its replica or its
    * observer may be the one that is ahead.
    */
-  private <T> T query(Function<Archive, T> query) {
+  private <T> T query(Function<StoredFindings, T> query) {
     Position needed = Objects.requireNonNull(latest.get()).applied();
     if (observer.leader() != null) {
       return query.apply(observer.archive(needed));
@@ -427,7 +451,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** Runs on the supervisor's thread, since it reads the disk. */
   private void expire() {
-    Life life = supervisor.life();
+    RaftInstance life = supervisor.life();
     View view = view();
     if (life != null
         && life.leading()
@@ -456,7 +480,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** Returns whether all is well. */
   private boolean tick() {
-    Life life = supervisor.life();
+    RaftInstance life = supervisor.life();
     String problem = supervisor.problem();
     if (problem == null && !Objects.equals(life, provenLife)) {
       problem = "this monitor is catching up";
@@ -505,7 +529,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
     @Override
     public CompletableFuture<byte[]> send(Voter leader, byte[] batch, Urgency urgency) {
-      Life life = supervisor.life();
+      RaftInstance life = supervisor.life();
       if (life == null || !leader.equals(life.self())) {
         return peers.call(
             leader.address(),

@@ -1,5 +1,8 @@
 package io.causeline.ledger;
 
+import io.causeline.ledger.raft.Replica;
+import io.causeline.ledger.store.Codec;
+import io.causeline.ledger.store.Position;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.wire.Sighting;
@@ -12,7 +15,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a voter's reports and gaps from a monitor that stores none. Both ends are here. */
-final class RemoteArchive implements Archive {
+public final class RemoteArchive implements StoredFindings {
   /** A voter that the asker has just turned to may be a little behind it. */
   private static final long CATCH_UP_MILLIS = 2_000;
 
@@ -39,7 +42,7 @@ final class RemoteArchive implements Archive {
       @Nullable String text,
       long sequence,
       int limit,
-      @Nullable Search search,
+      @Nullable ReportSearch search,
       Set<Written.Kind> kinds) {}
 
   private record Item(
@@ -73,7 +76,7 @@ final class RemoteArchive implements Archive {
   private final UnaryOperator<byte[]> voter;
   private final Position from;
 
-  RemoteArchive(UnaryOperator<byte[]> voter, Position from) {
+  public RemoteArchive(UnaryOperator<byte[]> voter, Position from) {
     this.voter = voter;
     this.from = from;
   }
@@ -116,22 +119,22 @@ final class RemoteArchive implements Archive {
   }
 
   @Override
-  public Page search(Search search, @Nullable String page, int limit) {
+  public Page search(ReportSearch search, @Nullable String page, int limit) {
     return Objects.requireNonNull(ask(Kind.SEARCH, page, 0, limit, search).page());
   }
 
   @Override
-  public Page suspects(Search search, @Nullable String page, int limit) {
+  public Page suspects(ReportSearch search, @Nullable String page, int limit) {
     return Objects.requireNonNull(ask(Kind.SUSPECTS, page, 0, limit, search).page());
   }
 
   @Override
-  public List<Group> groupsOf(Search search) {
+  public List<Group> groupsOf(ReportSearch search) {
     return ask(Kind.GROUPS, null, 0, 0, search).groups();
   }
 
   @Override
-  public List<Group> suspectGroups(Search search) {
+  public List<Group> suspectGroups(ReportSearch search) {
     return ask(Kind.SUSPECT_GROUPS, null, 0, 0, search).groups();
   }
 
@@ -146,7 +149,7 @@ final class RemoteArchive implements Archive {
   }
 
   /** The voter's end. */
-  static byte[] answer(byte[] json, Replica replica) throws IOException {
+  public static byte[] answer(byte[] json, Replica replica) throws IOException {
     Question asked = Codec.read(json, Question.class);
     if (replica.await(applied -> applied.compareTo(asked.from()) >= 0, CATCH_UP_MILLIS) == null) {
       throw new IOException("this monitor is behind");
@@ -158,7 +161,7 @@ final class RemoteArchive implements Archive {
     }
   }
 
-  private static Answer answer(Question asked, Archive archive) {
+  private static Answer answer(Question asked, StoredFindings archive) {
     String id = String.valueOf(asked.text());
     return switch (asked.kind()) {
       case REPORT -> listing(archive.report(id).map(it -> new Change<>(0, it)).stream().toList());
@@ -169,7 +172,7 @@ final class RemoteArchive implements Archive {
       case GAPS_AFTER -> listing(archive.gapsAfter(asked.sequence(), asked.limit()));
       case JSON_AFTER -> listing(archive.jsonAfter(asked.sequence(), asked.limit(), asked.kinds()));
       case SEARCH, SUSPECTS -> {
-        Search search = Objects.requireNonNull(asked.search());
+        ReportSearch search = Objects.requireNonNull(asked.search());
         Page page =
             asked.kind() == Kind.SEARCH
                 ? archive.search(search, asked.text(), asked.limit())
@@ -205,7 +208,7 @@ final class RemoteArchive implements Archive {
   }
 
   private Answer ask(
-      Kind kind, @Nullable String text, long sequence, int limit, @Nullable Search search) {
+      Kind kind, @Nullable String text, long sequence, int limit, @Nullable ReportSearch search) {
     return ask(new Question(from, kind, text, sequence, limit, search, Set.of()));
   }
 

@@ -21,7 +21,7 @@ public record Retention(long reportSeconds, long reportBytes, long gapSeconds, l
 
   private static final long BYTES_MIN = 1 << 20;
 
-  void requireSound() {
+  public void requireSound() {
     for (long seconds : new long[] {reportSeconds, gapSeconds, nodeSeconds}) {
       if (seconds != 0 && (seconds < SECONDS_MIN || seconds > SECONDS_MAX)) {
         throw new RefusedException("an age must be from one hour to 100 years");

@@ -18,7 +18,7 @@ public record RuleTags(
   }
 
   /** These tags, as they replace the old ones. */
-  RuleTags after(RuleTags old, long now) {
+  public RuleTags after(RuleTags old, long now) {
     boolean firstAlerts = !shadow && old.shadow && old.demotedAt == 0;
     return new RuleTags(
         set,

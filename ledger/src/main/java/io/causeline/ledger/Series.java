@@ -12,7 +12,7 @@ public final class Series {
     return refused;
   }
 
-  void refuse() {
+  public void refuse() {
     refused = true;
   }
 }

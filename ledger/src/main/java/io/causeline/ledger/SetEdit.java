@@ -14,14 +14,14 @@ import java.util.Map;
 public record SetEdit(
     String set,
     String text,
-    List<RuleSet.Definition> rules,
+    List<StoredRules.Definition> rules,
     Map<String, RuleTags> tags,
     Map<String, Integer> others) {
   /** The refusal of an edit that must be compiled again. */
   public static final String STALE = "another set of rules was changed meanwhile; ask again";
 
   /** For a cluster that has only the default set. */
-  static SetEdit ofOnlySet(String text, List<RuleSet.Definition> rules) {
+  public static SetEdit ofOnlySet(String text, List<StoredRules.Definition> rules) {
     return new SetEdit(NamedSet.DEFAULT, text, rules, Map.of(), Map.of());
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SetVersion(
     int version, Instant appliedAt, List<String> rules, @Nullable String text) {
-  SetVersion withText(@Nullable String itsText) {
+  public SetVersion withText(@Nullable String itsText) {
     return new SetVersion(version, appliedAt, rules, itsText);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param set null if it gets the news of every set
  */
 public record StoredWebhook(String id, String url, @Nullable String set) {
-  static final String CURSORS = "added-webhook-";
+  public static final String CURSORS = "added-webhook-";
 
   /** How the names of its cursors begin. The ledger drops them with it. */
   public String cursor() {

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 public record View(
     long clusterId,
     long rosterTime,
-    RuleSet rules,
-    List<RuleSet> earlierRules,
+    StoredRules rules,
+    List<StoredRules> earlierRules,
     List<StoredWebhook> webhooks,
     List<NodeState> roster,
     Map<String, Integer> nodeByRun,
@@ -61,7 +61,7 @@ public record View(
     Health health) {
 
   /** The cursor that holds {@link #flaggedThrough}. */
-  static final String FLAGGED = "watchdog";
+  public static final String FLAGGED = "watchdog";
 
   /** The cursor that holds {@link #underOpenGapThrough}. */
   static final String UNDER_OPEN_GAP = "overload";
@@ -170,7 +170,7 @@ public record View(
   }
 
   public record Missed(long reports, long gaps) {
-    Missed plus(Missed more) {
+    public Missed plus(Missed more) {
       return new Missed(reports + more.reports, gaps + more.gaps);
     }
   }

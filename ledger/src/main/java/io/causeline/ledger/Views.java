@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Joins the store's state with the monitor's health, and tells listeners. One thread updates. */
-final class Views {
+public final class Views {
   private static final Logger LOG = LoggerFactory.getLogger(Views.class);
 
-  static final View.Health STARTING =
+  public static final View.Health STARTING =
       new View.Health(null, List.of(), "this monitor is starting", null);
 
   /** A recovery can set the ledger's time back. */
@@ -28,12 +28,12 @@ final class Views {
   private final List<Consumer<View>> listeners = new CopyOnWriteArrayList<>();
   private volatile View shown;
 
-  Views(List<Member> founders) {
+  public Views(List<Member> founders) {
     shown =
         new View(
             0,
             0,
-            RuleSet.NONE,
+            StoredRules.NONE,
             List.of(),
             List.of(),
             List.of(),
@@ -56,7 +56,7 @@ final class Views {
             STARTING);
   }
 
-  View current() {
+  public View current() {
     return shown;
   }
 
@@ -99,11 +99,11 @@ final class Views {
   /**
    * A view with its rules and webhooks, its roster, and its members and workers each from another.
    */
-  static View join(View state, View rules, View roster, View monitors, View.Health health) {
+  public static View join(View state, View rules, View roster, View monitors, View.Health health) {
     return join(state, rules, roster.roster(), roster.nodeByRun(), monitors, health);
   }
 
-  static View join(
+  public static View join(
       View state,
       View rules,
       List<NodeState> roster,

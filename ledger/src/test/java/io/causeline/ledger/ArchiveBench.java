@@ -21,7 +21,7 @@ class ArchiveBench {
   @Test
   void measure() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      cluster.entriesKept = Limits.DEFAULT.entriesKept();
+      cluster.entriesKept = LedgerSizes.DEFAULT.entriesKept();
       Ledger ledger = cluster.startAll().get(0);
       long start = System.nanoTime();
       for (int i = 0; i < REPORTS; i += 2000) {
@@ -59,20 +59,22 @@ class ArchiveBench {
     }
   }
 
-  private static void read(Archive archive) {
+  private static void read(StoredFindings archive) {
     time("open by id", n -> assertThat(archive.report(Samples.id(n))).isPresent());
     time("100 from the feed", n -> archive.reportsAfter(n, 100));
-    time("latest 100", n -> archive.search(Search.ALL, null, 100));
+    time("latest 100", n -> archive.search(ReportSearch.ALL, null, 100));
     time(
-        "by key", n -> archive.search(new Search(null, "" + n, null, null, null, null), null, 100));
+        "by key",
+        n -> archive.search(new ReportSearch(null, "" + n, null, null, null, null), null, 100));
     time(
         "100 by actor and time",
         n -> {
           Instant to = Samples.START.plusMillis(n);
-          archive.search(new Search(null, null, "Dock/D-" + n % 10, null, null, to), null, 100);
+          archive.search(
+              new ReportSearch(null, null, "Dock/D-" + n % 10, null, null, to), null, 100);
         });
     time("groups", n -> archive.groups());
-    Search none = new Search("odd", null, "Dock/D-2", null, null, null);
+    ReportSearch none = new ReportSearch("odd", null, "Dock/D-2", null, null, null);
     long start = System.nanoTime();
     List<?> found = archive.search(none, null, 100).reports();
     System.out.printf(

@@ -145,7 +145,8 @@ class CostBench {
       while (!ledger.view().health().ready()) {
         Thread.sleep(100);
       }
-      var rules = IntStream.range(0, RULES).mapToObj(i -> new RuleSet.Definition("rule-" + i, ""));
+      var rules =
+          IntStream.range(0, RULES).mapToObj(i -> new StoredRules.Definition("rule-" + i, ""));
       ledger.applyRules("", rules.toList()).get();
       Child child = new Child(ledger, index);
       var unused =

@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.store.Head;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.causeline.ledger.store.DataFolder;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;
 import java.io.File;
@@ -26,7 +27,7 @@ class DiskTest {
   @Test
   void aFullDiskCostsOneMonitorUntilThereIsRoomThoughTheLogHasMovedOn() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 3).startAll()) {
-      cluster.get(0).applyRules("", List.of(new RuleSet.Definition("a", "1"))).get();
+      cluster.get(0).applyRules("", List.of(new StoredRules.Definition("a", "1"))).get();
       cluster.freeBytes.put(2, 0L);
       cluster.awaitProblem(2, "is full");
       RuleCounts one = new RuleCounts(1, 1, 0, 0, List.of(), List.of());
@@ -58,7 +59,7 @@ class DiskTest {
   void aStartWaitsUntilTheNativeCodeFitsOnTheDiskThatWillHoldTheFolder() throws Exception {
     var megabytesFree = new ArrayDeque<>(List.of(0L, 10L, 30L));
     var limits =
-        new Limits(
+        new LedgerSizes(
             1,
             disk -> {
               assertThat(disk).isEqualTo(dir);
@@ -95,7 +96,7 @@ class DiskTest {
       ledger.submit(Samples.reports(2_000, 2_010)).get();
       ledger.submit(Samples.reports(90_000, 90_001)).get();
       assertThat(ledger.archive().gapsAfter(0, 9))
-          .map(Archive.Change::value)
+          .map(StoredFindings.Change::value)
           .hasSize(2)
           .anyMatch(gap -> Samples.covers(gap, Samples.report(2_009)))
           .anyMatch(
@@ -122,9 +123,9 @@ class DiskTest {
   @Test
   void theSpareFileMakesRoomForWhatAStartUnpacks() throws Exception {
     Path spare = Files.createFile(dir.resolve("spare"));
-    new DataFolder(dir, new Limits(32, disk -> 60L << 20, 1)).close();
+    new DataFolder(dir, new LedgerSizes(32, disk -> 60L << 20, 1)).close();
     assertThat(spare).exists();
-    new DataFolder(dir, new Limits(32, disk -> 8L << 20, 1)).close();
+    new DataFolder(dir, new LedgerSizes(32, disk -> 8L << 20, 1)).close();
     assertThat(spare).doesNotExist();
   }
 

@@ -31,12 +31,12 @@ class EarlierRulesTest {
 
       assertThat(ledger.view().earlierRules())
           .extracting(
-              RuleSet::version, it -> it.textOf(NamedSet.DEFAULT), set -> set.rules().size())
+              StoredRules::version, it -> it.textOf(NamedSet.DEFAULT), set -> set.rules().size())
           .endsWith(tuple(first, "", 0), tuple(first + 1, "two", 1), tuple(first + 2, "three", 1));
     }
   }
 
-  private static RuleSet apply(Ledger ledger, String name) throws Exception {
-    return ledger.applyRules(name, List.of(new RuleSet.Definition(name, name))).get();
+  private static StoredRules apply(Ledger ledger, String name) throws Exception {
+    return ledger.applyRules(name, List.of(new StoredRules.Definition(name, name))).get();
   }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /** Stands before one monitor's port, so that a test can stop the calls that come in. */
-final class Gate implements AutoCloseable {
+public final class Gate implements AutoCloseable {
   /** Where the monitor itself listens. */
   static final String BEHIND = "127.0.0.2";
 
@@ -24,26 +24,26 @@ final class Gate implements AutoCloseable {
     inBackground(this::accept);
   }
 
-  void open() {
+  public void open() {
     open = true;
   }
 
   /** Lets the monitor's answers pass at about this rate, on each connection. */
-  void slowTo(int bytesPerSecond) {
+  public void slowTo(int bytesPerSecond) {
     nanosPerByte = 1_000_000_000L / bytesPerSecond;
   }
 
   /** Every connection that it has let through. */
-  List<Socket> connections() {
+  public List<Socket> connections() {
     return List.copyOf(sockets);
   }
 
   /** The connections that exist go on. */
-  void refuseNew() {
+  public void refuseNew() {
     open = false;
   }
 
-  synchronized void shut() throws IOException {
+  public synchronized void shut() throws IOException {
     refuseNew();
     for (Socket socket : sockets) {
       socket.close();

@@ -30,7 +30,7 @@ final class LedgerProcess {
     Ledger ledger =
         RaftLedger.open(
             new LedgerConfig(Path.of(args[0]), self, members, null, TestCluster::now),
-            new Limits(Integer.parseInt(args[4]), Limits.DEFAULT.freeBytes(), 1));
+            new LedgerSizes(Integer.parseInt(args[4]), LedgerSizes.DEFAULT.freeBytes(), 1));
     AtomicInteger next = new AtomicInteger(Integer.parseInt(args[2]));
     int each = Integer.parseInt(args[3]);
     var unused =

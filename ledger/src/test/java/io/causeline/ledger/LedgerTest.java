@@ -3,7 +3,8 @@ package io.causeline.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.causeline.ledger.RuleSet.Definition;
+import io.causeline.ledger.StoredRules.Definition;
+import io.causeline.ledger.membership.Membership;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -59,7 +60,7 @@ class LedgerTest {
     assertThat(grown).hasSize(1);
     assertThat(grown.get(0).value().events()).hasSize(14).startsWith(first.events().get(0));
     assertThat(grown.get(0).value().acknowledgedAt()).isNotNull().isEqualTo(first.acknowledgedAt());
-    assertThat(ledger.archive().changesAfter(0, 2).stream().map(Archive.Change::sequence))
+    assertThat(ledger.archive().changesAfter(0, 2).stream().map(StoredFindings.Change::sequence))
         .containsExactly(start + 2, start + 3);
     assertThat(ledger.view().reports()).isEqualTo(3);
     assertThat(ledger.view().health().warning()).contains("one disk");
@@ -115,7 +116,7 @@ class LedgerTest {
   @Test
   void suspectsAreSearchedApartFromReportsUntilTheyAreSettled() throws Exception {
     store(Samples.gap("g", null, Samples.report(1), Samples.report(2), Samples.report(4)));
-    Search even = new Search("even", null, null, null, null, null);
+    ReportSearch even = new ReportSearch("even", null, null, null, null, null);
     assertThat(ledger.archive().suspects(even, null, 9).reports())
         .containsExactly(Samples.report(4), Samples.report(2));
     assertThat(ledger.archive().search(even, null, 9).reports()).isEmpty();
@@ -124,7 +125,7 @@ class LedgerTest {
     ledger
         .submit(new Findings(List.of(Samples.report(4)), List.of(), cleared, Map.of(), Map.of()))
         .get();
-    assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
+    assertThat(ledger.archive().suspects(ReportSearch.ALL, null, 9).reports())
         .containsExactly(Samples.report(1));
   }
 
@@ -158,9 +159,11 @@ class LedgerTest {
     }
     ledger.submit(Samples.reports(0, 1)).get();
 
-    assertThat(ledger.archive().changesAfter(0, 100).stream().map(Archive.Change::sequence))
+    assertThat(ledger.archive().changesAfter(0, 100).stream().map(StoredFindings.Change::sequence))
         .containsExactly(start + 1, start + 2);
-    assertThat(ledger.archive().changesAfter(start + 2, 100).stream().map(Archive.Change::sequence))
+    assertThat(
+            ledger.archive().changesAfter(start + 2, 100).stream()
+                .map(StoredFindings.Change::sequence))
         .containsExactly(start + 3, start + 4);
   }
 
@@ -170,23 +173,23 @@ class LedgerTest {
       ledger.submit(Samples.findings(List.of(Samples.report(number, 3_000)), List.of())).get();
     }
 
-    assertThat(ledger.archive().search(Search.ALL, null, 100).reports().size()).isEqualTo(2);
-    assertThat(keys(Search.ALL)).containsExactly(2L, 1L, 0L);
+    assertThat(ledger.archive().search(ReportSearch.ALL, null, 100).reports().size()).isEqualTo(2);
+    assertThat(keys(ReportSearch.ALL)).containsExactly(2L, 1L, 0L);
   }
 
   @Test
   void reportsAreFoundByAnyMixOfFiltersUntilDeleted() throws Exception {
     ledger.submit(Samples.reports(0, 40)).get();
-    Archive archive = ledger.archive();
+    StoredFindings archive = ledger.archive();
 
-    assertThat(keys(new Search(null, "3", null, null, null, null))).containsExactly(3L);
-    assertThat(keys(new Search("even", "3", null, null, null, null))).isEmpty();
-    assertThat(keys(new Search("odd", null, "Dock/D-3", null, null, null)))
+    assertThat(keys(new ReportSearch(null, "3", null, null, null, null))).containsExactly(3L);
+    assertThat(keys(new ReportSearch("even", "3", null, null, null, null))).isEmpty();
+    assertThat(keys(new ReportSearch("odd", null, "Dock/D-3", null, null, null)))
         .containsExactly(33L, 23L, 13L, 3L);
-    assertThat(keys(new Search(null, null, "Dock/D", null, null, null))).isEmpty();
+    assertThat(keys(new ReportSearch(null, null, "Dock/D", null, null, null))).isEmpty();
     assertThat(
             keys(
-                new Search(
+                new ReportSearch(
                     "even",
                     null,
                     null,
@@ -198,26 +201,26 @@ class LedgerTest {
     assertThat(ledger.deleteReports(List.of(Samples.id(39), Samples.id(1), "none")).get())
         .isEqualTo(2);
 
-    assertThat(keys(Search.ALL)).hasSize(38).startsWith(38L).endsWith(2L, 0L);
-    Archive.Group odd = archive.groups().get(1);
-    assertThat(archive.groups()).extracting(Archive.Group::count).containsExactly(20L, 18L);
+    assertThat(keys(ReportSearch.ALL)).hasSize(38).startsWith(38L).endsWith(2L, 0L);
+    StoredFindings.Group odd = archive.groups().get(1);
+    assertThat(archive.groups()).extracting(StoredFindings.Group::count).containsExactly(20L, 18L);
     assertThat(odd.example()).isEqualTo(Samples.id(37));
     assertThat(odd.first()).isEqualTo(Samples.START.plusMillis(3));
     assertThat(odd.shape()).endsWith("Shipment receives Message0", "Dock sends Message0");
-    assertThat(keys(new Search(null, null, null, odd.id(), null, null))).hasSize(18);
+    assertThat(keys(new ReportSearch(null, null, null, odd.id(), null, null))).hasSize(18);
   }
 
   @Test
   void aRuleKeepsItsSerialUntilItChangesOrIsSwitchedBackOn() throws Exception {
     Definition a = new Definition("a", "1");
-    RuleSet one = ledger.applyRules("one", List.of(a, new Definition("b", "1"))).get();
+    StoredRules one = ledger.applyRules("one", List.of(a, new Definition("b", "1"))).get();
     assertThat(ledger.applyRules("one", List.of(a, new Definition("b", "1"))).get()).isEqualTo(one);
     RuleCounts counts = new RuleCounts(2, 1, 1, 0, List.of(), List.of());
     Findings counted =
         new Findings(List.of(), List.of(), List.of(), Map.of(), Map.of("a", counts, "b", counts));
     ledger.submit(counted).get();
 
-    RuleSet two = ledger.applyRules("two", List.of(a, new Definition("b", "2"))).get();
+    StoredRules two = ledger.applyRules("two", List.of(a, new Definition("b", "2"))).get();
     assertThat(two.rules().get(0)).isEqualTo(one.rules().get(0));
     assertThat(two.rules().get(1).serial()).isEqualTo(3);
     assertThat(ledger.view().counts()).isEqualTo(Map.of("a", counts));
@@ -226,8 +229,8 @@ class LedgerTest {
     ledger.switchRule("a", false).get();
     Gap off = ledger.archive().gapsAfter(0, 10).get(0).value();
     assertThat(off.to()).isNull();
-    RuleSet on = ledger.switchRule("a", true).get();
-    RuleSet.Installed back = on.rules().get(0);
+    StoredRules on = ledger.switchRule("a", true).get();
+    StoredRules.Installed back = on.rules().get(0);
     assertThat(back.installedAt()).isEqualTo(one.appliedAt());
     assertThat(ledger.view().counts()).isEqualTo(Map.of("a", counts));
     assertThat(List.of(back.serial(), back.since())).containsExactly(4, 4);
@@ -257,8 +260,8 @@ class LedgerTest {
 
   @Test
   void theHashKeyChangesOnlyWhenNoRuleCouldMeetBoth() throws Exception {
-    var a = new RuleSet.Definition("a", "1");
-    ledger.applyRules("ab", List.of(a, new RuleSet.Definition("b", "1"))).get();
+    var a = new StoredRules.Definition("a", "1");
+    ledger.applyRules("ab", List.of(a, new StoredRules.Definition("b", "1"))).get();
     ledger.registerNode("keyless", "n", 0, 0).get();
     ledger.registerNode("old", "n", 7, 0).get();
     ledger.registerNode("new-1", "n", 9, 0).get();
@@ -302,7 +305,7 @@ class LedgerTest {
   @Test
   void aBadWriteIsRefusedAndTheLedgerGoesOn() throws Exception {
     Findings bad = new Findings(List.of(), List.of(), List.of(), Map.of(60, 1L), Map.of());
-    ledger.applyRules("", List.of(new RuleSet.Definition("a", ""))).get();
+    ledger.applyRules("", List.of(new StoredRules.Definition("a", ""))).get();
     ledger.submit(bad).get();
     assertThat(ledger.archive().gapsAfter(0, 9))
         .flatMap(gap -> gap.value().rules())
@@ -310,7 +313,7 @@ class LedgerTest {
     assertThatThrownBy(() -> ledger.applyRules("x".repeat(4 << 20), List.of()).get())
         .hasMessageContaining("larger than 3 MB");
     assertThatThrownBy(() -> ledger.removeMonitor("m0").get()).hasMessageContaining("only monitor");
-    assertThatThrownBy(() -> ledger.archive().search(Search.ALL, "2", 10))
+    assertThatThrownBy(() -> ledger.archive().search(ReportSearch.ALL, "2", 10))
         .isInstanceOf(RefusedException.class);
     ledger.assign(List.of("m0")).get();
     assertThat(ledger.view().workers()).containsExactly("m0");
@@ -338,11 +341,11 @@ class LedgerTest {
   }
 
   /** Pages through a search, three at a time. */
-  private List<Object> keys(Search search) {
+  private List<Object> keys(ReportSearch search) {
     List<Object> keys = new ArrayList<>();
     String next = null;
     do {
-      Archive.Page page = ledger.archive().search(search, next, 3);
+      StoredFindings.Page page = ledger.archive().search(search, next, 3);
       page.reports()
           .forEach(report -> keys.add(Objects.requireNonNull(report.bindings().get("s"))));
       next = page.next();
@@ -372,12 +375,12 @@ class LedgerTest {
 
   @Test
   void anEditKeepsTheClausesThatItLeavesAloneAndTheRulesCounts() throws Exception {
-    RuleSet one =
+    StoredRules one =
         ledger.applyRules("one", List.of(new Definition("a", "1", List.of("x", "y")))).get();
     var counts = Map.of("a", new RuleCounts(2, 1, 1, 0, List.of(), List.of()));
     ledger.submit(new Findings(List.of(), List.of(), List.of(), Map.of(), counts)).get();
 
-    RuleSet two =
+    StoredRules two =
         ledger.applyRules("two", List.of(new Definition("a", "2", List.of("z", "x")))).get();
 
     assertThat(two.rules().get(0).clauses())

@@ -2,6 +2,9 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.store.Command;
+import io.causeline.ledger.store.OneStore;
+import io.causeline.ledger.store.SetHistory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +28,8 @@ class NamedSetsTest {
 
   /** In a cluster where only this set has rules, of which it has one that is named by its text. */
   private Command edit(String set, String text) {
-    List<RuleSet.Definition> rules =
-        text.isEmpty() ? List.of() : List.of(new RuleSet.Definition(text, ""));
+    List<StoredRules.Definition> rules =
+        text.isEmpty() ? List.of() : List.of(new StoredRules.Definition(text, ""));
     var tags = Map.of(text, new RuleTags(set, Map.of("team", set), false));
     return new Command.EditSet(
         new SetEdit(set, text, rules, tags, store.view().rules().versionsBeside(set)));
@@ -57,7 +60,7 @@ class NamedSetsTest {
   void anEditThatWasCompiledWithAnOlderNeighbourChangesNothing() {
     Command late = edit("docks", "cleared");
     store.apply(edit("payments", "paid"));
-    RuleSet before = store.view().rules();
+    StoredRules before = store.view().rules();
 
     assertThat(store.apply(late)).isEqualTo(SetEdit.STALE);
     assertThat(store.view().rules()).isSameAs(before);

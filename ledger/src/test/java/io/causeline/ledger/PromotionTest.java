@@ -51,7 +51,7 @@ class PromotionTest {
     var removal = writer.removeMonitor("m" + voter);
     for (int readsLeft = 2000; readsLeft > 0; ) {
       try {
-        Archive archive = reader.archive().proven();
+        StoredFindings archive = reader.archive().proven();
         for (int i = 0; i < 50; i++) {
           long end = reader.view().sequence();
           assertThat(archive.reportsAfter(end - 1, 1)).as("the report at %d", end).isNotEmpty();

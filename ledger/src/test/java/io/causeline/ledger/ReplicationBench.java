@@ -11,7 +11,7 @@ class ReplicationBench {
 
   @Test
   void measure() throws Exception {
-    try (ProcessCluster cluster = new ProcessCluster(dir, 3, Limits.DEFAULT.entriesKept())) {
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, LedgerSizes.DEFAULT.entriesKept())) {
       System.out.printf("first start: %.1f s%n", restart(cluster));
       steady(cluster, "first 30 s", 30);
       steady(cluster, "next 30 s", 30);

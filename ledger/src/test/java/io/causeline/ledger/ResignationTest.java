@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.ledger.membership.Voter;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

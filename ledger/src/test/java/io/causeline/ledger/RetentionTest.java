@@ -46,7 +46,9 @@ class RetentionTest {
       // Report N was settled N milliseconds after the start.
       passTo(ledger, START + HOUR_SECONDS * 1_000_000 + 1_989_500);
       cluster.await("the age holds", () -> ledger.view().reports() == 10);
-      assertThat(ledger.archive().groups()).map(Archive.Group::count).containsExactly(5L, 5L);
+      assertThat(ledger.archive().groups())
+          .map(StoredFindings.Group::count)
+          .containsExactly(5L, 5L);
       ledger.deleteReports(IntStream.range(1_990, 2_000).mapToObj(Samples::id).toList()).get();
       assertThat(ledger.view().storage().reportBytes()).isZero();
     }
@@ -73,7 +75,7 @@ class RetentionTest {
       Ledger ledger = cluster.get(0);
       end(ledger, "goneBeforeTheRules", Status.GONE);
       now.addAndGet(1_000);
-      ledger.applyRules("", List.of(new RuleSet.Definition("even", ""))).get();
+      ledger.applyRules("", List.of(new StoredRules.Definition("even", ""))).get();
       now.addAndGet(1_000);
       end(ledger, "gone", Status.GONE);
       end(ledger, "silent", Status.SILENT);
@@ -93,7 +95,7 @@ class RetentionTest {
       // The leap in time is an outage, which adds a gap.
       cluster.await("a gap goes", () -> ledger.view().gaps() == 3);
       assertThat(ledger.archive().gapsAfter(0, 9))
-          .map(Archive.Change::value)
+          .map(StoredFindings.Change::value)
           .startsWith(open, recent)
           .hasSize(3)
           .last()
@@ -103,9 +105,10 @@ class RetentionTest {
       assertThat(ledger.registerNode("new", "new", 0, 0).get().id()).isEqualTo(5);
 
       // The deleted gap's suspects no longer lead to it.
-      assertThat(ledger.archive().suspects(Search.ALL, null, 9).reports())
+      assertThat(ledger.archive().suspects(ReportSearch.ALL, null, 9).reports())
           .containsExactly(Samples.report(1));
-      assertThat(ledger.archive().jsonAfter(0, 9, Set.of(Archive.Written.Kind.SUSPECT))).hasSize(1);
+      assertThat(ledger.archive().jsonAfter(0, 9, Set.of(StoredFindings.Written.Kind.SUSPECT)))
+          .hasSize(1);
       ledger.submit(Samples.reports(1, 3)).get();
       assertThat(ledger.view().reports()).isEqualTo(2);
       assertThat(ledger.archive().gap("open")).contains(Samples.gap("open", null));

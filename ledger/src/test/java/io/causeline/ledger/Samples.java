@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.ledger.store.Codec;
 import io.causeline.report.Event;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -15,21 +16,21 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports and gaps that follow from a number. */
-final class Samples {
-  static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
+public final class Samples {
+  public static final Instant START = Instant.parse("2027-01-04T10:00:00Z");
 
   private Samples() {}
 
-  static String id(int number) {
+  public static String id(int number) {
     return UUID.nameUUIDFromBytes(Codec.write(number)).toString().replace("-", "");
   }
 
-  static Report report(int number) {
+  public static Report report(int number) {
     return report(number, 12);
   }
 
   /** Rule "even" or "odd", key {@code number}, settled {@code number} ms after the start. */
-  static Report report(int number, int length) {
+  public static Report report(int number, int length) {
     Instant time = START.plusMillis(number);
     List<String> actors =
         List.of("Dock/D-" + number % 10, "Shipment/" + number, "Truck/T-" + number % 1000);
@@ -74,27 +75,27 @@ final class Samples {
         links);
   }
 
-  static Gap gap(String id, @Nullable Instant to, Report... suspects) {
+  public static Gap gap(String id, @Nullable Instant to, Report... suspects) {
     return new Gap(id, List.of("even"), START, to, "silence", null, null, null, List.of(suspects));
   }
 
   /** An open gap for the keys numbered {@code from} up to but not including {@code to}. */
-  static Gap keyedGap(String id, long from, long to) {
+  public static Gap keyedGap(String id, long from, long to) {
     return gap(id, null)
         .withKeys(
             LongStream.range(from, to).mapToObj(s -> Map.<String, Object>of("s", s)).toList());
   }
 
   /** The reports numbered {@code from} up to but not including {@code to}. */
-  static Findings reports(int from, int to) {
+  public static Findings reports(int from, int to) {
     return findings(IntStream.range(from, to).mapToObj(Samples::report).toList(), List.of());
   }
 
-  static Findings findings(List<Report> reports, List<Gap> gaps) {
+  public static Findings findings(List<Report> reports, List<Gap> gaps) {
     return new Findings(reports, gaps, List.of(), Map.of(), Map.of());
   }
 
-  static boolean covers(Gap gap, Report report) {
+  public static boolean covers(Gap gap, Report report) {
     Instant trigger = report.events().get(0).time();
     return gap.rules().contains(report.rule())
         && !gap.from().isAfter(trigger)

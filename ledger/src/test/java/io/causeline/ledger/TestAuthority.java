@@ -17,17 +17,17 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Issues credentials folders. All such authorities have the same name and different keys. */
-final class TestAuthority {
+public final class TestAuthority {
   private static final X500Name NAME = new X500Name("CN=authority");
 
   private final Path dir;
   private final KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
 
-  TestAuthority(Path dir) throws Exception {
+  public TestAuthority(Path dir) throws Exception {
     this.dir = dir;
   }
 
-  Path issue(String role) throws Exception {
+  public Path issue(String role) throws Exception {
     Path folder = Files.createDirectories(dir.resolve(role));
     KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
     write(folder.resolve(Credentials.AUTHORITY_FILE), certify(NAME, keys));

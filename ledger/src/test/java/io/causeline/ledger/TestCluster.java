@@ -31,13 +31,13 @@ import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Ledgers in this process, on real sockets and disks. Monitor {@code i} is named "mi". */
-final class TestCluster implements AutoCloseable {
+public final class TestCluster implements AutoCloseable {
   /** Counted up, since tests run side by side and a stopped monitor's port looks free. */
   private static final AtomicInteger NEXT_PORT =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(21_000, 31_000));
 
   /** Small, so that tests reach log compaction. */
-  int entriesKept = 32;
+  public int entriesKept = 32;
 
   private final Path root;
   private final int size;
@@ -47,30 +47,30 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Gate> gates = new ConcurrentHashMap<>();
 
   /** By monitor; any other has plenty. */
-  final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
+  public final Map<Integer, Long> freeBytes = new ConcurrentHashMap<>();
 
   /** The list that monitors are started with. */
-  List<Integer> founders;
+  public List<Integer> founders;
 
-  @Nullable Path credentials;
-  LongSupplier clock = TestCluster::now;
+  public @Nullable Path credentials;
+  public LongSupplier clock = TestCluster::now;
 
-  TestCluster(Path root, int size) {
+  public TestCluster(Path root, int size) {
     this.root = root;
     this.size = size;
     founders = IntStream.range(0, size).boxed().toList();
   }
 
-  static long now() {
+  public static long now() {
     return Times.micros(Instant.now());
   }
 
-  static Member member(int i, int port) {
+  public static Member member(int i, int port) {
     return new Member("m" + i, "127.0.0.1:" + port, "", "", "");
   }
 
   /** Below the range that outgoing connections use, so that it stays free across restarts. */
-  static int freePort() {
+  public static int freePort() {
     int port = NEXT_PORT.getAndIncrement();
     try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return probe.getLocalPort();
@@ -79,33 +79,33 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  Member member(int i) {
+  public Member member(int i) {
     return members.computeIfAbsent(i, key -> member(i, freePort()));
   }
 
   /** A monitor listens behind its gate if this was called before its start. */
-  Gate gate(int i) throws IOException {
+  public Gate gate(int i) throws IOException {
     if (!gates.containsKey(i)) {
       gates.put(i, new Gate(NetUtils.createSocketAddr(member(i).ledgerAddress()).getPort()));
     }
     return gates.get(i);
   }
 
-  Path dir(int i) {
+  public Path dir(int i) {
     return root.resolve("m" + i);
   }
 
-  Ledger get(int i) {
+  public Ledger get(int i) {
     return Objects.requireNonNull(running.get(i));
   }
 
-  TestCluster startAll() throws Exception {
+  public TestCluster startAll() throws Exception {
     start(IntStream.range(0, size).filter(i -> !running.containsKey(i)).toArray());
     awaitReady();
     return this;
   }
 
-  void start(int... monitors) throws IOException {
+  public void start(int... monitors) throws IOException {
     List<Member> listed = founders.stream().map(this::member).toList();
     for (int i : monitors) {
       LedgerConfig config =
@@ -121,11 +121,11 @@ final class TestCluster implements AutoCloseable {
           i,
           RaftLedger.open(
               config,
-              new Limits(entriesKept, dir -> freeBytes.getOrDefault(i, Long.MAX_VALUE), 1)));
+              new LedgerSizes(entriesKept, dir -> freeBytes.getOrDefault(i, Long.MAX_VALUE), 1)));
     }
   }
 
-  void stop(int... monitors) {
+  public void stop(int... monitors) {
     List<Thread> closing =
         Arrays.stream(monitors)
             .mapToObj(i -> new Thread(Objects.requireNonNull(running.remove(i))::close))
@@ -134,20 +134,20 @@ final class TestCluster implements AutoCloseable {
     await("monitors stop", () -> closing.stream().noneMatch(Thread::isAlive));
   }
 
-  void wipe(int i) throws IOException {
+  public void wipe(int i) throws IOException {
     FileUtils.deleteFully(dir(i));
   }
 
-  void backUp(int i) throws IOException {
+  public void backUp(int i) throws IOException {
     copy(dir(i), root.resolve("backup" + i));
   }
 
-  void restore(int i) throws IOException {
+  public void restore(int i) throws IOException {
     wipe(i);
     copy(root.resolve("backup" + i), dir(i));
   }
 
-  int leader() {
+  public int leader() {
     return Integer.parseInt(
         running.values().stream()
             .map(ledger -> ledger.view().health().leader())
@@ -157,40 +157,40 @@ final class TestCluster implements AutoCloseable {
             .substring(1));
   }
 
-  void awaitReady() {
+  public void awaitReady() {
     await(
         "all are ready", () -> running.values().stream().allMatch(l -> l.view().health().ready()));
   }
 
-  void awaitReady(int... monitors) {
+  public void awaitReady(int... monitors) {
     await(
         "some are ready",
         () -> Arrays.stream(monitors).allMatch(i -> get(i).view().health().ready()));
   }
 
-  void awaitProblem(int i, String words) {
+  public void awaitProblem(int i, String words) {
     await(words, () -> String.valueOf(get(i).view().health().problem()).contains(words));
   }
 
-  void recover(int i, String problem) throws Exception {
+  public void recover(int i, String problem) throws Exception {
     recover(i, problem, List.of());
   }
 
   /** Gives the operator's word once the monitor has this problem. */
-  void recover(int i, String problem, List<String> lost) throws Exception {
+  public void recover(int i, String problem, List<String> lost) throws Exception {
     awaitProblem(i, problem);
     recover(i, lost);
   }
 
-  void recover(int i, List<String> lost) throws Exception {
+  public void recover(int i, List<String> lost) throws Exception {
     get(i).recoverWithout(lost, get(i).outage()).get();
   }
 
-  void await(String what, BooleanSupplier condition) {
+  public void await(String what, BooleanSupplier condition) {
     await(what, 60, condition);
   }
 
-  void await(String what, int seconds, BooleanSupplier condition) {
+  public void await(String what, int seconds, BooleanSupplier condition) {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {
@@ -207,15 +207,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Every running monitor serves exactly these reports, alike to the last field. */
-  void assertAllServe(int count) {
+  public void assertAllServe(int count) {
     var first = allReports(running.values().iterator().next());
     assertThat(first.stream().map(change -> change.value().id()))
         .containsExactlyElementsOf(IntStream.range(0, count).mapToObj(Samples::id).toList());
     running.values().forEach(ledger -> assertThat(allReports(ledger)).isEqualTo(first));
   }
 
-  static List<Archive.Change<Report>> allReports(Ledger ledger) {
-    List<Archive.Change<Report>> all = new ArrayList<>();
+  static List<StoredFindings.Change<Report>> allReports(Ledger ledger) {
+    List<StoredFindings.Change<Report>> all = new ArrayList<>();
     var page = ledger.archive().reportsAfter(0, 1000);
     while (all.addAll(page)) {
       page = ledger.archive().reportsAfter(all.get(all.size() - 1).sequence(), 1000);
@@ -236,7 +236,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Overwrites the middle of the chosen files. */
-  static void damage(Path monitor, Predicate<Path> chosen) throws IOException {
+  public static void damage(Path monitor, Predicate<Path> chosen) throws IOException {
     try (var files = Files.walk(monitor)) {
       for (Path file : files.filter(Files::isRegularFile).filter(chosen).toList()) {
         byte[] bytes = Files.readAllBytes(file);
@@ -248,7 +248,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  static void copy(Path from, Path to) throws IOException {
+  public static void copy(Path from, Path to) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
         Files.copy(file, to.resolve(from.relativize(file).toString()));

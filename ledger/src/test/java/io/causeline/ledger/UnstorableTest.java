@@ -39,12 +39,15 @@ class UnstorableTest {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
       Gap gap = Samples.gap("g", null).withKeys(List.of(values));
       cluster.get(0).submit(Samples.findings(List.of(bound(1, values)), List.of(gap))).get();
-      Archive archive = cluster.get(0).archive();
+      StoredFindings archive = cluster.get(0).archive();
       assertThat(archive.report(Samples.id(1)).orElseThrow().bindings()).isEqualTo(values);
       assertThat(archive.gap("g")).contains(gap);
       assertThat(
               archive
-                  .search(new Search(null, "9223372036854775808", null, null, null, null), null, 9)
+                  .search(
+                      new ReportSearch(null, "9223372036854775808", null, null, null, null),
+                      null,
+                      9)
                   .reports())
           .hasSize(1);
     }
@@ -73,7 +76,7 @@ class UnstorableTest {
         assertThat(ledger.view().checkedThrough().get(0)).isEqualTo(through);
         assertThat(ledger.archive().gap("g" + i)).contains(Samples.gap("g" + i, null));
         assertThat(ledger.archive().gapsAfter(0, 100))
-            .map(Archive.Change::value)
+            .map(StoredFindings.Change::value)
             .filteredOn(gap -> gap.reason().contains("could not store a report"))
             .hasSize(i + 1)
             .anyMatch(gap -> Samples.covers(gap, bad));

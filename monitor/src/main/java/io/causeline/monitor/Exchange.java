@@ -12,16 +12,16 @@ import io.causeline.monitor.leader.Staffing;
 import io.causeline.monitor.leader.UnheardRaces;
 import io.causeline.monitor.leader.Watchdog;
 import io.causeline.monitor.leader.WholeCopies;
-import io.causeline.monitor.peer.Absences;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.Listening;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.peer.UnreachableMembers;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteWriter;
@@ -49,7 +49,7 @@ public final class Exchange {
   private final Peers peers;
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
-  private final Absences absences = new Absences();
+  private final UnreachableMembers absences = new UnreachableMembers();
   private final Overload overload = new Overload();
   private final Silence silence;
   private final OldGaps oldGaps;
@@ -62,7 +62,7 @@ public final class Exchange {
   private long starvedAt;
   private boolean answerWasSlow;
   private boolean storing;
-  private volatile Standing standing = Standing.STARTING;
+  private volatile MonitorState standing = MonitorState.STARTING;
   private volatile Listening listening = Listening.NEVER;
   private volatile Map<Integer, String> agents = Map.of();
 
@@ -83,7 +83,7 @@ public final class Exchange {
   }
 
   /** Any thread may ask, as for the details. */
-  Standing standing() {
+  MonitorState standing() {
     return standing;
   }
 
@@ -131,7 +131,7 @@ public final class Exchange {
     keepTime(view, leads);
     stages.rulebook.follow(view);
     standing = stand(view);
-    Map<String, Standing> live = new HashMap<>(Map.of(peers.self(), standing));
+    Map<String, MonitorState> live = new HashMap<>(Map.of(peers.self(), standing));
     peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
@@ -154,15 +154,15 @@ public final class Exchange {
 
   /**
    * Overloaded checking takes all the processor time that it can get, and the monitors would lose
-   * touch. It gives way only then, since it also gives way to the machine's other programs.
+   * touch. Its priority is low only then, since that also favours the machine's other programs.
    */
   private void protectFromStarving() {
     long now = clock.now();
-    Standing.Judging judging = standing.judging();
+    MonitorState.Judging judging = standing.judging();
     boolean behind = judging.frontier() > 0 && now - judging.frontier() > Timing.RETRY;
     starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
     answerWasSlow = false;
-    machine.giveWay(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
+    machine.lowerPriority(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
   }
 
   private boolean isStarved() {
@@ -185,17 +185,17 @@ public final class Exchange {
   }
 
   /** Of three that are a bare majority none can be removed, but one can be replaced. */
-  private boolean oneMayLeave(Map<String, Standing> live) {
-    return peers.majority() < Standing.COPIES
-        || live.values().stream().filter(Standing::storing).count() > Standing.COPIES
+  private boolean oneMayLeave(Map<String, MonitorState> live) {
+    return peers.majority() < MonitorState.COPIES
+        || live.values().stream().filter(MonitorState::storing).count() > MonitorState.COPIES
         || !around.ledger().successors().isEmpty();
   }
 
-  private boolean majorityStores(Map<String, Standing> live) {
-    return live.values().stream().filter(Standing::storing).count() >= peers.majority();
+  private boolean majorityStores(Map<String, MonitorState> live) {
+    return live.values().stream().filter(MonitorState::storing).count() >= peers.majority();
   }
 
-  private Standing stand(View view) {
+  private MonitorState stand(View view) {
     boolean able =
         storing
             && view.health().ready()
@@ -203,7 +203,7 @@ public final class Exchange {
             && peers.inTouchFor(0)
             && stages.intake.hasStarted()
             && !stages.keys.isStuck();
-    return new Standing(
+    return new MonitorState(
         storing,
         able,
         stages.keeper.diskFails(),
@@ -214,7 +214,7 @@ public final class Exchange {
         stages.keeper.tips());
   }
 
-  private void lead(View view, Map<String, Standing> live, boolean leads) {
+  private void lead(View view, Map<String, MonitorState> live, boolean leads) {
     long monotonic = machine.monotonic();
     // Monitors are heard seconds before they take pieces, and until then nothing is confirmed.
     if (!stages.intake.hasStarted() || !peers.inTouchFor(0) || !majorityStores(live)) {

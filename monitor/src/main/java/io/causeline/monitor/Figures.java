@@ -1,8 +1,8 @@
 package io.causeline.monitor;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.causeline.ledger.RenewedCredentials;
-import io.causeline.monitor.net.Transport;
+import io.causeline.ledger.security.RenewedCredentials;
+import io.causeline.monitor.net.Sockets;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -20,11 +20,11 @@ final class Figures {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  private final Transport transport;
+  private final Sockets transport;
   private final File dir;
   private final @Nullable RenewedCredentials credentials;
 
-  Figures(Path dir, @Nullable RenewedCredentials credentials, Transport transport) {
+  Figures(Path dir, @Nullable RenewedCredentials credentials, Sockets transport) {
     this.transport = transport;
     this.dir = dir.toFile();
     this.credentials = credentials;

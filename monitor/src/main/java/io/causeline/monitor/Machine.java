@@ -30,7 +30,7 @@ public interface Machine {
   Loop loop(String name);
 
   /** Says whether checking must leave the processors to heartbeats, the ledger and the agents. */
-  void giveWay(boolean giving);
+  void lowerPriority(boolean lower);
 
   SegmentFiles segmentFiles();
 

@@ -8,7 +8,7 @@ import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.Gap;
@@ -57,12 +57,12 @@ final class MonitorBackend implements Backend {
   }
 
   @Override
-  public RuleSet applyRules(SetFile file, Changes changes) {
+  public StoredRules applyRules(SetFile file, Changes changes) {
     return sets.apply(file, changes);
   }
 
   @Override
-  public CompletableFuture<RuleSet> switchRule(String name, boolean on, Changes changes) {
+  public CompletableFuture<StoredRules> switchRule(String name, boolean on, Changes changes) {
     return on
         ? sets.nameClauses().thenCompose(unused -> changes.switchRule(name, true))
         : changes.switchRule(name, false);

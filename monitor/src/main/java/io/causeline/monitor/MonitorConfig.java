@@ -1,6 +1,6 @@
 package io.causeline.monitor;
 
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,9 +73,9 @@ public record MonitorConfig(
       throw new IllegalArgumentException(
           "the archive's age must be between 1 hour and " + ARCHIVE_DAYS_MAX + " days");
     }
-    if (archiveCopies < 1 || archiveCopies > Standing.COPIES) {
+    if (archiveCopies < 1 || archiveCopies > MonitorState.COPIES) {
       throw new IllegalArgumentException(
-          "the archive can have 1 to " + Standing.COPIES + " copies");
+          "the archive can have 1 to " + MonitorState.COPIES + " copies");
     }
     if (threads < 1) {
       throw new IllegalArgumentException("a monitor needs at least one thread for checking");
@@ -96,7 +96,7 @@ public record MonitorConfig(
         DEFAULT_LOG_AGE,
         DEFAULT_ARCHIVE_BYTES,
         DEFAULT_ARCHIVE_AGE,
-        Standing.COPIES,
+        MonitorState.COPIES,
         DEFAULT_STATE_BYTES,
         defaultThreads());
   }

@@ -104,8 +104,8 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
-  public void giveWay(boolean giving) {
-    workers.giveWay(giving);
+  public void lowerPriority(boolean lower) {
+    workers.lowerPriority(lower);
   }
 
   @Override

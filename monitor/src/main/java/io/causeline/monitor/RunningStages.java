@@ -2,11 +2,11 @@ package io.causeline.monitor;
 
 import io.causeline.api.Status;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.net.AgentConnection;
-import io.causeline.monitor.net.Delivery;
 import io.causeline.monitor.net.PeerNetwork;
-import io.causeline.monitor.net.Transport;
+import io.causeline.monitor.net.SendTiming;
+import io.causeline.monitor.net.Sockets;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.PeerLinks;
@@ -55,10 +55,8 @@ final class RunningStages implements AutoCloseable {
     this.counters = counters;
     workers = new Workers(counters);
     try {
-      Transport transport =
-          keep(
-              new Transport(
-                  tls, Transport.defaultThreads(), workers.pool("handshakes", 1), counters));
+      Sockets transport =
+          keep(new Sockets(tls, Sockets.defaultThreads(), workers.pool("handshakes", 1), counters));
       Peers peers =
           new Peers(
               config.self().toString(),
@@ -185,12 +183,12 @@ final class RunningStages implements AutoCloseable {
     };
   }
 
-  private static Delivery delivery(Topic topic) {
+  private static SendTiming delivery(Topic topic) {
     return switch (topic) {
-      case HEARTBEAT, PIECES_HELD -> Delivery.AHEAD;
-      case PIECE, FETCHED_PIECE -> Delivery.GATHERED;
-      case FETCH_ANSWERED, CHAIN_PART -> Delivery.AT_ONCE;
-      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> Delivery.PROMPT;
+      case HEARTBEAT, PIECES_HELD -> SendTiming.AHEAD;
+      case PIECE, FETCHED_PIECE -> SendTiming.GATHERED;
+      case FETCH_ANSWERED, CHAIN_PART -> SendTiming.AT_ONCE;
+      case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> SendTiming.PROMPT;
     };
   }
 

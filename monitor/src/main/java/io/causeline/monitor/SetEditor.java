@@ -5,9 +5,9 @@ import io.causeline.api.SetFile;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSets;
@@ -31,7 +31,7 @@ final class SetEditor {
     this.ledger = ledger;
   }
 
-  RuleSet apply(SetFile file, Changes changes) {
+  StoredRules apply(SetFile file, Changes changes) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       // Only a view that is current can say what the file clashes with.
       ledger.latestChange();
@@ -51,7 +51,7 @@ final class SetEditor {
   }
 
   private static SetEdit edit(SetFile file, View view) throws RuleException {
-    RuleSet installed = view.rules();
+    StoredRules installed = view.rules();
     RuleSets next = RuleSets.compile(installed.texts(), file.set(), file.name(), file.text());
     if (!file.removes() && next.of(file.set()).rules().isEmpty()) {
       throw Refusal.badInput(
@@ -74,7 +74,7 @@ final class SetEditor {
         file.set(), file.text(), definitions(next), tags, installed.versionsBeside(file.set()));
   }
 
-  private static void refuseToDisturb(String set, RuleSet installed, RuleSets next) {
+  private static void refuseToDisturb(String set, StoredRules installed, RuleSets next) {
     Map<String, List<String>> disturbed;
     try {
       disturbed = RuleSets.compile(installed.texts()).disturbedBy(set, next);
@@ -99,7 +99,7 @@ final class SetEditor {
    * switch when they begin again.
    */
   CompletableFuture<Void> nameClauses() {
-    RuleSet stored = ledger.view().rules();
+    StoredRules stored = ledger.view().rules();
     try {
       return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
           ? ledger.nameClauses(
@@ -110,11 +110,12 @@ final class SetEditor {
     }
   }
 
-  private static List<RuleSet.Definition> definitions(RuleSets sets) {
+  private static List<StoredRules.Definition> definitions(RuleSets sets) {
     return sets.all().rules().stream()
         .map(
             rule ->
-                new RuleSet.Definition(rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
+                new StoredRules.Definition(
+                    rule.name(), rule.fingerprint(), rule.clauseFingerprints()))
         .toList();
   }
 }

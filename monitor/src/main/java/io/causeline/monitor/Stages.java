@@ -17,10 +17,10 @@ import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
@@ -184,7 +184,7 @@ public final class Stages {
   }
 
   /** Any thread may ask. */
-  public Standing standing() {
+  public MonitorState standing() {
     return exchange.standing();
   }
 
@@ -194,7 +194,7 @@ public final class Stages {
   }
 
   /** It is fresher than the standing. Any thread may ask. */
-  public Standing.Judging judging() {
+  public MonitorState.Judging judging() {
     return keys.judging();
   }
 
@@ -266,7 +266,7 @@ public final class Stages {
     return exchange.details();
   }
 
-  void reassign(View view, Map<String, Standing> live, Set<String> givenUp) {
+  void reassign(View view, Map<String, MonitorState> live, Set<String> givenUp) {
     Assignment before = assignment;
     assignment = before.next(around.peers().members(), view.workers(), live).givingUp(givenUp);
     if (!assignment.equals(before)) {
@@ -342,7 +342,7 @@ public final class Stages {
             : Surroundings.isIdle(view) ? Timing.RETRY : STORE_TICK_MICROS;
   }
 
-  private static long earlier(long time, Standing.Judging judging) {
+  private static long earlier(long time, MonitorState.Judging judging) {
     return judging.needsFrom() > 0 ? Math.min(time, judging.needsFrom()) : time;
   }
 

@@ -4,15 +4,15 @@ import io.causeline.api.Status;
 import io.causeline.api.Switch;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.ledger.Format;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.ChainTip;
-import io.causeline.monitor.peer.Copies;
+import io.causeline.monitor.peer.CopyCounts;
 import io.causeline.monitor.peer.Heartbeat;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.NodeState;
@@ -22,7 +22,7 @@ import io.causeline.report.Times;
 import io.causeline.rules.Clause;
 import io.causeline.rules.Rule;
 import io.causeline.wire.Release;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessages;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +59,12 @@ final class StatusPage {
         peers.self(),
         Release.NAME,
         Map.of(
-            "ledger", Format.CURRENT, "monitors", Topic.PROTOCOL_VERSION, "agents", Frames.VERSION),
+            "ledger",
+            Format.CURRENT,
+            "monitors",
+            Topic.PROTOCOL_VERSION,
+            "agents",
+            AgentMessages.VERSION),
         Times.instant(now),
         view.clusterId() == 0 ? null : Times.instant(view.toldThrough()),
         problem(view),
@@ -94,9 +99,9 @@ final class StatusPage {
   }
 
   private @Nullable String warning(View view) {
-    List<Standing> live = new ArrayList<>(List.of(stages.standing()));
+    List<MonitorState> live = new ArrayList<>(List.of(stages.standing()));
     peers.live().forEach(peer -> live.add(peer.standing()));
-    String shortage = Copies.shortage(view, live, peers.members().size());
+    String shortage = CopyCounts.shortage(view, live, peers.members().size());
     return Stream.of(
             view.health().warning(), idlers(view), shortage != null ? shortage : replacements())
         .filter(Objects::nonNull)
@@ -129,7 +134,7 @@ final class StatusPage {
     return monitor.equals(peers.self()) || peers.live(monitor) != null;
   }
 
-  private Status.Rule rule(RuleSet.Installed installed, View view) {
+  private Status.Rule rule(StoredRules.Installed installed, View view) {
     String name = installed.name();
     RuleCounts counts = view.counts().getOrDefault(name, RuleCounts.NONE);
     List<Rule> compiled =
@@ -179,7 +184,7 @@ final class StatusPage {
     boolean leader = name.equals(view.health().leader());
     boolean voter = view.health().voters().contains(name);
     if (name.equals(peers.self())) {
-      Standing own = stages.standing();
+      MonitorState own = stages.standing();
       var all = figures(own, stages.details(), now);
       return new Status.Monitor(name, release, true, leader, voter, state(own, now), all);
     }
@@ -193,8 +198,8 @@ final class StatusPage {
         name, release, true, leader, voter, state(peer.standing(), then), all);
   }
 
-  private static String state(Standing standing, long now) {
-    Standing.Judging judging = standing.judging();
+  private static String state(MonitorState standing, long now) {
+    MonitorState.Judging judging = standing.judging();
     if (!standing.able() && judging.held() == 0) {
       return "starting";
     }
@@ -209,7 +214,7 @@ final class StatusPage {
   }
 
   private static Map<String, Number> figures(
-      Standing standing, Heartbeat.Details details, long now) {
+      MonitorState standing, Heartbeat.Details details, long now) {
     Map<String, Number> all = new TreeMap<>(details.figures());
     all.remove(Figures.CPU_MICROS);
     all.put("cpuSecondsTotal", details.figures().getOrDefault(Figures.CPU_MICROS, 0L) / 1e6);
@@ -260,7 +265,7 @@ final class StatusPage {
       off.add(Switch.FLEET);
     }
     view.nodesOff().stream().sorted().forEach(name -> off.add(new Switch(Switch.Scope.NODE, name)));
-    for (RuleSet.Installed rule : view.rules().rules()) {
+    for (StoredRules.Installed rule : view.rules().rules()) {
       if (!rule.on()) {
         off.add(new Switch(Switch.Scope.RULE, rule.name()));
       }

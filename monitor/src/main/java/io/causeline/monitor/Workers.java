@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** A monitor's threads, apart from the network's. Every failure goes to {@link Counters#bug}. */
 final class Workers implements AutoCloseable {
   /**
-   * The priorities at which checking runs while it gives way. Linking is the lowest, since slices
-   * that are linked and then put aside are wasted. monitor.options makes priorities count.
+   * The priorities at which checking runs while the exchange thread is starved. Linking is the
+   * lowest, since slices that are linked and then put aside are wasted. monitor.options makes
+   * priorities count.
    */
   private static final Map<String, Integer> LOWERED =
       Map.of("keys", 3, "judging", 3, "slices", 3, "archive", 3, "checkpoints", 3, "linking", 2);
@@ -36,7 +37,7 @@ final class Workers implements AutoCloseable {
   private final List<ExecutorService> pools = new ArrayList<>();
   private final List<Thread> loops = new ArrayList<>();
   private volatile boolean closed;
-  private volatile boolean givingWay;
+  private volatile boolean priorityIsLow;
 
   Workers(Counters counters) {
     this.counters = counters;
@@ -69,7 +70,9 @@ final class Workers implements AutoCloseable {
     Executor lowered = loweredPool(name);
     // A thread that is started by a lowered one could never be raised.
     return task ->
-        (givingWay || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY ? lowered : usual)
+        (priorityIsLow || Thread.currentThread().getPriority() < Thread.NORM_PRIORITY
+                ? lowered
+                : usual)
             .execute(task);
   }
 
@@ -78,11 +81,11 @@ final class Workers implements AutoCloseable {
     return judging.micros();
   }
 
-  void giveWay(boolean giving) {
-    givingWay = giving;
+  void lowerPriority(boolean lower) {
+    priorityIsLow = lower;
   }
 
-  /** Only a privileged process may raise a thread again, so giving way takes other threads. */
+  /** Only a privileged process may raise a thread again, so a low priority takes other threads. */
   private Executor loweredPool(String name) {
     pools.add(
         Executors.newCachedThreadPool(factory(name, Objects.requireNonNull(LOWERED.get(name)))));
@@ -147,7 +150,7 @@ final class Workers implements AutoCloseable {
     }
 
     private long take(LongSupplier turn) {
-      return givingWay && lowered != null
+      return priorityIsLow && lowered != null
           ? CompletableFuture.supplyAsync(() -> guarded(turn), lowered).join()
           : guarded(turn);
     }

@@ -7,7 +7,7 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.LedgerConfig;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RaftLedger;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.Times;
@@ -37,12 +37,12 @@ class MonitorBackendTest {
               new ClusterClock(System::nanoTime),
               Assertions::fail,
               (query, job) -> Assertions.fail());
-      var withoutClauses = new RuleSet.Definition(rule.name(), rule.fingerprint());
+      var withoutClauses = new StoredRules.Definition(rule.name(), rule.fingerprint());
       ledger.applyRules(WithMonitors.RULES, List.of(withoutClauses)).get();
       int off = backend.switchRule(rule.name(), false, ledger).get().version();
       await().atMost(Duration.ofMinutes(1)).until(() -> ledger.view().rules().version() == off);
 
-      RuleSet on = backend.switchRule(rule.name(), true, ledger).get();
+      StoredRules on = backend.switchRule(rule.name(), true, ledger).get();
 
       assertThat(on.rules().get(0).clausesOf(rule.clauseFingerprints()))
           .extracting(InstalledClause::installedAt)

@@ -12,14 +12,14 @@ import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.Sender;
+import io.causeline.recorder.shipping.Sender;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -185,9 +185,9 @@ class MonitorTest extends WithMonitors {
     MonitorAddress address = addresses.get(0);
     SSLSocketFactory oldAgent =
         Credentials.load(credentials(Access.AGENT)).context().getSocketFactory();
-    byte[] ack = Frames.encode(new Frame.Ack(1));
+    byte[] ack = AgentMessages.encode(new AgentMessage.Ack(1));
     try (Socket first = oldAgent.createSocket(address.host(), address.agentPort())) {
-      assertThat(ask(first, ack)).isInstanceOf(Frame.Refused.class);
+      assertThat(ask(first, ack)).isInstanceOf(AgentMessage.Refused.class);
     }
 
     TestCredentials.issue(folder);
@@ -204,7 +204,7 @@ class MonitorTest extends WithMonitors {
     String api = addresses.get(0).member().httpAddress();
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT);
         Socket stream = connect(Integer.parseInt(api.replaceAll(".*:", "")), Access.READER)) {
-      ask(agent, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
+      ask(agent, AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
       String request =
           "GET /api/v1/stream HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
       stream.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
@@ -212,7 +212,7 @@ class MonitorTest extends WithMonitors {
 
       TestCredentials.issue(folder);
 
-      byte[] ping = Frames.encode(new Frame.Ping(1));
+      byte[] ping = AgentMessages.encode(new AgentMessage.Ping(1));
       eventually().until(() -> catchIOException(() -> ask(agent, ping)) != null);
       eventually().until(() -> stream.getInputStream().read(new byte[1024]) < 0);
     }
@@ -225,7 +225,8 @@ class MonitorTest extends WithMonitors {
     TestCredentials.issue(folder);
 
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {
-      assertThat(ask(agent, Frames.encode(new Frame.Ack(1)))).isInstanceOf(Frame.Refused.class);
+      assertThat(ask(agent, AgentMessages.encode(new AgentMessage.Ack(1))))
+          .isInstanceOf(AgentMessage.Refused.class);
     }
   }
 
@@ -233,12 +234,13 @@ class MonitorTest extends WithMonitors {
   void aConnectedAgentHearsOfANewMonitor() throws IOException {
     ApiClient client = start(1);
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {
-      Frame frame = ask(agent, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
+      AgentMessage frame =
+          ask(agent, AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
       client.addMonitor(unusedAddress().toString());
-      while (!(frame instanceof Frame.Members)) {
+      while (!(frame instanceof AgentMessage.Members)) {
         frame = ask(agent, new byte[0]);
       }
-      assertThat(((Frame.Members) frame).monitors()).hasSize(2);
+      assertThat(((AgentMessage.Members) frame).monitors()).hasSize(2);
     }
   }
 
@@ -247,7 +249,7 @@ class MonitorTest extends WithMonitors {
     ApiClient client = start(1);
     MonitorAddress address = addresses.get(0);
     byte[] garbage = "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8);
-    byte[] hello = Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
+    byte[] hello = AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
 
     assertThatIOException().isThrownBy(() -> ask(address.agentPort(), Access.READER, hello));
     assertThatIOException().isThrownBy(() -> ask(address.peerPort(), Access.AGENT, hello));
@@ -260,10 +262,12 @@ class MonitorTest extends WithMonitors {
       older.setEnabledProtocols(new String[] {"TLSv1.2"});
       assertThatIOException().isThrownBy(() -> ask(older, hello));
     }
-    assertThat(ask(address.agentPort(), Access.AGENT, Frames.encode(new Frame.Ack(1))))
-        .isEqualTo(new Frame.Refused(Frame.Reason.REJECTED, "did not expect Ack"));
+    assertThat(
+            ask(address.agentPort(), Access.AGENT, AgentMessages.encode(new AgentMessage.Ack(1))))
+        .isEqualTo(new AgentMessage.Refused(AgentMessage.Reason.REJECTED, "did not expect Ack"));
 
-    assertThat(ask(address.agentPort(), Access.AGENT, hello)).isInstanceOf(Frame.Welcome.class);
+    assertThat(ask(address.agentPort(), Access.AGENT, hello))
+        .isInstanceOf(AgentMessage.Welcome.class);
     Status status = client.status();
     assertThat(status.nodes()).hasSize(1);
     assertThat(status.monitors().get(0).figures()).containsEntry("badConnectionsTotal", 7L);
@@ -275,7 +279,8 @@ class MonitorTest extends WithMonitors {
 
     // Nobody who trusts only the new authority would get an answer from the old certificate.
     TestCredentials.issue(folder);
-    assertThat(ask(address.agentPort(), Access.AGENT, hello)).isInstanceOf(Frame.Welcome.class);
+    assertThat(ask(address.agentPort(), Access.AGENT, hello))
+        .isInstanceOf(AgentMessage.Welcome.class);
     assertThat(
             new ApiClient(
                     List.of(address.member().httpAddress()),

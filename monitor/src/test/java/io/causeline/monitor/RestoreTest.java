@@ -7,10 +7,10 @@ import io.causeline.api.Status;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.Sender;
+import io.causeline.recorder.shipping.Sender;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,15 +154,18 @@ class RestoreTest extends WithMonitors {
     start(1);
     int port = addresses.get(0).agentPort();
     var welcome =
-        (Frame.Welcome)
-            ask(port, Access.AGENT, Frames.encode(new Frame.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
+        (AgentMessage.Welcome)
+            ask(
+                port,
+                Access.AGENT,
+                AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
     var forgotten =
-        new Frame.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0, 0, 0);
+        new AgentMessage.Hello("other", 2, welcome.cluster(), welcome.node() + 1, 0, 0, 0, 0, 0);
 
-    assertThat(ask(port, Access.AGENT, Frames.encode(forgotten)))
+    assertThat(ask(port, Access.AGENT, AgentMessages.encode(forgotten)))
         .isInstanceOfSatisfying(
-            Frame.Refused.class,
-            it -> assertThat(it.reason()).isEqualTo(Frame.Reason.UNKNOWN_NODE));
+            AgentMessage.Refused.class,
+            it -> assertThat(it.reason()).isEqualTo(AgentMessage.Reason.UNKNOWN_NODE));
   }
 
   private Recorder open(Sender sender, String name) {

@@ -6,10 +6,10 @@ import io.causeline.api.ApiClient;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -98,7 +98,7 @@ abstract class WithMonitors {
     return folder.resolve(role.unit());
   }
 
-  Frame ask(int port, Access role, byte[] bytes) throws IOException {
+  AgentMessage ask(int port, Access role, byte[] bytes) throws IOException {
     try (Socket socket = connect(port, role)) {
       return ask(socket, bytes);
     }
@@ -109,9 +109,9 @@ abstract class WithMonitors {
     return (SSLSocket) sockets.createSocket(InetAddress.getLoopbackAddress(), port);
   }
 
-  static Frame ask(Socket socket, byte[] bytes) throws IOException {
+  static AgentMessage ask(Socket socket, byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
-    return Frames.read(new DataInputStream(socket.getInputStream()));
+    return AgentMessages.read(new DataInputStream(socket.getInputStream()));
   }
 
   static ConditionFactory eventually() {

@@ -3,25 +3,25 @@ package io.causeline.recorder;
 import org.jspecify.annotations.Nullable;
 
 /** A step, aside or continuation that a thread is in the middle of. Reused by its context. */
-final class Activity {
+public final class Activity {
   /** Null while the thread has entered nothing. */
-  @Nullable ActorState actor;
+  public @Nullable ActorState actor;
 
-  boolean onStrand;
+  public boolean onStrand;
 
   /** Whether the strand is a thread's own, whose sends are roots. */
   boolean ofThread;
 
   /** The record that began the activity, which causes what it sends. */
-  long head;
+  public long head;
 
   /** The activity's latest record, which plain sends name. */
-  long latest;
+  public long latest;
 
   /** How many plain sends name {@link #latest}. */
   int sends;
 
-  long clock;
+  public long clock;
 
   /** The registration that the records and the clock belong to. */
   int generation;

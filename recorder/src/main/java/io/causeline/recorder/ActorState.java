@@ -1,6 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
@@ -17,11 +19,11 @@ public class ActorState {
   private static final VarHandle FIRST = firstHandle();
   private static final int SEQ_BITS = 40;
 
-  @Nullable String entityType;
-  String id = "";
-  Supplier<String> path = () -> "";
-  @Nullable Class<?> type;
-  boolean opaque;
+  public @Nullable String entityType;
+  public String id = "";
+  public Supplier<String> path = () -> "";
+  public @Nullable Class<?> type;
+  public boolean opaque;
 
   /** Null unless it runs a stream. */
   public @Nullable ElementRecorder elements;
@@ -32,15 +34,15 @@ public class ActorState {
   /**
    * For an entity or a persistent actor, as {@link io.causeline.wire.Homes} has it; otherwise 0.
    */
-  int home;
+  public int home;
 
-  @Nullable ActorState parent;
+  public @Nullable ActorState parent;
 
   /** Whether its parent is on another node, so that nothing is known of its ancestors' kinds. */
-  boolean parentElsewhere;
+  public boolean parentElsewhere;
 
   /** Whether its class may yet be replaced. Its children's threads read this too. */
-  volatile boolean typePending;
+  public volatile boolean typePending;
 
   /** Whether its start is recorded, while it may yet turn out to be persistent. */
   boolean startOpen;
@@ -52,14 +54,14 @@ public class ActorState {
   @Nullable EarlyRecords early;
 
   /** A cache, which continuations may also fill. */
-  @Nullable RoleReader reader;
+  public @Nullable RoleReader reader;
 
-  long step;
-  long clock;
-  long latest = Stamp.NONE;
+  public long step;
+  public long clock;
+  public long latest = Stamp.NONE;
 
   /** The registration that {@link #latest} and {@link #clock} belong to. */
-  int generation;
+  public int generation;
 
   /** A registration's generation, and then the seq of the actor's first record under it. */
   private long first;
@@ -110,7 +112,7 @@ public class ActorState {
   }
 
   /** Says that the actor's set-up may yet show it to be of another class. */
-  protected final void awaitType() {
+  public final void awaitType() {
     typePending = true;
   }
 
@@ -121,7 +123,7 @@ public class ActorState {
   }
 
   /** Says that the class which the actor is about to get cannot be persistent. */
-  protected final void ruleOutPersistence() {
+  public final void ruleOutPersistence() {
     neverPersistent = true;
   }
 
@@ -158,7 +160,7 @@ public class ActorState {
     return step > 0;
   }
 
-  Role.Nature nature() {
+  public Role.Nature nature() {
     if (entityType != null) {
       return Role.Nature.ENTITY;
     } else if (identity != 0) {
@@ -183,7 +185,7 @@ public class ActorState {
     return home;
   }
 
-  void putId(Payload payload) {
+  public void putId(Payload payload) {
     long[] words = longId;
     if (words == null) {
       payload.putFew(idWords, firstIdWord, secondIdWord, thirdIdWord);
@@ -193,7 +195,7 @@ public class ActorState {
   }
 
   /** The seq of the actor's first record under a registration, which is this one if it has none. */
-  long firstSeq(int registration, long seq) {
+  public long firstSeq(int registration, long seq) {
     long known = first;
     return known >>> SEQ_BITS >= registration ? Stamp.seq(known) : takeFirstSeq(registration, seq);
   }

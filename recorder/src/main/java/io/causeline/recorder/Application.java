@@ -2,39 +2,46 @@ package io.causeline.recorder;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.fields.Namesakes;
+import io.causeline.recorder.ring.RecordingOrder;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.SharedClock;
+import io.causeline.recorder.shipping.Registration;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The application's end of a segment. It makes a scribe record as the sender says. */
-final class Application implements Assignment.Follower {
-  private final Scribe scribe;
+/** The application's end of a segment. It makes a record writer record as the sender says. */
+public final class Application implements RecordingOrder.Follower {
+  private final RecordWriter recordWriter;
   private final Segment segment;
   private final SharedClock clock;
   private final CountDownLatch firstOutcome = new CountDownLatch(1);
-  private Assignment.@Nullable Node latest;
+  private RecordingOrder.@Nullable Node latest;
   private boolean exited;
   private boolean recordsNothing;
 
-  Application(Scribe scribe, Segment segment, LongSupplier localNanos) {
-    this.scribe = scribe;
+  public Application(RecordWriter recordWriter, Segment segment, LongSupplier localNanos) {
+    this.recordWriter = recordWriter;
     this.segment = segment;
     clock = segment.clock(localNanos);
-    scribe.losses.moveTo(segment.memory);
-    scribe.ties.moveTo(segment.memory);
+    recordWriter.losses.moveTo(segment.memory);
+    recordWriter.ties.moveTo(segment.memory);
   }
 
   @Override
-  public void follow(Assignment assignment) {
+  public void follow(RecordingOrder assignment) {
     follow(assignment, Namesakes.NONE);
   }
 
-  synchronized void follow(Assignment assignment, Namesakes namesakes) {
+  synchronized void follow(RecordingOrder assignment, Namesakes namesakes) {
     if (exited) {
       return;
     }
-    Assignment.Node node = assignment.node();
+    RecordingOrder.Node node = assignment.node();
     Registration registration =
         new Registration(
             node.generation(),
@@ -45,17 +52,18 @@ final class Application implements Assignment.Follower {
             new Ring(segment, node.generation(), node.firstSlot()));
     if (latest != null && latest.cluster() == node.cluster() && latest.id() != node.id()) {
       // The same actors go on under the new node, so what the old one lost touches them.
-      scribe.ties.associate(latest.id());
-      scribe.ties.part(latest.id(), 0, false);
+      recordWriter.ties.associate(latest.id());
+      recordWriter.ties.part(latest.id(), 0, false);
     }
     latest = node;
-    namesakes.ownNamesIn(assignment.plan()).forEach(scribe.ties::ownName);
-    scribe.register(registration);
+    namesakes.ownNamesIn(assignment.plan()).forEach(recordWriter.ties::ownName);
+    recordWriter.register(registration);
     boolean off = assignment.off() || recordsNothing;
-    scribe.use(
+    recordWriter.use(
         off
             ? null
-            : new Recording(registration, new Catalog(assignment, scribe.sightings, namesakes)));
+            : new Recording(
+                registration, new AppliedPlan(assignment, recordWriter.sightings, namesakes)));
     segment.noteFollowed(assignment.number());
     firstOutcome.countDown();
   }
@@ -63,8 +71,8 @@ final class Application implements Assignment.Follower {
   @Override
   public synchronized void unassign() {
     if (!exited) {
-      scribe.use(null);
-      scribe.register(null);
+      recordWriter.use(null);
+      recordWriter.register(null);
     }
     firstOutcome.countDown();
   }
@@ -77,18 +85,19 @@ final class Application implements Assignment.Follower {
   @Override
   public synchronized void stop() {
     exited = true;
-    scribe.use(null);
+    recordWriter.use(null);
     segment.noteExit();
     firstOutcome.countDown();
   }
 
   /** Waits for the first assignment, or for word that none is coming. Returns whether it came. */
-  boolean awaitPlan(Duration limit) {
+  public boolean awaitPlan(Duration limit) {
     await(firstOutcome, System.nanoTime() + limit.toNanos());
-    return scribe.registration() != null;
+    return recordWriter.registration() != null;
   }
 
-  @SuppressWarnings("CheckReturnValue") // Callers go on either way.
+  @SuppressWarnings("CheckReturnValue")
+  public // Callers go on either way.
   static void await(CountDownLatch latch, long deadline) {
     try {
       latch.await(deadline - System.nanoTime(), NANOSECONDS);

@@ -22,7 +22,7 @@ public enum BuiltIn {
   /** Names a cause of the element for which a stream acts. */
   FOR_ELEMENT;
 
-  Shape newShape() {
+  public Shape newShape() {
     return switch (this) {
       case COMPLETIONS -> Mark.COMPLETIONS.newShape();
       case PERSISTED -> Mark.PERSISTED.newShape();

@@ -1,6 +1,7 @@
 package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.ring.Payload;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ public final class Context {
     return stampBits;
   }
 
-  Activity current() {
+  public Activity current() {
     return stack[depth];
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
@@ -18,11 +19,11 @@ public final class CrossingRecorder {
   private static final Marked SUCCEEDED = new Numbers(Mark.ANSWERED, false, 1);
 
   private final Recorder recorder;
-  private final Scribe scribe;
+  private final RecordWriter recordWriter;
 
-  CrossingRecorder(Recorder recorder, Scribe scribe) {
+  CrossingRecorder(Recorder recorder, RecordWriter recordWriter) {
     this.recorder = recorder;
-    this.scribe = scribe;
+    this.recordWriter = recordWriter;
   }
 
   /** Call it before any byte can leave. On a thread that has entered nothing, it is a root. */
@@ -43,13 +44,13 @@ public final class CrossingRecorder {
   /** The same for a read that came with this stamp. */
   public void read(Context context, Read read, boolean traced, long id, long bits) {
     Activity activity = recorder.entered(context);
-    scribe.take(context, activity, RecordKind.JOIN, new Taken(read, traced), id, bits);
+    recordWriter.take(context, activity, RecordKind.JOIN, new Taken(read, traced), id, bits);
     leaveStamp(context, activity);
   }
 
   /** Records that something has come in that may bring order from outside, by no crossing. */
   public void outside(Context context) {
-    scribe.take(context, recorder.entered(context), RecordKind.WAIT, OUTSIDE, Stamp.NONE, 0);
+    recordWriter.take(context, recorder.entered(context), RecordKind.WAIT, OUTSIDE, Stamp.NONE, 0);
   }
 
   /** Says where the write with this stamp went. Does not change what the thread is doing. */
@@ -73,7 +74,7 @@ public final class CrossingRecorder {
     try {
       Activity activity =
           Recorder.enterStrand(context, recorder.thread(Thread.currentThread().getName()));
-      scribe.record(context, activity, RecordKind.STRAND, note, id, bits);
+      recordWriter.record(context, activity, RecordKind.STRAND, note, id, bits);
     } finally {
       context.pop();
     }
@@ -81,7 +82,7 @@ public final class CrossingRecorder {
 
   /** Records that the running actor is about to write an event, which it will have confirmed. */
   public void awaitedWriting(Context context, JournalState event) {
-    scribe.ties.hostEntity();
+    recordWriter.ties.hostEntity();
     aside(context, new Numbers(Mark.AWAITED_WRITING, true, event.state(), event.writer(), 0));
   }
 
@@ -94,7 +95,7 @@ public final class CrossingRecorder {
 
   private void aside(Context context, Marked message) {
     Activity activity = recorder.entered(context);
-    scribe.mark(context, activity, message);
+    recordWriter.mark(context, activity, message);
     leaveStamp(context, activity);
   }
 
@@ -115,7 +116,7 @@ public final class CrossingRecorder {
     }
 
     @Override
-    void pack(Payload into, boolean idsWithheld) {
+    public void pack(Payload into, boolean idsWithheld) {
       into.putWhole(transport.ordinal());
       into.put(place);
       into.putWhole(requestClock);
@@ -131,7 +132,7 @@ public final class CrossingRecorder {
     }
 
     @Override
-    void pack(Payload into, boolean idsWithheld) {
+    public void pack(Payload into, boolean idsWithheld) {
       boolean withheld = fromIds && idsWithheld;
       into.putWhole(withheld ? 0 : read.position());
       into.putWhole(read.proof());
@@ -153,7 +154,7 @@ public final class CrossingRecorder {
     }
 
     @Override
-    void pack(Payload into, boolean idsWithheld) {
+    public void pack(Payload into, boolean idsWithheld) {
       for (long value : values) {
         into.putWhole(value);
       }

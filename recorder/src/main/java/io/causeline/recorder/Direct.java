@@ -1,7 +1,9 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.misc.Unsafe;
+import io.causeline.recorder.ring.Memory;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -22,7 +24,7 @@ public final class Direct {
   /** No class has this {@link #classWord}. Nor has any 0. */
   public static final int NO_WORD = -1;
 
-  static final Unsafe UNSAFE;
+  public static final Unsafe UNSAFE;
 
   private static final long TEXT_BYTES;
   private static final long BUFFER_ADDRESS;
@@ -95,7 +97,7 @@ public final class Direct {
   }
 
   /** The text's own array, if that has one byte for each character. It must not be changed. */
-  static byte @Nullable [] latinBytesOf(String text) {
+  public static byte @Nullable [] latinBytesOf(String text) {
     byte[] bytes = ON ? (byte[]) UNSAFE.getReference(text, TEXT_BYTES) : null;
     return bytes != null && bytes.length == text.length() ? bytes : null;
   }
@@ -104,14 +106,14 @@ public final class Direct {
   // address is what Memory.address gave.
 
   @ForceInline
-  static long getVolatile(Memory memory, long address, int word) {
+  public static long getVolatile(Memory memory, long address, int word) {
     return address == 0
         ? memory.getVolatile(word)
         : UNSAFE.getLongVolatile(null, at(address, word));
   }
 
   @ForceInline
-  static void set(Memory memory, long address, long word, long value) {
+  public static void set(Memory memory, long address, long word, long value) {
     if (address == 0) {
       memory.set((int) word, value);
     } else {
@@ -120,7 +122,7 @@ public final class Direct {
   }
 
   @ForceInline
-  static void setRelease(Memory memory, long address, long word, long value) {
+  public static void setRelease(Memory memory, long address, long word, long value) {
     if (address == 0) {
       memory.setRelease((int) word, value);
     } else {
@@ -129,7 +131,8 @@ public final class Direct {
   }
 
   @ForceInline
-  static boolean compareAndSet(Memory memory, long address, int word, long expected, long value) {
+  public static boolean compareAndSet(
+      Memory memory, long address, int word, long expected, long value) {
     return address == 0
         ? memory.compareAndSet(word, expected, value)
         : UNSAFE.compareAndSetLong(null, at(address, word), expected, value);
@@ -140,7 +143,7 @@ public final class Direct {
     return address + word * Long.BYTES;
   }
 
-  static long addressOf(ByteBuffer direct) {
+  public static long addressOf(ByteBuffer direct) {
     return UNSAFE.getLong(direct, BUFFER_ADDRESS);
   }
 }

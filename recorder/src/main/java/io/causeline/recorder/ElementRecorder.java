@@ -14,7 +14,7 @@ public class ElementRecorder {
   private static final int CAUSES_KEPT = 16;
 
   private final Recorder recorder;
-  private final Scribe scribe;
+  private final RecordWriter recordWriter;
 
   /** These two are null except between {@link #begin} and {@link #end}. */
   private @Nullable Context context;
@@ -35,7 +35,7 @@ public class ElementRecorder {
 
   protected ElementRecorder(Recorder recorder) {
     this.recorder = recorder;
-    this.scribe = recorder.scribe;
+    this.recordWriter = recorder.recordWriter;
   }
 
   /** Call it within the step that has this stamp, before any stage runs. */
@@ -103,15 +103,17 @@ public class ElementRecorder {
     long[] stamps = causes.stamps;
     int at = 0;
     if (!causes.isComplete()) {
-      scribe.record(running, now, RecordKind.ASIDE, BuiltIn.SIGNAL, step, stepBits);
+      recordWriter.record(running, now, RecordKind.ASIDE, BuiltIn.SIGNAL, step, stepBits);
     } else if (stamps.length > 0 && Stamp.index(stamps[1]) == Stamp.OWN) {
-      scribe.record(running, now, RecordKind.ASIDE, BuiltIn.FOR_ELEMENT, stamps[0], stamps[1]);
+      recordWriter.record(
+          running, now, RecordKind.ASIDE, BuiltIn.FOR_ELEMENT, stamps[0], stamps[1]);
       at = 2;
     } else {
-      scribe.record(running, now, RecordKind.ASIDE, BuiltIn.FOR_ELEMENT, Stamp.NONE, 0);
+      recordWriter.record(running, now, RecordKind.ASIDE, BuiltIn.FOR_ELEMENT, Stamp.NONE, 0);
     }
     for (; at < stamps.length; at += 2) {
-      scribe.record(running, now, RecordKind.JOIN, BuiltIn.FOR_ELEMENT, stamps[at], stamps[at + 1]);
+      recordWriter.record(
+          running, now, RecordKind.JOIN, BuiltIn.FOR_ELEMENT, stamps[at], stamps[at + 1]);
       causes.stamps = stampOfHead(now);
     }
     recorded = causes;

@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -26,11 +27,11 @@ public final class GoneRecorder {
   private static final long SALT = ThreadLocalRandom.current().nextLong() ^ System.nanoTime();
 
   private final Recorder recorder;
-  private final Scribe scribe;
+  private final RecordWriter recordWriter;
 
-  GoneRecorder(Recorder recorder, Scribe scribe) {
+  GoneRecorder(Recorder recorder, RecordWriter recordWriter) {
     this.recorder = recorder;
-    this.scribe = scribe;
+    this.recordWriter = recordWriter;
   }
 
   /** Finds the actor gone whose death notice has this stamp. */
@@ -53,7 +54,7 @@ public final class GoneRecorder {
         recorder.thread(context, thread);
       } else {
         Activity activity = Recorder.enterStrand(context, recorder.thread(thread));
-        scribe.record(context, activity, RecordKind.STRAND, LOOK_UP, id, bits);
+        recordWriter.record(context, activity, RecordKind.STRAND, LOOK_UP, id, bits);
       }
       findGone.run();
       recorder.send(context, LOOK_UP);
@@ -75,7 +76,7 @@ public final class GoneRecorder {
       Activity activity =
           Recorder.enterStrand(context, recorder.thread(Thread.currentThread().getName()));
       Name freed = new Name(Mark.NAME_FREED, path, parent, name, uid, 0);
-      scribe.record(context, activity, RecordKind.STRAND, freed, id, bits);
+      recordWriter.record(context, activity, RecordKind.STRAND, freed, id, bits);
       return activity.clock;
     } finally {
       context.pop();
@@ -100,7 +101,7 @@ public final class GoneRecorder {
 
   private void find(Context context, Name name) {
     long bits = Stamp.tick(name.until, 0);
-    scribe.take(context, recorder.entered(context), RecordKind.WAIT, name, Stamp.NONE, bits);
+    recordWriter.take(context, recorder.entered(context), RecordKind.WAIT, name, Stamp.NONE, bits);
   }
 
   private static final class Plain extends Marked {
@@ -109,7 +110,7 @@ public final class GoneRecorder {
     }
 
     @Override
-    void pack(Payload into, boolean idsWithheld) {}
+    public void pack(Payload into, boolean idsWithheld) {}
   }
 
   private static final class Name extends Marked {
@@ -129,7 +130,7 @@ public final class GoneRecorder {
     }
 
     @Override
-    void pack(Payload into, boolean idsWithheld) {
+    public void pack(Payload into, boolean idsWithheld) {
       into.putWhole(bucket(path));
       into.putWhole(bucket(parent));
       putCode(into, path, idsWithheld);

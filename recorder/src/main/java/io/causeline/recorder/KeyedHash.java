@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hides a value behind a key that only agents hold. Equal values still have equal hashes. */
 public final class KeyedHash {
-  static final KeyedHash NONE = new KeyedHash(null);
+  public static final KeyedHash NONE = new KeyedHash(null);
 
   private static final String ALGORITHM = "HmacSHA256";
   private static final int KEY_BYTES_MIN = 16;
@@ -34,7 +34,7 @@ public final class KeyedHash {
   }
 
   /** A key that cannot be used is no key, which leaves unchecked only what the rules hash. */
-  static KeyedHash load(@Nullable Path keyFile) {
+  public static KeyedHash load(@Nullable Path keyFile) {
     return load(keyFile, Log::warn);
   }
 
@@ -55,7 +55,7 @@ public final class KeyedHash {
   }
 
   /** Tells keys apart without giving them away. It is 0 only if there is no key. */
-  long keyPrint() {
+  public long keyPrint() {
     if (key == null) {
       return 0;
     }
@@ -85,7 +85,7 @@ public final class KeyedHash {
   }
 
   /** Hides a code that is not 0 behind another. With no key, it returns the stand-in. */
-  long code(long clear, long standIn) {
+  public long code(long clear, long standIn) {
     if (key == null) {
       return standIn;
     }

@@ -1,5 +1,11 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.shipping.DeadNode;
+import io.causeline.recorder.shipping.KilledSegment;
+import io.causeline.recorder.shipping.SavedNode;
+import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipping.SenderTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -52,7 +58,7 @@ public final class KillableNode {
               config.localNanos(),
               sender.dialer(config),
               config.monitors());
-      sender.serve(new Errand(config.name(), dead::work, dead::disconnect));
+      sender.serve(new SenderTask(config.name(), dead::work, dead::disconnect));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

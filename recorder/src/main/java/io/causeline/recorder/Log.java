@@ -3,7 +3,7 @@ package io.causeline.recorder;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to standard error, since touching a logging framework could change how it is set up. */
-final class Log {
+public final class Log {
   static final String PREFIX = "causeline: ";
 
   private static final long REPEAT_AFTER_NANOS = 60_000_000_000L;
@@ -13,7 +13,7 @@ final class Log {
 
   private Log() {}
 
-  static synchronized void warn(String message) {
+  public static synchronized void warn(String message) {
     long now = System.nanoTime();
     if (!message.equals(last) || now - lastAt > REPEAT_AFTER_NANOS) {
       last = message;

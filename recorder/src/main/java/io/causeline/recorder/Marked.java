@@ -1,16 +1,17 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Mark;
 
 /** A built-in message that has fields: those of its {@link Mark}. */
-abstract class Marked {
-  final Mark mark;
+public abstract class Marked {
+  public final Mark mark;
 
   /**
    * Whether some of its fields are made from a persistence id or an actor's name, which may be
    * secret.
    */
-  final boolean fromIds;
+  public final boolean fromIds;
 
   Marked(Mark mark, boolean fromIds) {
     this.mark = mark;
@@ -22,5 +23,5 @@ abstract class Marked {
    *
    * @param idsWithheld whether no rules have yet said which ids are secret
    */
-  abstract void pack(Payload into, boolean idsWithheld);
+  public abstract void pack(Payload into, boolean idsWithheld);
 }

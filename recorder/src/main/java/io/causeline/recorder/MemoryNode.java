@@ -1,5 +1,10 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.shipping.Encoder;
+import io.causeline.recorder.shipping.Identity;
+import io.causeline.recorder.shipping.MeasuredClock;
+import io.causeline.recorder.shipping.Yielding;
 import io.causeline.wire.CapturePlan;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -12,7 +17,7 @@ public final class MemoryNode {
       "for tests, and no secret".getBytes(StandardCharsets.UTF_8);
 
   private KeyedHash hash = new KeyedHash(HASH_KEY);
-  private final ClusterClock clock;
+  private final MeasuredClock clock;
   private final Encoder encoder;
   private final Recorder recorder;
   private boolean closed;
@@ -25,17 +30,17 @@ public final class MemoryNode {
   /** Uses the given clock, which must be positive and never fall, as cluster time. */
   public MemoryNode(
       int node, CapturePlan plan, int ringRecords, LongSupplier nanos, Consumer<byte[]> batches) {
-    clock = new ClusterClock(nanos, 0);
+    clock = new MeasuredClock(nanos, 0);
     setClock();
-    Scribe scribe = new Scribe();
+    RecordWriter recordWriter = new RecordWriter();
     Segment segment = Segment.onHeap(ringRecords);
-    Application application = new Application(scribe, segment, nanos);
+    Application application = new Application(recordWriter, segment, nanos);
     Identity identity = new Identity("", 0, 1, node, 0);
     encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, batches);
     encoder.use(plan, hash, false);
     recorder =
         new Recorder(
-            scribe,
+            recordWriter,
             new Recorder.Lifecycle() {
               @Override
               public boolean awaitPlan(Duration limit) {
@@ -74,7 +79,7 @@ public final class MemoryNode {
   }
 
   /** The same after a freeze, in which cluster time has gone on by so much without its clock. */
-  synchronized void setClockAhead(long micros) {
+  public synchronized void setClockAhead(long micros) {
     long local = clock.localNanos();
     clock.sample(local, local, local / 1000 + micros, 0);
   }
@@ -82,7 +87,7 @@ public final class MemoryNode {
   /** Makes a batch of each slice of time that has ended, as a real sender does. */
   public synchronized void flushWholeSlices() {
     if (!closed) {
-      encoder.drain(new Courtesy());
+      encoder.drain(new Yielding());
     }
   }
 
@@ -99,7 +104,7 @@ public final class MemoryNode {
   /** Does what the sender does that finds it killed. */
   public synchronized void finishKilled() {
     setClock();
-    encoder.finishKilled(clock.latestPossible(), new Courtesy());
+    encoder.finishKilled(clock.latestPossible(), new Yielding());
   }
 
   private synchronized void finish(boolean last) {
@@ -108,7 +113,7 @@ public final class MemoryNode {
       if (last) {
         encoder.stopWaitingForHolds();
       }
-      encoder.drain(new Courtesy());
+      encoder.drain(new Yielding());
       encoder.finishNow(last);
     }
   }

@@ -2,7 +2,13 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.fields.SendFinder;
+import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.Stable;
+import io.causeline.recorder.ring.Hold;
+import io.causeline.recorder.ring.Payload;
+import io.causeline.recorder.shipping.Registration;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
@@ -22,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * have been seen under the current plan.
  */
 public final class Recorder implements AutoCloseable {
-  @Stable final Scribe scribe;
+  @Stable final RecordWriter recordWriter;
   private final Lifecycle lifecycle;
 
   /** A cache by name of the stand-in actors of roots, dead letters and ownerless strands. */
@@ -30,10 +36,10 @@ public final class Recorder implements AutoCloseable {
       new AtomicReferenceArray<>(512);
 
   private final ActorState framework =
-      new ActorState(null, "(framework)", Catalog.THREAD, () -> "");
+      new ActorState(null, "(framework)", AppliedPlan.THREAD, () -> "");
 
   /** The side of a recorder that the sender provides. */
-  interface Lifecycle {
+  public interface Lifecycle {
     default void beginConnecting() {}
 
     default void connect() {}
@@ -45,8 +51,8 @@ public final class Recorder implements AutoCloseable {
     void close();
   }
 
-  Recorder(Scribe scribe, Lifecycle lifecycle) {
-    this.scribe = scribe;
+  public Recorder(RecordWriter recordWriter, Lifecycle lifecycle) {
+    this.recordWriter = recordWriter;
     this.lifecycle = lifecycle;
   }
 
@@ -56,24 +62,24 @@ public final class Recorder implements AutoCloseable {
    */
   public void start(Context context, ActorState actor, long id, long bits) {
     if (actor.entityType != null || actor.identity != 0) {
-      scribe.ties.hostEntity();
+      recordWriter.ties.hostEntity();
     }
     long cause = actor.entityType == null ? id : Stamp.NONE;
-    scribe.record(context, enter(context, actor), RecordKind.START, null, cause, bits);
+    recordWriter.record(context, enter(context, actor), RecordKind.START, null, cause, bits);
   }
 
   /** The same, for an actor that may turn out to be persistent until {@link #closeStart}. */
   public void openStart(Context context, ActorState actor, long id, long bits) {
-    actor.startOpen = scribe.ties.hasPersistence();
+    actor.startOpen = recordWriter.ties.hasPersistence();
     start(context, actor, id, bits);
   }
 
   /** Call it before the actor's next record. Does not change what the thread is doing. */
   public void closeStart(Context context, ActorState actor) {
     if (actor.identity != 0) {
-      scribe.ties.hostEntity();
+      recordWriter.ties.hostEntity();
     }
-    if (!scribe.closeStart(actor)) {
+    if (!recordWriter.closeStart(actor)) {
       startAgain(context, actor);
     }
   }
@@ -83,11 +89,11 @@ public final class Recorder implements AutoCloseable {
    * sees this start. Does not change what the thread is doing.
    */
   public void startAgain(Context context, ActorState actor) {
-    scribe.ties.hostEntity();
+    recordWriter.ties.hostEntity();
     context.push();
     try {
       Activity activity = enter(context, actor);
-      scribe.record(context, activity, RecordKind.START, BuiltIn.PERSISTED, Stamp.NONE, 0);
+      recordWriter.record(context, activity, RecordKind.START, BuiltIn.PERSISTED, Stamp.NONE, 0);
     } finally {
       context.pop();
     }
@@ -95,34 +101,34 @@ public final class Recorder implements AutoCloseable {
 
   /** Replaces the actor's class, for runtimes that learn it only once the actor is set up. */
   public void retype(ActorState actor, Class<?> type) {
-    scribe.retype(actor, type);
+    recordWriter.retype(actor, type);
   }
 
   /**
    * Says that the actor's class will stay pending for a while, so that its records need not wait.
    */
   public void releaseEarly(ActorState actor) {
-    scribe.releaseEarly(actor);
+    recordWriter.releaseEarly(actor);
   }
 
   /** Reads a message's fields now, for a later {@link #step} that is given the result instead. */
   public Object snapshot(Context context, ActorState actor, Object message) {
-    return scribe.snapshot(context, actor, message);
+    return recordWriter.snapshot(context, actor, message);
   }
 
   /** Whether a rule may name the actor's receive of this message, or with none, its start. */
   public boolean watchesBeginning(ActorState actor, @Nullable Object message) {
-    return scribe.watchesBeginning(actor, message);
+    return recordWriter.watchesBeginning(actor, message);
   }
 
   /** Whether a rule names the send of this message, if the framework has made it. */
   public boolean watchesFrameworksSend(Object message) {
-    return scribe.watchesSend(framework, message);
+    return recordWriter.watchesSend(framework, message);
   }
 
   /** Whether a rule would name this receive, on a {@link #strand} with this owner. */
   public boolean watchesReply(@Nullable ActorState owner, Object reply) {
-    Recording current = scribe.recording();
+    Recording current = recordWriter.recording();
     return current != null
         && current.catalog().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
   }
@@ -134,27 +140,27 @@ public final class Recorder implements AutoCloseable {
    * @param earliest the receive, or the send if that is recorded with it. Then all rules do
    */
   public void countOwedReplies(EventKind earliest, int change) {
-    scribe.losses.countOwedReplies(earliest, change);
+    recordWriter.losses.countOwedReplies(earliest, change);
   }
 
   /** Call it before a handler runs whose step is not written yet. A kill may then hide an order. */
   public void noteOwedStep() {
-    scribe.losses.noteOwedStep();
+    recordWriter.losses.noteOwedStep();
   }
 
   public boolean owesReplies() {
-    return scribe.losses.owesReplies();
+    return recordWriter.losses.owesReplies();
   }
 
   /** Whether a rule names the actor's writing of this event. */
   public boolean watchesWrite(ActorState actor, Object event) {
-    return scribe.watches(actor, EventKind.PERSIST, event);
+    return recordWriter.watches(actor, EventKind.PERSIST, event);
   }
 
   /** Records that the actor handles a message, and enters that step. */
   public void step(Context context, ActorState actor, Object message, long id, long bits) {
     Activity activity = enter(context, actor);
-    scribe.record(context, activity, RecordKind.STEP, message, received(id), bits);
+    recordWriter.record(context, activity, RecordKind.STEP, message, received(id), bits);
     actor.step++;
   }
 
@@ -163,7 +169,7 @@ public final class Recorder implements AutoCloseable {
       Context context, ActorState actor, Object message, long id, long bits, Hold hold) {
     Activity activity = enter(context, actor);
     hold.clear();
-    scribe.record(context, activity, RecordKind.STEP, message, received(id), bits, hold);
+    recordWriter.record(context, activity, RecordKind.STEP, message, received(id), bits, hold);
     actor.step++;
   }
 
@@ -210,20 +216,20 @@ public final class Recorder implements AutoCloseable {
     if (activity.deferred != null) {
       recordDeferred(context, activity);
     }
-    scribe.send(context, activity, actor, message);
+    recordWriter.send(context, activity, actor, message);
   }
 
   /** Records that the running actor has persisted this or left it unhandled, if a rule asks. */
   public void note(Context context, EventKind event, Object message) {
     ActorState actor = context.actor();
-    if (actor != null && scribe.watches(actor, event, message)) {
-      scribe.note(context, entered(context), actor, event, message);
+    if (actor != null && recordWriter.watches(actor, event, message)) {
+      recordWriter.note(context, entered(context), actor, event, message);
     }
   }
 
   /** False if {@link #omit} would record nothing for this message's class, whatever the event. */
   public boolean mayWatchOmitted(Object message) {
-    Recording current = scribe.recording();
+    Recording current = recordWriter.recording();
     return current != null && current.catalog().mayNameUnrecorded.of(message) != 0;
   }
 
@@ -233,11 +239,11 @@ public final class Recorder implements AutoCloseable {
    */
   public void omit(Context context, @Nullable ActorState actor, EventKind event, Class<?> type) {
     ActorState whose = actor == null ? framework : actor;
-    if (scribe.watchesOmitted(framework, whose, event, type)) {
+    if (recordWriter.watchesOmitted(framework, whose, event, type)) {
       context.push();
       try {
         enterThread(context, framework);
-        scribe.omit(context, context.current(), whose, event, type);
+        recordWriter.omit(context, context.current(), whose, event, type);
       } finally {
         context.pop();
       }
@@ -248,26 +254,26 @@ public final class Recorder implements AutoCloseable {
    * Records where the running actor is in its journal, by a mark that {@link Mark#hasJournalState}.
    */
   public void journal(Context context, Mark mark, JournalState state) {
-    scribe.ties.hostEntity();
-    scribe.mark(context, entered(context), mark, state);
+    recordWriter.ties.hostEntity();
+    recordWriter.mark(context, entered(context), mark, state);
   }
 
   public GoneRecorder gone() {
-    return new GoneRecorder(this, scribe);
+    return new GoneRecorder(this, recordWriter);
   }
 
   public CrossingRecorder crossings() {
-    return new CrossingRecorder(this, scribe);
+    return new CrossingRecorder(this, recordWriter);
   }
 
   /** Gives named sends and failures their source lines. Call it before anything is recorded. */
   public void locateWith(Locator locator) {
-    scribe.locator = locator;
+    recordWriter.locator = locator;
   }
 
   /** Lets it tell the application's messages from its other classes. Call it as early. */
   public void findSendsWith(SendFinder finder) {
-    scribe.sendFinder = finder;
+    recordWriter.sendFinder = finder;
   }
 
   /** Leaves the stamp of a send with no past. Does not change what this thread is doing. */
@@ -282,7 +288,7 @@ public final class Recorder implements AutoCloseable {
     context.push();
     try {
       Activity activity = enterStrand(context, thread(thread));
-      scribe.record(context, activity, RecordKind.ROOT, message, Stamp.NONE, 0);
+      recordWriter.record(context, activity, RecordKind.ROOT, message, Stamp.NONE, 0);
       context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
     } finally {
       payload.isOfAnotherThread = false;
@@ -298,7 +304,7 @@ public final class Recorder implements AutoCloseable {
   public void strand(
       Context context, @Nullable ActorState owner, BuiltIn setUp, long id, long bits) {
     Activity activity = enterStrand(context, actorOfStrand(owner));
-    scribe.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
+    recordWriter.record(context, activity, RecordKind.STRAND, setUp, received(id), bits);
   }
 
   private ActorState actorOfStrand(@Nullable ActorState owner) {
@@ -321,17 +327,17 @@ public final class Recorder implements AutoCloseable {
 
   /** Whether a thread's next built-in send would name this record, as its last one did. */
   public boolean isFresh(Context context, long record) {
-    return scribe.isFresh(context.current(), record);
+    return recordWriter.isFresh(context.current(), record);
   }
 
   /** Records the receipt of a completion or an ask's reply, which causes what follows. */
   public void join(Context context, Object message, long id, long bits) {
-    scribe.take(context, entered(context), RecordKind.JOIN, message, received(id), bits);
+    recordWriter.take(context, entered(context), RecordKind.JOIN, message, received(id), bits);
   }
 
   /** Records a read that comes after this send, which does not cause what follows. */
   public void waited(Context context, Object message, long id, long bits) {
-    scribe.take(context, entered(context), RecordKind.WAIT, message, received(id), bits);
+    recordWriter.take(context, entered(context), RecordKind.WAIT, message, received(id), bits);
   }
 
   /**
@@ -340,10 +346,10 @@ public final class Recorder implements AutoCloseable {
    */
   public void overrun(Context context, String thread) {
     send(context, BuiltIn.LONG_TASK);
-    ActorState standIn = new ActorState(null, thread, Catalog.THREAD, () -> "");
+    ActorState standIn = new ActorState(null, thread, AppliedPlan.THREAD, () -> "");
     standIn.setParent(giverOf(context.actor()));
     enterThread(context, standIn);
-    scribe.record(
+    recordWriter.record(
         context,
         context.current(),
         RecordKind.OVERRUN,
@@ -374,7 +380,7 @@ public final class Recorder implements AutoCloseable {
       thread(context, Thread.currentThread().getName());
       findGone.run();
       Activity activity = context.current();
-      scribe.record(context, activity, RecordKind.DEAD_LETTER, message, received(id), bits);
+      recordWriter.record(context, activity, RecordKind.DEAD_LETTER, message, received(id), bits);
       context.leaveStamp(activity.latest, Stamp.tick(activity.clock, 0));
     } finally {
       context.pop();
@@ -383,30 +389,30 @@ public final class Recorder implements AutoCloseable {
 
   /** 0 until the node is registered. */
   public int nodeId() {
-    Registration registration = scribe.registration();
+    Registration registration = recordWriter.registration();
     return registration == null ? 0 : registration.node();
   }
 
   /** Tells stamps of this cluster of monitors from any other's. 0 until the node is registered. */
   public int clusterTag() {
-    Registration registration = scribe.registration();
+    Registration registration = recordWriter.registration();
     return registration == null ? 0 : Long.hashCode(registration.cluster()) | 1;
   }
 
   /** Cluster time in microseconds; 0 until the node is registered. */
   public long now() {
-    Registration registration = scribe.registration();
+    Registration registration = recordWriter.registration();
     return registration == null ? 0 : registration.clock().now();
   }
 
   /** Promises to call {@link #associated} for every peer. Without it, any node may be one. */
   public void watchesPeers() {
-    scribe.ties.watch();
+    recordWriter.ties.watch();
   }
 
   /** Names a monitored peer, before any message passes between the two in either direction. */
   public void associated(int nodeId) {
-    scribe.ties.associate(nodeId);
+    recordWriter.ties.associate(nodeId);
   }
 
   /**
@@ -415,45 +421,45 @@ public final class Recorder implements AutoCloseable {
    * @param removed whether its cluster has removed it
    */
   public void parted(int nodeId, boolean removed) {
-    scribe.ties.part(nodeId, now(), removed);
+    recordWriter.ties.part(nodeId, now(), removed);
   }
 
   /** Says that the application has what it takes to use a journal. */
   public void canPersist() {
-    scribe.ties.canPersist();
+    recordWriter.ties.canPersist();
   }
 
   /** Says that the actor system with this home has seen a member of its cluster come up. */
   public void memberUp(int home, long uid) {
-    scribe.ties.members().add(home, uid);
+    recordWriter.ties.members().add(home, uid);
   }
 
   /** Says that a peer with no agent is present, or is no longer. */
   public void unmonitoredPeer(String address, boolean present) {
-    scribe.losses.unmonitoredPeer(address, present);
+    recordWriter.losses.unmonitoredPeer(address, present);
   }
 
   /** Says that this node has left a peer with no agent, which may run on. */
   public void lostSightOfPeer(String address) {
-    scribe.losses.lostSightOfPeer(address);
+    recordWriter.losses.lostSightOfPeer(address);
   }
 
   /** Says that a monitored peer has been removed from the application's cluster. */
   public void peerGone(int nodeId) {
     long now = now();
     if (now != 0 && nodeId > 0) {
-      scribe.losses.peerGone(nodeId, now);
+      recordWriter.losses.peerGone(nodeId, now);
     }
   }
 
   /** Says that something went unrecorded just now. */
   public void loss(LossCause.Kind kind, String reason) {
-    scribe.losses.once(kind, reason);
+    recordWriter.losses.once(kind, reason);
   }
 
   /** Says that this node cannot be recorded exactly, from now until it ends. */
   public void blind(String reason) {
-    scribe.losses.fromNowOn(reason);
+    recordWriter.losses.fromNowOn(reason);
   }
 
   /** Starts in the background on what {@link #connect} waits for. */
@@ -487,7 +493,7 @@ public final class Recorder implements AutoCloseable {
 
   /** The actor itself, or for a thread, the actor whose long task it goes on with. */
   private static @Nullable ActorState giverOf(@Nullable ActorState actor) {
-    return actor != null && actor.type == Catalog.THREAD ? actor.parent : actor;
+    return actor != null && actor.type == AppliedPlan.THREAD ? actor.parent : actor;
   }
 
   /** A message that arrives with no stamp is never a root. */
@@ -504,7 +510,7 @@ public final class Recorder implements AutoCloseable {
     return activity;
   }
 
-  static Activity enterStrand(Context context, ActorState owner) {
+  public static Activity enterStrand(Context context, ActorState owner) {
     Activity activity = enter(context, owner);
     activity.onStrand = true;
     activity.latest = Stamp.NONE;
@@ -529,7 +535,7 @@ public final class Recorder implements AutoCloseable {
     if (why == BuiltIn.FOR_ELEMENT) {
       requireNonNull(requireNonNull(activity.actor).elements).record(context, activity);
     } else {
-      scribe.record(
+      recordWriter.record(
           context, activity, RecordKind.ASIDE, why, activity.deferredId, activity.deferredBits);
     }
   }
@@ -545,14 +551,14 @@ public final class Recorder implements AutoCloseable {
       cause = deferred ? activity.deferredId : activity.head;
       bits = deferred ? activity.deferredBits : Stamp.tick(activity.clock, Stamp.OWN);
     }
-    scribe.record(context, enter(context, actor), kind, failure, cause, bits);
+    recordWriter.record(context, enter(context, actor), kind, failure, cause, bits);
   }
 
   ActorState thread(String name) {
     int slot = name.hashCode() & (threads.length() - 1);
     ActorState known = threads.get(slot);
     if (known == null || !known.id.equals(name)) {
-      known = new ActorState(null, name, Catalog.THREAD, () -> "");
+      known = new ActorState(null, name, AppliedPlan.THREAD, () -> "");
       threads.set(slot, known);
     }
     return known;

@@ -1,5 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.shipping.MonitorList;
+import io.causeline.recorder.shipping.Spool;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
@@ -158,7 +161,7 @@ public record RecorderConfig(
   }
 
   /** With these monitors as well as its own. */
-  RecorderConfig withMembers(List<String> members) {
+  public RecorderConfig withMembers(List<String> members) {
     List<String> all =
         Stream.concat(monitors.stream(), members.stream().filter(MonitorList::isAddress))
             .distinct()
@@ -218,7 +221,7 @@ public record RecorderConfig(
   }
 
   /** The machine's monotonic clock, with the skew. */
-  LongSupplier localNanos() {
+  public LongSupplier localNanos() {
     long skew = clockSkewMicros * 1000;
     return () -> System.nanoTime() + skew;
   }

@@ -1,4 +1,7 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.shipping.Registration;
+
 /** All that an application thread needs in order to record, changed by one volatile write. */
-record Recording(Registration registration, Catalog catalog) {}
+public record Recording(Registration registration, AppliedPlan catalog) {}

@@ -1,5 +1,15 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.fields.Sightings;
+import io.causeline.recorder.ring.RecordingOrder;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.shipping.IdleClass;
+import io.causeline.recorder.shipping.LiveNode;
+import io.causeline.recorder.shipping.Priority;
+import io.causeline.recorder.shipping.RingFolders;
+import io.causeline.recorder.shipping.Sender;
 import io.causeline.wire.Release;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -82,9 +92,9 @@ public final class Shipper {
     }
   }
 
-  private static final class OverOutput implements Assignment.Follower {
+  private static final class OverOutput implements RecordingOrder.Follower {
     @Override
-    public void follow(Assignment assignment) {
+    public void follow(RecordingOrder assignment) {
       System.out.println(ASSIGN + Base64.getEncoder().encodeToString(assignment.encode()));
     }
 

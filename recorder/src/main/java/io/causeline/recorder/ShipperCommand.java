@@ -1,5 +1,6 @@
 package io.causeline.recorder;
 
+import io.causeline.recorder.ring.SegmentFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ final class ShipperCommand {
           "-XX:+UseSerialGC",
           "-Xms12m",
           "-Xmx32m",
-          // The collector cannot give way, and with this much it runs about once a second in a
+          // The collector cannot yield its core, and with this much it runs about once a second in
+          // a
           // burst.
           "-Xmn8m",
           // The optimizing compiler would take one of the application's cores for long spells.

@@ -3,6 +3,15 @@ package io.causeline.recorder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.causeline.recorder.fields.ClassPath;
+import io.causeline.recorder.fields.Sightings;
+import io.causeline.recorder.ring.RecordingOrder;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.shipping.RingFolders;
+import io.causeline.recorder.shipping.Sender;
+import io.causeline.recorder.shipping.Spool;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -33,7 +42,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   private final String classPath;
   private final RecorderConfig config;
   private final @Nullable String badOption;
-  private final Scribe scribe = new Scribe();
+  private final RecordWriter recordWriter = new RecordWriter();
   private final Sightings sightings = new Sightings();
   private final CountDownLatch segmentMade = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -58,7 +67,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     this.classPath = classPath;
     this.config = config;
     this.badOption = badOption;
-    scribe.sightings = sightings;
+    recordWriter.sightings = sightings;
   }
 
   /**
@@ -79,14 +88,14 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       }
       keeper = new ShipperKeeper(options, classPath, salvaged, bad.getMessage());
     }
-    return new Recorder(keeper.scribe, keeper);
+    return new Recorder(keeper.recordWriter, keeper);
   }
 
   @Override
   public void beginConnecting() {
     if (connected.compareAndSet(false, true)) {
       // No event can come before the first actor system, so none has been missed.
-      scribe.losses.takeMissed();
+      recordWriter.losses.takeMissed();
       wantedSince = System.nanoTime();
       loader = new WeakReference<>(Thread.currentThread().getContextClassLoader());
       thread.start();
@@ -117,7 +126,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
   }
 
   private Application use(Segment segment) {
-    Application made = new Application(scribe, segment, System::nanoTime);
+    Application made = new Application(recordWriter, segment, System::nanoTime);
     application = made;
     segmentMade.countDown();
     return made;
@@ -182,8 +191,9 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       for (String line; (line = output.readLine()) != null; ) {
         if (line.startsWith(Shipper.ASSIGN)) {
           byte[] encoded = Base64.getDecoder().decode(line.substring(Shipper.ASSIGN.length()));
-          Assignment assignment = Assignment.decode(encoded);
-          follower.follow(assignment, classes.namesakesFor(assignment.plan(), scribe.sendFinder));
+          RecordingOrder assignment = RecordingOrder.decode(encoded);
+          follower.follow(
+              assignment, classes.namesakesFor(assignment.plan(), recordWriter.sendFinder));
           worked = true;
           assigned = true;
         } else if (line.startsWith(Shipper.MEMBERS)) {
@@ -224,7 +234,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
     Application present = application;
     Application follower = present == null ? use(segment) : present;
     deleteFile();
-    scribe.losses.fromNowOn(reason);
+    recordWriter.losses.fromNowOn(reason);
     follower.recordNothing();
     try (Sender sender = Sender.start()) {
       sender.attach(
@@ -264,7 +274,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
       return;
     }
     long deadline = System.nanoTime() + EXIT_WAIT.toNanos();
-    scribe.exit.begin();
+    recordWriter.exit.begin();
     present.stop();
     closed.countDown();
     // A thread may exit just because it was interrupted.

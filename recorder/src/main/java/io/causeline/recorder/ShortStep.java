@@ -2,8 +2,14 @@ package io.causeline.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.causeline.recorder.fields.Reading;
+import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ring.Hold;
+import io.causeline.recorder.ring.Payload;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.shipping.Registration;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
@@ -40,13 +46,13 @@ public abstract class ShortStep {
   private @Nullable Payload payload;
 
   /** Whether the runtime lets messages of this one's class take the short path. */
-  protected abstract boolean isOrdinary(Object message);
+  public abstract boolean isOrdinary(Object message);
 
   /** As {@link Recorder#step} or {@link Recorder#holdStep}. */
   @ForceInline
-  protected final boolean beginStep(
+  public final boolean beginStep(
       Recorder recorder, ActorState actor, Object message, long id, long bits, boolean tentative) {
-    Recording current = recorder.scribe.recording();
+    Recording current = recorder.recordWriter.recording();
     RoleReader role = actor.reader;
     if (current == null || role == null || role.catalog != current.catalog()) {
       return false;
@@ -56,7 +62,7 @@ public abstract class ShortStep {
       return false;
     }
     heldWord = tentative ? UNDECIDED : 0;
-    if (!write(recorder.scribe, STEP_FLAGS, actor, reading, message, id, Stamp.index(bits))) {
+    if (!write(recorder.recordWriter, STEP_FLAGS, actor, reading, message, id, Stamp.index(bits))) {
       return false;
     }
     head = latest;
@@ -67,7 +73,7 @@ public abstract class ShortStep {
   /** As {@link Recorder#enter}, with the record that the first send would make. */
   protected final boolean beginAside(
       Recorder recorder, ActorState actor, BuiltIn why, long id, long bits) {
-    Recording current = recorder.scribe.recording();
+    Recording current = recorder.recordWriter.recording();
     RoleReader role = actor.reader;
     if (current == null
         || role == null
@@ -77,7 +83,8 @@ public abstract class ShortStep {
       return false;
     }
     heldWord = 0;
-    if (!write(recorder.scribe, ASIDE_FLAGS, actor, role.aside(why), why, id, Stamp.index(bits))) {
+    if (!write(
+        recorder.recordWriter, ASIDE_FLAGS, actor, role.aside(why), why, id, Stamp.index(bits))) {
       return false;
     }
     head = latest;
@@ -89,7 +96,7 @@ public abstract class ShortStep {
     long sentAt = Stamp.clock(bits);
     if (actor.generation != in.generation()
         || !Stamp.isRecord(id)
-        || !Scribe.isBelieved(in, id, sentAt, actor.clock)) {
+        || !RecordWriter.isBelieved(in, id, sentAt, actor.clock)) {
       return false;
     }
     use(in);
@@ -106,7 +113,7 @@ public abstract class ShortStep {
 
   /** As {@link Recorder#settleStep}, for a tentative step whose message was handled. */
   @ForceInline
-  protected final boolean confirmStep() {
+  public final boolean confirmStep() {
     Ring ring = requireNonNull(node).ring();
     if (ring.isTaken(heldAt) || !ring.replace(heldAt, heldWord, heldWord & ~UNDECIDED)) {
       return false;
@@ -116,7 +123,7 @@ public abstract class ShortStep {
   }
 
   /** As {@link Hold#presumeHandled}. A step must be presumed handled when it is confirmed. */
-  protected final boolean presumeHandled(boolean handled) {
+  public final boolean presumeHandled(boolean handled) {
     Ring ring = requireNonNull(node).ring();
     long next = Hold.withdrawnUnless(handled, heldWord);
     if (!isTentative() || ring.isTaken(heldAt) || !ring.replace(heldAt, heldWord, next)) {
@@ -129,8 +136,8 @@ public abstract class ShortStep {
   /** As {@link Recorder#journal}, in a step that is not tentative. */
   @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
   protected final boolean mark(Recorder recorder, ActorState actor, Mark mark, JournalState state) {
-    Scribe scribe = recorder.scribe;
-    Recording current = scribe.recording();
+    RecordWriter recordWriter = recorder.recordWriter;
+    Recording current = recordWriter.recording();
     RoleReader role = actor.reader;
     if (current == null
         || current.registration() != node
@@ -138,9 +145,9 @@ public abstract class ShortStep {
         || role.catalog != current.catalog()) {
       return false;
     }
-    scribe.ties.hostEntity();
+    recordWriter.ties.hostEntity();
     return role.catalog.noRules
-        || write(scribe, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
+        || write(recordWriter, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
   }
 
   /** As {@link #wayToSend}, for any {@link BuiltIn} message. No rule names one. */
@@ -165,15 +172,15 @@ public abstract class ShortStep {
   @SuppressWarnings("ReferenceEquality") // Each plan comes with a new registration.
   protected final boolean send(Recorder recorder, ActorState actor, Object message, Object way) {
     Reading reading = (Reading) way;
-    Scribe scribe = recorder.scribe;
-    Recording current = scribe.recording();
+    RecordWriter recordWriter = recorder.recordWriter;
+    Recording current = recordWriter.recording();
     if (current == null
         || current.registration() != node
         || reading.role.catalog != current.catalog()) {
       return false;
     } else if (reading.watched()) {
-      Reading located = scribe.located(current.registration(), reading, null);
-      return write(scribe, SEND_FLAGS, actor, located, message, head, Stamp.OWN);
+      Reading located = recordWriter.located(current.registration(), reading, null);
+      return write(recordWriter, SEND_FLAGS, actor, located, message, head, Stamp.OWN);
     } else if (sends == Stamp.INDEX_MAX) {
       return false;
     }
@@ -205,7 +212,7 @@ public abstract class ShortStep {
   }
 
   /** Saves the context, and leaves it and the hold as the recorder's own calls would have. */
-  protected final void handOver(Context context, ActorState actor, @Nullable Hold hold) {
+  public final void handOver(Context context, ActorState actor, @Nullable Hold hold) {
     if (own) {
       context.push();
       own = false;
@@ -256,7 +263,7 @@ public abstract class ShortStep {
   /** As {@link Ring#write}, for a record in the actor's own order. */
   @DontInline
   private boolean write(
-      Scribe scribe,
+      RecordWriter recordWriter,
       int kind,
       ActorState actor,
       Reading reading,
@@ -297,7 +304,7 @@ public abstract class ShortStep {
     if (packed.defines) {
       reading.noteKnownToSender();
     }
-    scribe.holdIfExited();
+    recordWriter.holdIfExited();
     actor.latest = latest;
     actor.clock = clock;
     return true;

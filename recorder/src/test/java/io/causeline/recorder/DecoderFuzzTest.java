@@ -9,8 +9,8 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.WireException;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -31,19 +31,19 @@ class DecoderFuzzTest {
           1,
           List.of(new CapturePlan.Kind("Gate", CapturePlan.By.NAME, "D-*")),
           new Capture(EventKind.SEND, "Gate", "Order", List.of("id", "name", "price", "absent")));
-  private static final List<Frame> FRAMES =
+  private static final List<AgentMessage> FRAMES =
       List.of(
-          new Frame.Hello("dock-1", 1, 2, 3, 4, 5, 0, 0, 0),
-          new Frame.Welcome(1, 2, 3, 4, 5, List.of("a:1", "b:2")),
-          new Frame.Refused(Frame.Reason.REJECTED, "no"),
-          new Frame.Plan(PLAN.encode(), true, 5),
-          new Frame.Batch(new byte[] {1, 2, 3}),
-          new Frame.Members(List.of("a:1")),
-          new Frame.Ack(1),
-          new Frame.Resend(1),
-          new Frame.Ping(1),
-          new Frame.Pong(1, 2, 3),
-          new Frame.Goodbye(1, true, 2));
+          new AgentMessage.Hello("dock-1", 1, 2, 3, 4, 5, 0, 0, 0),
+          new AgentMessage.Welcome(1, 2, 3, 4, 5, List.of("a:1", "b:2")),
+          new AgentMessage.Refused(AgentMessage.Reason.REJECTED, "no"),
+          new AgentMessage.Plan(PLAN.encode(), true, 5),
+          new AgentMessage.Batch(new byte[] {1, 2, 3}),
+          new AgentMessage.Members(List.of("a:1")),
+          new AgentMessage.Ack(1),
+          new AgentMessage.Resend(1),
+          new AgentMessage.Ping(1),
+          new AgentMessage.Pong(1, 2, 3),
+          new AgentMessage.Goodbye(1, true, 2));
 
   private record Order(long id, String name, double price) {}
 
@@ -55,8 +55,10 @@ class DecoderFuzzTest {
 
   @Test
   void framesSurviveARoundTrip() throws IOException {
-    for (Frame frame : FRAMES) {
-      assertThat(readFrame(Frames.encode(frame))).usingRecursiveComparison().isEqualTo(frame);
+    for (AgentMessage frame : FRAMES) {
+      assertThat(readFrame(AgentMessages.encode(frame)))
+          .usingRecursiveComparison()
+          .isEqualTo(frame);
     }
   }
 
@@ -64,10 +66,11 @@ class DecoderFuzzTest {
   void aDeflatedBatchComesBackWholeAndOneThatWouldBeHugeIsRefused() throws IOException {
     byte[] largest = new byte[32 << 10];
     largest[7] = 7;
-    assertThat(((Frame.Batch) Frames.decode(11, deflated(largest))).bytes()).isEqualTo(largest);
+    assertThat(((AgentMessage.Batch) AgentMessages.decode(11, deflated(largest))).bytes())
+        .isEqualTo(largest);
 
     assertThatExceptionOfType(ProtocolException.class)
-        .isThrownBy(() -> Frames.decode(11, deflated(new byte[1 << 20])))
+        .isThrownBy(() -> AgentMessages.decode(11, deflated(new byte[1 << 20])))
         .withMessageContaining("too large");
   }
 
@@ -82,7 +85,7 @@ class DecoderFuzzTest {
 
   @Test
   void anotherVersionOrAHugeFrameIsRefusedByName() {
-    byte[] hello = Frames.encode(FRAMES.get(0));
+    byte[] hello = AgentMessages.encode(FRAMES.get(0));
     hello[10] = 9;
     assertThatExceptionOfType(ProtocolException.class)
         .isThrownBy(() -> readFrame(hello))
@@ -94,7 +97,7 @@ class DecoderFuzzTest {
 
   @Test
   void damagedFrames() throws IOException {
-    fuzz(FRAMES.stream().map(Frames::encode).toList(), DecoderFuzzTest::readFrame);
+    fuzz(FRAMES.stream().map(AgentMessages::encode).toList(), DecoderFuzzTest::readFrame);
   }
 
   @Test
@@ -145,8 +148,8 @@ class DecoderFuzzTest {
     return bytes;
   }
 
-  private static Frame readFrame(byte[] bytes) throws IOException {
-    return Frames.read(new DataInputStream(new ByteArrayInputStream(bytes)));
+  private static AgentMessage readFrame(byte[] bytes) throws IOException {
+    return AgentMessages.read(new DataInputStream(new ByteArrayInputStream(bytes)));
   }
 
   private static void readBatch(byte[] batch) {

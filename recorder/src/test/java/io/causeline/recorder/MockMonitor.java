@@ -2,8 +2,8 @@ package io.causeline.recorder;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -21,8 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /** The agent's side of a monitor, with faults to order. */
-final class MockMonitor implements AutoCloseable {
-  enum Fault {
+public final class MockMonitor implements AutoCloseable {
+  public enum Fault {
     NONE,
     /** Turns every agent away for now. */
     STARTING,
@@ -33,51 +33,52 @@ final class MockMonitor implements AutoCloseable {
   }
 
   /** What the monitors of one cluster share. */
-  static final class Cluster {
-    final List<String> members = new CopyOnWriteArrayList<>();
-    final Map<Long, Integer> nodesByToken = new ConcurrentHashMap<>();
-    final Map<Integer, Frame.Goodbye> goodbyes = new ConcurrentHashMap<>();
-    final AtomicInteger lastNode = new AtomicInteger();
-    volatile long id = 77;
-    volatile Frame.Plan plan = new Frame.Plan(CapturePlan.EMPTY.encode(), false, 0);
+  public static final class Cluster {
+    public final List<String> members = new CopyOnWriteArrayList<>();
+    public final Map<Long, Integer> nodesByToken = new ConcurrentHashMap<>();
+    public final Map<Integer, AgentMessage.Goodbye> goodbyes = new ConcurrentHashMap<>();
+    public final AtomicInteger lastNode = new AtomicInteger();
+    public volatile long id = 77;
+    public volatile AgentMessage.Plan plan =
+        new AgentMessage.Plan(CapturePlan.EMPTY.encode(), false, 0);
     private final Map<Integer, ConcurrentNavigableMap<Long, byte[]>> batches =
         new ConcurrentHashMap<>();
 
     /** Raising this is what a node sees when its machine is frozen with its clock. */
-    volatile long aheadMicros;
+    public volatile long aheadMicros;
 
-    long now() {
+    public long now() {
       return 1_800_000_000_000_000L + aheadMicros + System.nanoTime() / 1000;
     }
 
-    ConcurrentNavigableMap<Long, byte[]> batchesOf(int node) {
+    public ConcurrentNavigableMap<Long, byte[]> batchesOf(int node) {
       return batches.computeIfAbsent(node, unused -> new ConcurrentSkipListMap<>());
     }
 
-    Transcript transcriptOf(int node) {
+    public Transcript transcriptOf(int node) {
       Transcript transcript = new Transcript();
       batchesOf(node).values().forEach(transcript::add);
       return transcript;
     }
   }
 
-  volatile Fault fault = Fault.NONE;
+  public volatile Fault fault = Fault.NONE;
 
   /** So many times it hangs up on a goodbye, as if it had died before storing it. */
   final AtomicInteger goodbyesToDrop = new AtomicInteger();
 
-  final AtomicInteger hellos = new AtomicInteger();
-  final Map<Socket, Integer> connectedNodes = new ConcurrentHashMap<>();
+  public final AtomicInteger hellos = new AtomicInteger();
+  public final Map<Socket, Integer> connectedNodes = new ConcurrentHashMap<>();
 
   private final Cluster cluster;
   private final ServerSocket server;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
-  MockMonitor(Cluster cluster) throws IOException {
+  public MockMonitor(Cluster cluster) throws IOException {
     this(cluster, new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
   }
 
-  MockMonitor(Cluster cluster, ServerSocket server) {
+  public MockMonitor(Cluster cluster, ServerSocket server) {
     this.cluster = cluster;
     this.server = server;
     cluster.members.add("127.0.0.1:" + server.getLocalPort());
@@ -85,7 +86,7 @@ final class MockMonitor implements AutoCloseable {
   }
 
   /** Passes over a node that has just died, as a real monitor does. */
-  synchronized void sendToAll(Frame frame) {
+  public synchronized void sendToAll(AgentMessage frame) {
     for (Socket socket : List.copyOf(connectedNodes.keySet())) {
       try {
         send(socket, frame);
@@ -102,13 +103,13 @@ final class MockMonitor implements AutoCloseable {
   }
 
   /** Drops every connection, and goes on listening. */
-  void hangUp() throws IOException {
+  public void hangUp() throws IOException {
     for (Socket socket : sockets) {
       socket.close();
     }
   }
 
-  int calls() {
+  public int calls() {
     return sockets.size();
   }
 
@@ -129,19 +130,21 @@ final class MockMonitor implements AutoCloseable {
   }
 
   private void serve(Socket socket, DataInputStream in) throws IOException {
-    Frame.Hello hello = (Frame.Hello) next(socket, in);
+    AgentMessage.Hello hello = (AgentMessage.Hello) next(socket, in);
     hellos.incrementAndGet();
     if (fault == Fault.STARTING) {
-      send(socket, new Frame.Refused(Frame.Reason.UNAVAILABLE, "starting"));
+      send(socket, new AgentMessage.Refused(AgentMessage.Reason.UNAVAILABLE, "starting"));
       return;
     }
     if (hello.node() != 0 && hello.cluster() != cluster.id) {
-      send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "another cluster's"));
+      send(socket, new AgentMessage.Refused(AgentMessage.Reason.UNKNOWN_NODE, "another cluster's"));
       return;
     }
-    Frame.Goodbye last = cluster.goodbyes.get(hello.node());
+    AgentMessage.Goodbye last = cluster.goodbyes.get(hello.node());
     if (last != null && !last.clean()) {
-      send(socket, new Frame.Refused(Frame.Reason.UNKNOWN_NODE, "this node has ended"));
+      send(
+          socket,
+          new AgentMessage.Refused(AgentMessage.Reason.UNKNOWN_NODE, "this node has ended"));
       return;
     }
     int node =
@@ -150,22 +153,24 @@ final class MockMonitor implements AutoCloseable {
     var held = cluster.batchesOf(node);
     long wanted = held.isEmpty() ? 0 : held.lastKey() + 1;
     synchronized (this) {
-      send(socket, new Frame.Welcome(cluster.id, node, cluster.now(), 0, wanted, cluster.members));
+      send(
+          socket,
+          new AgentMessage.Welcome(cluster.id, node, cluster.now(), 0, wanted, cluster.members));
       send(socket, cluster.plan);
       if (wanted > 0) {
-        send(socket, new Frame.Ack(wanted - 1));
+        send(socket, new AgentMessage.Ack(wanted - 1));
       }
       connectedNodes.put(socket, node);
     }
     while (true) {
-      Frame frame = next(socket, in);
-      if (frame instanceof Frame.Ping ping) {
-        send(socket, new Frame.Pong(ping.nonce(), cluster.now(), 0));
-      } else if (frame instanceof Frame.Batch batch && fault == Fault.NONE) {
+      AgentMessage frame = next(socket, in);
+      if (frame instanceof AgentMessage.Ping ping) {
+        send(socket, new AgentMessage.Pong(ping.nonce(), cluster.now(), 0));
+      } else if (frame instanceof AgentMessage.Batch batch && fault == Fault.NONE) {
         long number = BatchHeader.read(batch.bytes()).number();
         held.put(number, batch.bytes());
-        send(socket, new Frame.Ack(number));
-      } else if (frame instanceof Frame.Goodbye goodbye) {
+        send(socket, new AgentMessage.Ack(number));
+      } else if (frame instanceof AgentMessage.Goodbye goodbye) {
         if (goodbyesToDrop.getAndDecrement() <= 0) {
           cluster.goodbyes.put(node, goodbye);
         }
@@ -174,16 +179,16 @@ final class MockMonitor implements AutoCloseable {
     }
   }
 
-  private Frame next(Socket socket, DataInputStream in) throws IOException {
-    Frame frame = Frames.read(in);
+  private AgentMessage next(Socket socket, DataInputStream in) throws IOException {
+    AgentMessage frame = AgentMessages.read(in);
     while (fault == Fault.PAUSED && !socket.isClosed()) {
       LockSupport.parkNanos(5_000_000);
     }
     return frame;
   }
 
-  private synchronized void send(Socket socket, Frame frame) throws IOException {
-    socket.getOutputStream().write(Frames.encode(frame));
+  private synchronized void send(Socket socket, AgentMessage frame) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(frame));
   }
 
   private interface Task {

@@ -34,7 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RecorderTest {
+public class RecorderTest {
   private static final long NONE = Stamp.NONE;
   private static final long UNKNOWN = Stamp.UNKNOWN;
   private static final int OWN = Stamp.OWN;
@@ -367,7 +367,7 @@ class RecorderTest {
     assertThat(allocated).as("bytes for 10,000 messages").isLessThan(10_000);
   }
 
-  static CapturePlan plan(int version, List<Kind> kinds, Capture... captures) {
+  public static CapturePlan plan(int version, List<Kind> kinds, Capture... captures) {
     return new CapturePlan(version, List.of(), List.of(), List.of(), kinds, List.of(captures));
   }
 

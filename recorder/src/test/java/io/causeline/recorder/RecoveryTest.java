@@ -3,7 +3,8 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.MockMonitor.Fault;
-import io.causeline.wire.protocol.Frame;
+import io.causeline.recorder.shipping.Sender;
+import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ class RecoveryTest {
     monitor.goodbyesToDrop.set(2);
     heal();
 
-    Frame.Goodbye goodbye = awaitGoodbye();
+    AgentMessage.Goodbye goodbye = awaitGoodbye();
     assertThat(goodbye.clean()).isFalse();
     assertThat(goodbye.time()).isGreaterThan(aliveAt);
     assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
@@ -111,10 +112,10 @@ class RecoveryTest {
 
   private void heal() {
     monitor.fault = Fault.NONE;
-    monitor.sendToAll(new Frame.Resend(0));
+    monitor.sendToAll(new AgentMessage.Resend(0));
   }
 
-  private Frame.Goodbye awaitGoodbye() {
+  private AgentMessage.Goodbye awaitGoodbye() {
     Await.until("the goodbye", () -> cluster.goodbyes.containsKey(1));
     return Objects.requireNonNull(cluster.goodbyes.get(1));
   }

@@ -3,10 +3,12 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.recorder.ring.SegmentFile;
+import io.causeline.recorder.shipping.RingFolders;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
-import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.AgentMessage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +76,7 @@ class ShipperTest {
       long aliveAt = cluster.now();
       victim.getOutputStream().close();
 
-      Frame.Goodbye goodbye = awaitGoodbye(1);
+      AgentMessage.Goodbye goodbye = awaitGoodbye(1);
       assertThat(goodbye.clean()).isFalse();
       assertThat(goodbye.time()).isGreaterThan(aliveAt);
       assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
@@ -163,7 +165,7 @@ class ShipperTest {
     Recorder recorder = connected(options, CLASSES);
     cluster.members.clear();
     try (MockMonitor successor = new MockMonitor(cluster)) {
-      monitor.sendToAll(new Frame.Members(cluster.members));
+      monitor.sendToAll(new AgentMessage.Members(cluster.members));
       Await.until("it has moved", () -> !successor.connectedNodes.isEmpty());
       monitor.close();
       shipper().destroyForcibly();
@@ -187,7 +189,7 @@ class ShipperTest {
       recorder.close();
 
       assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
-      assertThat(cluster.goodbyes.values()).singleElement().matches(Frame.Goodbye::clean);
+      assertThat(cluster.goodbyes.values()).singleElement().matches(AgentMessage.Goodbye::clean);
     } finally {
       Thread.interrupted();
     }
@@ -230,7 +232,7 @@ class ShipperTest {
   @Test
   void aProcessThatOutstaysItsApplicationDoesNotJoinAnew() throws IOException {
     ProcessHandle shipper = cutOffAndClosed();
-    cluster.goodbyes.put(1, new Frame.Goodbye(0, false, 0));
+    cluster.goodbyes.put(1, new AgentMessage.Goodbye(0, false, 0));
     monitor.fault = MockMonitor.Fault.NONE;
 
     Await.until("it has ended", () -> !shipper.isAlive());
@@ -335,7 +337,7 @@ class ShipperTest {
         .toList();
   }
 
-  private Frame.Goodbye awaitGoodbye(int node) {
+  private AgentMessage.Goodbye awaitGoodbye(int node) {
     Await.until("the goodbye", () -> cluster.goodbyes.containsKey(node));
     return Objects.requireNonNull(cluster.goodbyes.get(node));
   }

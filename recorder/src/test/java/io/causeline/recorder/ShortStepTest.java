@@ -2,6 +2,7 @@ package io.causeline.recorder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.CapturePlan.Capture;
 import io.causeline.wire.EventKind;
@@ -76,7 +77,7 @@ class ShortStepTest {
     }
 
     @Override
-    protected boolean isOrdinary(Object message) {
+    public boolean isOrdinary(Object message) {
       return true;
     }
 

@@ -1,12 +1,12 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Absences;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Cell;
-import io.causeline.agent.trace.Deaths;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Misses;
-import io.causeline.agent.trace.Refusals;
+import io.causeline.agent.trace.actors.Absences;
+import io.causeline.agent.trace.actors.Deaths;
+import io.causeline.agent.trace.actors.Misses;
+import io.causeline.agent.trace.actors.Refusals;
+import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -102,7 +102,7 @@ public final class AbsenceHooks {
   public static final class EndAdapters {
     @OnMethodEnter
     public static void enter(@This Object actorCell) {
-      if (((Holder) actorCell).causelineHeld() instanceof Cell cell) {
+      if (((Holder) actorCell).causelineHeld() instanceof TracedActor cell) {
         Deaths.endAdapters(cell);
       }
     }

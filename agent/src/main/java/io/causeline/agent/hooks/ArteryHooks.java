@@ -2,16 +2,16 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Lane;
-import io.causeline.agent.trace.Links;
-import io.causeline.agent.trace.Messages;
+import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Parcel;
-import io.causeline.agent.trace.Peer;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.StampEntry;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.remoting.FrameBuffer;
+import io.causeline.agent.trace.remoting.Links;
+import io.causeline.agent.trace.remoting.Peer;
+import io.causeline.agent.trace.remoting.StampEntry;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -95,7 +95,7 @@ public final class ArteryHooks {
     @OnMethodEnter
     @DontInline
     public static Frame enter(@Argument(0) Parcel envelope) {
-      if (Messages.isCarrier(envelope.causelineMessage())) {
+      if (MessageClasses.isCarrier(envelope.causelineMessage())) {
         Carrier signal = (Carrier) envelope.causelineMessage();
         signal.causelineCarry(
             envelope.causelineRecord(),

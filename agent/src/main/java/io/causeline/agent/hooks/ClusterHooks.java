@@ -2,7 +2,7 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.Systems;
+import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;

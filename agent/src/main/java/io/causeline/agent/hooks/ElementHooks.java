@@ -1,15 +1,15 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.BufferedElements;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Element;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Interpreter;
-import io.causeline.agent.trace.Queries;
-import io.causeline.agent.trace.StreamActor;
-import io.causeline.agent.trace.StreamPart;
-import io.causeline.agent.trace.StreamPart.Port;
-import io.causeline.agent.trace.StreamStage;
+import io.causeline.agent.trace.services.Element;
+import io.causeline.agent.trace.services.Queries;
+import io.causeline.agent.trace.streams.BufferedElements;
+import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamPart.Port;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

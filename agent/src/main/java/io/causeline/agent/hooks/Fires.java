@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Stages;
+import io.causeline.agent.trace.tasks.JdkFutures;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ public abstract class Fires {
   @OnMethodExit
   public static void exit(@Enter @Nullable Object dependent) {
     if (dependent != null) {
-      Stages.fired(dependent);
+      JdkFutures.fired(dependent);
     }
   }
 }

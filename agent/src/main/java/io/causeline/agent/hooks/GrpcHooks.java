@@ -1,16 +1,16 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Call;
-import io.causeline.agent.trace.Call.Protocol;
-import io.causeline.agent.trace.Calls;
-import io.causeline.agent.trace.Calls.Running;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Library;
-import io.causeline.agent.trace.Noted;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.StampHeaders;
-import io.causeline.agent.trace.Tasks;
-import io.causeline.agent.trace.Waits;
+import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.trace.services.Call.Protocol;
+import io.causeline.agent.trace.services.Calls;
+import io.causeline.agent.trace.services.Calls.Running;
+import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.services.StampHeaders;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.Tasks;
+import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;

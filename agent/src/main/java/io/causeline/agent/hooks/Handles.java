@@ -1,6 +1,6 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Handling;
+import io.causeline.agent.trace.services.RequestHandling;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class Handles {
   @OnMethodExit(onThrow = true, replacesResult = true)
   public static @Nullable Object exit(
-      @Enter @Nullable Handling handling, @Return @Nullable Object response)
+      @Enter @Nullable RequestHandling handling, @Return @Nullable Object response)
       throws ReflectiveOperationException {
     return handling == null ? null : handling.end(response);
   }

@@ -1,17 +1,17 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Call;
-import io.causeline.agent.trace.Calls;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.Handling;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.HttpConnection;
-import io.causeline.agent.trace.Interpreter;
-import io.causeline.agent.trace.Library;
-import io.causeline.agent.trace.PooledRequest;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.trace.services.Calls;
+import io.causeline.agent.trace.services.HttpConnection;
+import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.services.PooledRequest;
+import io.causeline.agent.trace.services.RequestHandling;
+import io.causeline.agent.trace.streams.Interpreter;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -51,14 +51,14 @@ public final class HttpHooks {
       @OnMethodEnter(replacesArgument = 0)
       public static Object[] enter(@Argument(0) Object request)
           throws ReflectiveOperationException {
-        return Handling.ofFunction(request);
+        return RequestHandling.ofFunction(request);
       }
 
       @OnMethodExit(onThrow = true, replacesResult = true)
       public static @Nullable Object exit(
           @Enter Object @Nullable [] entered, @Return @Nullable Object response)
           throws ReflectiveOperationException {
-        return entered == null ? null : ((Handling) entered[1]).end(response);
+        return entered == null ? null : ((RequestHandling) entered[1]).end(response);
       }
     }
   }
@@ -73,13 +73,13 @@ public final class HttpHooks {
       optional = true)
   public static final class Route extends Handles {
     @OnMethodEnter
-    public static @Nullable Handling enter(@AllArguments Object[] arguments)
+    public static @Nullable RequestHandling enter(@AllArguments Object[] arguments)
         throws ReflectiveOperationException {
       if (!Frames.current().top().takeUntouchedRequest()) {
         return null;
       }
       HttpConnection connection = Interpreter.knownConnection(arguments[arguments.length - 1]);
-      return new Handling(connection == null ? null : connection.takeStamp(), false);
+      return new RequestHandling(connection == null ? null : connection.takeStamp(), false);
     }
   }
 

@@ -1,12 +1,12 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Call;
-import io.causeline.agent.trace.Call.Protocol;
-import io.causeline.agent.trace.Calls;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.trace.services.Call.Protocol;
+import io.causeline.agent.trace.services.Calls;
+import io.causeline.agent.trace.services.Library;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

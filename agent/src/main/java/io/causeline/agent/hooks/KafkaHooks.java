@@ -1,16 +1,16 @@
 package io.causeline.agent.hooks;
 
-import static io.causeline.agent.trace.Library.KAFKA;
+import static io.causeline.agent.trace.services.Library.KAFKA;
 
-import io.causeline.agent.trace.Element;
 import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Handed;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.KafkaAnswer;
-import io.causeline.agent.trace.KafkaPoll;
-import io.causeline.agent.trace.KafkaSend;
-import io.causeline.agent.trace.KafkaTransaction;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.services.Element;
+import io.causeline.agent.trace.services.Handed;
+import io.causeline.agent.trace.services.KafkaAnswer;
+import io.causeline.agent.trace.services.KafkaPoll;
+import io.causeline.agent.trace.services.KafkaSend;
+import io.causeline.agent.trace.services.KafkaTransaction;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

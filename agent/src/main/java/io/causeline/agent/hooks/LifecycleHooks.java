@@ -1,17 +1,17 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Activation;
-import io.causeline.agent.trace.Arrivals;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Cell;
-import io.causeline.agent.trace.Deaths;
-import io.causeline.agent.trace.Ending;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Lane;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.Activation;
+import io.causeline.agent.trace.actors.Arrivals;
+import io.causeline.agent.trace.actors.Deaths;
+import io.causeline.agent.trace.actors.Ending;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -33,7 +33,7 @@ public final class LifecycleHooks {
   public static final class SpawnLater {
     @OnMethodExit
     public static void exit(@This Holder reference) {
-      reference.causelineHold(new Cell(reference, Frames.current().top()));
+      reference.causelineHold(new TracedActor(reference, Frames.current().top()));
     }
   }
 
@@ -42,10 +42,10 @@ public final class LifecycleHooks {
     @OnMethodExit
     public static void exit(
         @This Holder actorCell, @Argument(1) Object self, @Argument(4) Object parent) {
-      Cell cell =
+      TracedActor cell =
           self instanceof Holder spawned
-              ? (Cell) Objects.requireNonNull(spawned.causelineHeld())
-              : new Cell(self, Frames.current().top());
+              ? (TracedActor) Objects.requireNonNull(spawned.causelineHeld())
+              : new TracedActor(self, Frames.current().top());
       actorCell.causelineHold(cell);
       cell.setParent(cellOf(parent));
       if (Framework.nameOf(parent.getClass()).equals("remote.RemoteActorRef")) {
@@ -53,10 +53,12 @@ public final class LifecycleHooks {
       }
     }
 
-    private static @Nullable Cell cellOf(Object reference) {
+    private static @Nullable TracedActor cellOf(Object reference) {
       boolean local = Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef");
       Object holder = local ? Reflect.call(reference, "underlying") : reference;
-      return holder instanceof Holder it && it.causelineHeld() instanceof Cell cell ? cell : null;
+      return holder instanceof Holder it && it.causelineHeld() instanceof TracedActor cell
+          ? cell
+          : null;
     }
   }
 
@@ -64,7 +66,7 @@ public final class LifecycleHooks {
   public static final class Signal extends LeavesActor {
     @OnMethodEnter
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
-      Cell cell = (Cell) Objects.requireNonNull(actorCell.causelineHeld());
+      TracedActor cell = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
       return Arrivals.signal(actorCell, cell, message);
     }
   }
@@ -75,7 +77,7 @@ public final class LifecycleHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object actor) {
       Frame frame = Frames.current().top();
-      Cell cell = frame.cell();
+      TracedActor cell = frame.cell();
       if (cell != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
         cell.identify(actor.getClass());
         Arrivals.identified(frame, cell);
@@ -90,7 +92,7 @@ public final class LifecycleHooks {
     @OnMethodExit
     public static void exit(@Argument(0) Object behavior) {
       Frame frame = Frames.current().top();
-      Cell cell = frame.cell();
+      TracedActor cell = frame.cell();
       if (cell != null) {
         cell.identifyTyped(behavior);
         Arrivals.identified(frame, cell);
@@ -105,7 +107,7 @@ public final class LifecycleHooks {
   public static final class BehaviorMade {
     @OnMethodExit
     public static void exit(@This Object behavior) {
-      Cell cell = Lane.runningCell();
+      TracedActor cell = Lane.runningCell();
       if (cell != null) {
         cell.refine(behavior.getClass());
       }
@@ -189,7 +191,7 @@ public final class LifecycleHooks {
   public static final class SetUpAgain {
     @OnMethodEnter
     public static void enter() {
-      Cell cell = Frames.current().top().cell();
+      TracedActor cell = Frames.current().top().cell();
       if (cell != null) {
         cell.beginSetUp();
       }
@@ -265,7 +267,7 @@ public final class LifecycleHooks {
   public static final class Death {
     @OnMethodEnter
     public static void enter(@Argument(0) Holder actorCell) {
-      Deaths.die((Cell) Objects.requireNonNull(actorCell.causelineHeld()));
+      Deaths.die((TracedActor) Objects.requireNonNull(actorCell.causelineHeld()));
     }
   }
 

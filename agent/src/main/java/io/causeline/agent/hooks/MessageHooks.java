@@ -1,17 +1,17 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.ActorHolder;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
-import io.causeline.agent.trace.Lane;
-import io.causeline.agent.trace.Messages;
-import io.causeline.agent.trace.Misses;
-import io.causeline.agent.trace.Notes;
-import io.causeline.agent.trace.Omissions;
+import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.DeadLetters;
+import io.causeline.agent.trace.actors.HandlerEvents;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.actors.Misses;
+import io.causeline.agent.trace.actors.Omissions;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -135,7 +135,7 @@ public final class MessageHooks {
         @This Object target, @Argument(0) @Nullable Object message) {
       return message == null
               || ((Frames.isThreadIdle() || !Frames.current().top().hasPast())
-                  && Messages.isSocketTraffic(message))
+                  && MessageClasses.isSocketTraffic(message))
           ? null
           : Misses.pass(Frame.sendAndRelay(message), target);
     }
@@ -185,7 +185,7 @@ public final class MessageHooks {
   public static final class Unhandled {
     @OnMethodExit
     public static void exit(@This Object notice, @Argument(0) @Nullable Object message) {
-      Notes.unhandled(message);
+      HandlerEvents.unhandled(message);
       Omissions.published(notice);
     }
   }

@@ -1,15 +1,15 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Journals;
-import io.causeline.agent.trace.LateWrites;
-import io.causeline.agent.trace.Notes;
-import io.causeline.agent.trace.PersistenceLane;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Watched;
+import io.causeline.agent.trace.actors.Activation;
+import io.causeline.agent.trace.actors.HandlerEvents;
+import io.causeline.agent.trace.actors.Journals;
+import io.causeline.agent.trace.actors.LateWrites;
+import io.causeline.agent.trace.actors.PersistenceLane;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -75,7 +75,7 @@ public final class PersistenceHooks {
   public static final class WriteEvents {
     @OnMethodExit
     public static void exit(@Argument(0) Object events) {
-      Notes.writeBegun();
+      HandlerEvents.writeBegun();
       Journals.writing(events);
     }
   }
@@ -166,7 +166,7 @@ public final class PersistenceHooks {
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
         activation.returnTo(callback, BuiltIn.PERSISTED);
-        Notes.callingBack();
+        HandlerEvents.callingBack();
       }
     }
   }
@@ -177,7 +177,7 @@ public final class PersistenceHooks {
   public static final class TypedPersist {
     @OnMethodExit
     public static void exit() {
-      Notes.writeBegun();
+      HandlerEvents.writeBegun();
       PersistenceLane.beginWrite();
     }
   }
@@ -189,7 +189,7 @@ public final class PersistenceHooks {
   public static final class Writing {
     @OnMethodExit
     public static void exit(@Return @Nullable Object value) {
-      Notes.writing(value, false);
+      HandlerEvents.writing(value, false);
     }
   }
 
@@ -197,7 +197,7 @@ public final class PersistenceHooks {
   public static final class WritingAll {
     @OnMethodExit
     public static void exit(@Return @Nullable Object events) {
-      Notes.writing(events, true);
+      HandlerEvents.writing(events, true);
     }
   }
 
@@ -209,7 +209,7 @@ public final class PersistenceHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object message) {
       PersistenceLane.returnToWrite();
-      Notes.duringWrite(message);
+      HandlerEvents.duringWrite(message);
     }
   }
 

@@ -1,15 +1,15 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Call;
-import io.causeline.agent.trace.Call.Protocol;
-import io.causeline.agent.trace.Calls;
-import io.causeline.agent.trace.Calls.Running;
 import io.causeline.agent.trace.Frame;
-import io.causeline.agent.trace.Handling;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Library;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.StampHeaders;
+import io.causeline.agent.trace.services.Call;
+import io.causeline.agent.trace.services.Call.Protocol;
+import io.causeline.agent.trace.services.Calls;
+import io.causeline.agent.trace.services.Calls.Running;
+import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.services.RequestHandling;
+import io.causeline.agent.trace.services.StampHeaders;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -49,8 +49,8 @@ public final class PlayHooks {
   @Hook(in = "play.core.server.netty.PlayRequestHandler", method = "handle", library = Library.PLAY)
   public static final class ServeOnNetty extends Handles {
     @OnMethodEnter
-    public static Handling enter(@Argument(1) Object request) {
-      return new Handling(StampHeaders.takeFromNetty(request), true);
+    public static RequestHandling enter(@Argument(1) Object request) {
+      return new RequestHandling(StampHeaders.takeFromNetty(request), true);
     }
   }
 

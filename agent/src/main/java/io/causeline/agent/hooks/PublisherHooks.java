@@ -1,8 +1,8 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Subscription;
-import io.causeline.agent.trace.Subscription.Signal;
+import io.causeline.agent.trace.tasks.Subscription;
+import io.causeline.agent.trace.tasks.Subscription.Signal;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

@@ -1,13 +1,13 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Callback;
-import io.causeline.agent.trace.Completion;
-import io.causeline.agent.trace.Continuation;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
-import io.causeline.agent.trace.Noted;
-import io.causeline.agent.trace.Promises;
-import io.causeline.agent.trace.SetUp;
+import io.causeline.agent.trace.tasks.Callback;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.Promises;
+import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

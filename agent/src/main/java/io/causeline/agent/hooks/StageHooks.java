@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.StageCallback;
-import io.causeline.agent.trace.StageCallback.Binary;
-import io.causeline.agent.trace.StageCallback.Manner;
-import io.causeline.agent.trace.StageCallback.Unary;
-import io.causeline.agent.trace.Stages;
-import io.causeline.agent.trace.Waits;
+import io.causeline.agent.trace.tasks.JdkFutures;
+import io.causeline.agent.trace.tasks.StageCallback;
+import io.causeline.agent.trace.tasks.StageCallback.Binary;
+import io.causeline.agent.trace.tasks.StageCallback.Manner;
+import io.causeline.agent.trace.tasks.StageCallback.Unary;
+import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -158,7 +158,7 @@ public final class StageHooks {
         @InheritedField("dep") @Nullable CompletableFuture<?> dependent,
         @InheritedField("src") @Nullable CompletableFuture<?> source) {
       if (dependent != null && source != null) {
-        Stages.fire(dependent, source, null);
+        JdkFutures.fire(dependent, source, null);
       }
       return dependent;
     }
@@ -172,7 +172,7 @@ public final class StageHooks {
         @InheritedField("src") @Nullable CompletableFuture<?> first,
         @InheritedField("snd") @Nullable CompletableFuture<?> second) {
       if (dependent != null && first != null && second != null) {
-        Stages.fire(dependent, first, second);
+        JdkFutures.fire(dependent, first, second);
       }
       return dependent;
     }
@@ -187,7 +187,7 @@ public final class StageHooks {
         @Argument(1) int from,
         @Argument(2) int through,
         @Return Object dependent) {
-      Stages.deriveFromAll(dependent, sources, from, through);
+      JdkFutures.deriveFromAll(dependent, sources, from, through);
     }
   }
 
@@ -195,7 +195,7 @@ public final class StageHooks {
   public static final class AfterAll {
     @OnMethodExit
     public static void exit(@Return Object dependent) {
-      Stages.gather(dependent);
+      JdkFutures.gather(dependent);
     }
   }
 
@@ -203,14 +203,14 @@ public final class StageHooks {
   public static final class AfterAny {
     @OnMethodEnter
     public static @Nullable Object enter(@Argument(0) Object @Nullable [] sources) {
-      return sources == null ? null : Stages.firstDone(sources);
+      return sources == null ? null : JdkFutures.firstDone(sources);
     }
 
     @OnMethodExit
     public static void exit(
         @Enter @Nullable Object done, @Argument(0) Object[] sources, @Return Object dependent) {
       Waits.made(dependent);
-      Stages.deriveFromAny(dependent, sources, done);
+      JdkFutures.deriveFromAny(dependent, sources, done);
     }
   }
 
@@ -223,7 +223,7 @@ public final class StageHooks {
       if (copy != source) {
         // One that is born complete has passed no other hook.
         Waits.made(copy);
-        Stages.derive(copy, source, null);
+        JdkFutures.derive(copy, source, null);
       }
     }
   }
@@ -234,7 +234,7 @@ public final class StageHooks {
   public static final class Obtrude {
     @OnMethodEnter
     public static void enter(@This Object future, @Argument(0) @Nullable Object result) {
-      Stages.overwrite(future, result);
+      JdkFutures.overwrite(future, result);
     }
   }
 
@@ -249,7 +249,7 @@ public final class StageHooks {
         @FieldValue("result") @Nullable Object earlier,
         @Argument(0) @Nullable Object result) {
       if (earlier == null) {
-        Stages.complete(future, result);
+        JdkFutures.complete(future, result);
       }
     }
   }

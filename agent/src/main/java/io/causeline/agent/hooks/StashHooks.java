@@ -1,18 +1,18 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Activation;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Cell;
-import io.causeline.agent.trace.DeadLetters;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.Slot;
-import io.causeline.agent.trace.StashReads;
-import io.causeline.agent.trace.Stashed;
-import io.causeline.agent.trace.Unstashing;
+import io.causeline.agent.trace.actors.Activation;
+import io.causeline.agent.trace.actors.DeadLetters;
+import io.causeline.agent.trace.actors.StashReads;
+import io.causeline.agent.trace.actors.Stashed;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.actors.Unstashing;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -52,7 +52,7 @@ public final class StashHooks {
   public static final class StashMade {
     @OnMethodExit
     public static void exit() {
-      Cell cell = Frames.current().top().cell();
+      TracedActor cell = Frames.current().top().cell();
       if (cell != null) {
         cell.noteStash();
       }
@@ -153,7 +153,7 @@ public final class StashHooks {
           || Framework.nameOf(first.causelineMessage().getClass()).startsWith("persistence.")) {
         return null;
       }
-      Slot mark = new Slot();
+      OwnCarrier mark = new OwnCarrier();
       activation.mark(mark);
       return mark;
     }

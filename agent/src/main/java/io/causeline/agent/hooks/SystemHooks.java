@@ -6,7 +6,7 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.Ticks;
+import io.causeline.agent.trace.tasks.Ticks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;

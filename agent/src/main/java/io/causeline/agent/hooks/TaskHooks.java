@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Frames;
-import io.causeline.agent.trace.Tasks;
+import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;

@@ -1,7 +1,7 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Threads;
-import io.causeline.agent.trace.Waits;
+import io.causeline.agent.trace.tasks.Threads;
+import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;

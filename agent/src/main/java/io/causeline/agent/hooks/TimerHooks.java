@@ -1,13 +1,13 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Activation;
-import io.causeline.agent.trace.ActorHolder;
-import io.causeline.agent.trace.Firing;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Lane;
-import io.causeline.agent.trace.Timers;
+import io.causeline.agent.trace.actors.Activation;
+import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.tasks.Firing;
+import io.causeline.agent.trace.tasks.Timers;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.OnMethodEnter;

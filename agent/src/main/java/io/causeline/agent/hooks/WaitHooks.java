@@ -1,9 +1,9 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Messages;
-import io.causeline.agent.trace.Promises;
-import io.causeline.agent.trace.Tasks;
-import io.causeline.agent.trace.Waits;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.tasks.Promises;
+import io.causeline.agent.trace.tasks.Tasks;
+import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -85,7 +85,7 @@ public final class WaitHooks {
   public static final class Value {
     @OnMethodExit
     public static void exit(@This Object future, @Return Object option) {
-      if (Messages.isSome(option)) {
+      if (MessageClasses.isSome(option)) {
         Waits.read(future);
       }
     }

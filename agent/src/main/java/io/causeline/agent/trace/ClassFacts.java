@@ -26,14 +26,14 @@ public final class ClassFacts<V> {
     this.workOut = workOut;
   }
 
-  static <V> ClassFacts<V> from(Function<Class<?>, V> workOut) {
+  public static <V> ClassFacts<V> from(Function<Class<?>, V> workOut) {
     ClassFacts<V> facts = new ClassFacts<>(workOut);
     ALL.add(facts);
     return facts;
   }
 
   /** For a fact that fits a number, and that is needed for most messages. */
-  static ClassBits bits(ToIntFunction<Class<?>> workOut) {
+  public static ClassBits bits(ToIntFunction<Class<?>> workOut) {
     ClassBits bits = new ClassBits(2048, type -> Privileged.get(() -> workOut.applyAsInt(type)));
     ALL_BITS.add(bits);
     return bits;
@@ -46,7 +46,7 @@ public final class ClassFacts<V> {
     Reflect.forget();
   }
 
-  V get(Class<?> type) {
+  public V get(Class<?> type) {
     V fact = known.get(type);
     return fact != null ? fact : learn(type);
   }

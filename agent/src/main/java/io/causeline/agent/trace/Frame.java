@@ -1,6 +1,17 @@
 package io.causeline.agent.trace;
 
-import io.causeline.agent.trace.Messages.Kind;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.actors.Absences;
+import io.causeline.agent.trace.actors.Activation;
+import io.causeline.agent.trace.actors.Answers;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.actors.Misses;
+import io.causeline.agent.trace.actors.Omissions;
+import io.causeline.agent.trace.actors.StashReads;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
@@ -15,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * One thing that a thread is doing, which decides the stamp of whatever is sent meanwhile. As a
  * carrier, it holds the message that is being handled or relayed.
  */
-public final class Frame extends Slot {
+public final class Frame extends OwnCarrier {
   /** Who is running. */
-  enum Mode {
+  public enum Mode {
     /** No actor and no continuation: a send is a root, after the thread's earlier ones. */
     THREAD,
     /** The framework: what it makes has a past only as an answer. See {@link Answers}. */
@@ -31,7 +42,7 @@ public final class Frame extends Slot {
   }
 
   /** Which messages keep this frame's stamp instead of being new sends. */
-  enum Relays {
+  public enum Relays {
     NOTHING,
     /** The same payload, however it is wrapped. */
     SAME,
@@ -39,48 +50,48 @@ public final class Frame extends Slot {
     ANY
   }
 
-  final Frames stack;
-  final Context context;
-  final Activation activation = new Activation(this);
+  public final Frames stack;
+  public final Context context;
+  public final Activation activation = new Activation(this);
 
-  final Continuation continuation = new Continuation(this);
+  public final Continuation continuation = new Continuation(this);
 
-  Mode mode = Mode.THREAD;
-  Relays relays = Relays.NOTHING;
-  @Nullable Cell cell;
+  public Mode mode = Mode.THREAD;
+  public Relays relays = Relays.NOTHING;
+  public @Nullable TracedActor cell;
 
   /** The latest set-up that others may share. */
   private @Nullable SetUp lastSetUp;
 
   /** The message that a relay has in hand, in its wrappers. Mostly it passes just that on. */
-  @Nullable Object wrapped;
+  public @Nullable Object wrapped;
 
   /** What the message in hand has last passed, in case it is lost there; see {@link Misses}. */
-  @Nullable Object via;
+  public @Nullable Object via;
 
   /** The end of a periodic task's earlier run, until this one's first record has named it. */
   private @Nullable Completion earlierRun;
 
   /** The message of the timer that is being started. */
-  @Nullable Object timerMessage;
+  public @Nullable Object timerMessage;
 
   /** The two futures that are being zipped. */
-  Object @Nullable [] zipped;
+  public Object @Nullable [] zipped;
 
   /** The future whose result is being handed to a promise. */
   private @Nullable Object resultFrom;
 
   /** Whether this is the transport of an ask's reply, which completes a future. */
-  boolean replying;
+  public boolean replying;
 
   /** Whether one of the framework's actors has recorded the receive that it is answering. */
-  boolean answering;
+  public boolean answering;
 
   /** Whether this is a thread that has sent or waited, and so has a strand of its own. */
   private boolean onOwnStrand;
 
   /** Whether an HTTP request has come in, and the application has not sent or waited since. */
-  boolean untouchedRequest;
+  public boolean untouchedRequest;
 
   /** What to call that strand, in place of the thread's name. */
   private @Nullable String rootName;
@@ -143,7 +154,7 @@ public final class Frame extends Slot {
 
   /** Starts on such work inside a framework actor, which stays the parent of what it spawns. */
   public static Frame originateInActor() {
-    Cell running = Frames.current().top().cell;
+    TracedActor running = Frames.current().top().cell;
     Frame frame = originate();
     frame.cell = running;
     return frame;
@@ -185,7 +196,7 @@ public final class Frame extends Slot {
   }
 
   /** The actor that is running, whether the application's or the framework's. */
-  public @Nullable Cell cell() {
+  public @Nullable TracedActor cell() {
     return cell;
   }
 
@@ -204,12 +215,12 @@ public final class Frame extends Slot {
   }
 
   /** Whether what is done now can have records. */
-  boolean isRecorded() {
+  public boolean isRecorded() {
     return mode != Mode.FRAMEWORK && mode != Mode.LOST;
   }
 
   /** A number for this step or strand, which no other in this JVM has. */
-  long turn() {
+  public long turn() {
     if (turn == 0) {
       stack.noteUse(this);
       turn = stack.newTurn(mode == Mode.THREAD);
@@ -217,47 +228,47 @@ public final class Frame extends Slot {
     return turn;
   }
 
-  @Nullable SetUp lastSetUp() {
+  public @Nullable SetUp lastSetUp() {
     return lastSetUp;
   }
 
-  void shareSetUp(@Nullable SetUp setUp) {
+  public void shareSetUp(@Nullable SetUp setUp) {
     stack.noteUse(this);
     lastSetUp = setUp;
   }
 
-  @Nullable Completion earlierRun() {
+  public @Nullable Completion earlierRun() {
     return earlierRun;
   }
 
-  void followRun(@Nullable Completion earlier) {
+  public void followRun(@Nullable Completion earlier) {
     stack.noteUse(this);
     earlierRun = earlier;
   }
 
-  boolean isOnOwnStrand() {
+  public boolean isOnOwnStrand() {
     return onOwnStrand;
   }
 
   /** Goes on in another turn, or with 0 in a new one, and returns the one that it leaves. */
-  long swapTurn(long next) {
+  public long swapTurn(long next) {
     long left = turn;
     turn = next;
     return left;
   }
 
   /** The actor for which continuations are set up here. */
-  @Nullable ActorState owner() {
+  public @Nullable ActorState owner() {
     return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
   @DontInline
-  void handOver(Carrier out) {
+  public void handOver(Carrier out) {
     if (mode == Mode.FRAMEWORK && relays != Relays.NOTHING && payload != null) {
       Stamps.copy(this, out);
     } else {
-      Slot sent = stack.scratch;
+      OwnCarrier sent = stack.scratch;
       sendBuiltIn(BuiltIn.ELEMENT, sent);
       Stamps.copy(sent, out);
     }
@@ -292,7 +303,7 @@ public final class Frame extends Slot {
     if (message == wrapped && payload != null) {
       out.causelineCarry(record, tick, payload);
     } else {
-      Slot sent = stack.scratch;
+      OwnCarrier sent = stack.scratch;
       stamp(message, sent);
       out.causelineCarry(sent.record, sent.tick, sent.payload);
       sent.payload = null;
@@ -300,8 +311,8 @@ public final class Frame extends Slot {
   }
 
   @DontInline
-  private void stamp(Object message, Slot out) {
-    Object content = Messages.applicationsIn(message);
+  private void stamp(Object message, OwnCarrier out) {
+    Object content = MessageClasses.applicationsIn(message);
     if (content == null) {
       stampOther(message, out);
       return;
@@ -312,14 +323,14 @@ public final class Frame extends Slot {
   }
 
   @DontInline
-  private void stampOther(Object message, Slot out) {
-    Kind kind = Messages.kindOf(message);
+  private void stampOther(Object message, OwnCarrier out) {
+    Kind kind = MessageClasses.kindOf(message);
     if (kind == Kind.FRAMEWORK) {
       send(message, false, false, out);
     } else if (kind == Kind.LOG) {
       Omissions.published(message);
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
-    } else if (kind == Kind.INTERNAL && Messages.isCarrier(message)) {
+    } else if (kind == Kind.INTERNAL && MessageClasses.isCarrier(message)) {
       Stamps.copy((Carrier) message, out);
     } else if ((kind == Kind.ADAPTER || kind == Kind.TIMER) && relays == Relays.ANY) {
       Stamps.copy(this, out);
@@ -331,7 +342,7 @@ public final class Frame extends Slot {
   }
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
-  void sendBuiltIn(BuiltIn message, Slot out) {
+  public void sendBuiltIn(BuiltIn message, OwnCarrier out) {
     SetUp same = SetUp.unchangedIn(this);
     if (same != null) {
       out.causelineCarry(same.record, same.tick, message);
@@ -343,13 +354,13 @@ public final class Frame extends Slot {
   }
 
   /** Sends that come after all that has been done here. It opens no strand for them. */
-  @Nullable Completion pastSoFar() {
+  public @Nullable Completion pastSoFar() {
     Completion inputs =
         mode == Mode.STRAND && earlierRun == null ? continuation.pastUnlessOpen() : null;
     if (inputs != null || !isRecorded() || !hasPast()) {
       return inputs;
     }
-    Slot sent = stack.scratch;
+    OwnCarrier sent = stack.scratch;
     sendBuiltIn(BuiltIn.COMPLETION, sent);
     return new Completion(sent.record, sent.tick, 0, null, "", null);
   }
@@ -362,7 +373,7 @@ public final class Frame extends Slot {
     return stashReads;
   }
 
-  Absences absences() {
+  public Absences absences() {
     if (absences == null) {
       absences = new Absences();
     }
@@ -401,7 +412,7 @@ public final class Frame extends Slot {
     }
   }
 
-  Frame push(Mode mode, Relays relays) {
+  public Frame push(Mode mode, Relays relays) {
     if (this.mode != mode) {
       this.mode = mode;
     }
@@ -413,7 +424,7 @@ public final class Frame extends Slot {
   }
 
   /** Keeps what the recorder has entered further down the stack out of this frame's records. */
-  void saveContext() {
+  public void saveContext() {
     if (!saved) {
       context.push();
       saved = true;
@@ -421,23 +432,23 @@ public final class Frame extends Slot {
   }
 
   /** Says that the {@link Lane} has saved the context for this frame. */
-  void adoptContext() {
+  public void adoptContext() {
     saved = true;
   }
 
   @DontInline
-  private void sendWrapped(Object message, Kind kind, Slot out) {
+  private void sendWrapped(Object message, Kind kind, OwnCarrier out) {
     if ((kind == Kind.WRAPPER || kind == Kind.UNDELIVERED) && isRecorded()) {
       Omissions.note(this, EventKind.SEND, message);
     }
-    Object content = Messages.unwrap(message);
+    Object content = MessageClasses.unwrap(message);
     Object timed = kind == Kind.TIMER ? continuation.timerMessage() : null;
     if (timed != null) {
-      content = Messages.unwrap(timed);
+      content = MessageClasses.unwrap(timed);
     }
     boolean adapted = kind == Kind.ADAPTER;
-    boolean applications = Messages.isApplications(content);
-    if (adapted && !passesOn(content, true) && !Messages.isDeclared(content)) {
+    boolean applications = MessageClasses.isApplications(content);
+    if (adapted && !passesOn(content, true) && !MessageClasses.isDeclared(content)) {
       // A future's failure or plain value: only the message made from it has a useful name.
       send(BuiltIn.COMPLETION, applications, true, out);
       out.payload = null;
@@ -446,7 +457,7 @@ public final class Frame extends Slot {
     }
   }
 
-  boolean passesOn(Object content) {
+  public boolean passesOn(Object content) {
     return passesOn(content, false);
   }
 
@@ -455,7 +466,7 @@ public final class Frame extends Slot {
         || (relays == Relays.SAME && content == payload && continuation.mayPassOn(adapted));
   }
 
-  private void passOn(Object content, Slot out) {
+  private void passOn(Object content, OwnCarrier out) {
     if (continuation.passOnPayload()) {
       out.causelineCarry(record, tick, content);
     } else {
@@ -465,14 +476,14 @@ public final class Frame extends Slot {
 
   /** The future waited for more than its reply, which is still sent only once. */
   @DontInline
-  private void passOnAfterWaits(Object content, Slot out) {
+  private void passOnAfterWaits(Object content, OwnCarrier out) {
     open();
     Node.recorder().send(context, BuiltIn.COMPLETION);
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
   @DontInline
-  private void send(Object content, boolean applications, boolean adapted, Slot out) {
+  private void send(Object content, boolean applications, boolean adapted, OwnCarrier out) {
     if (passesOn(content, adapted)) {
       passOn(content, out);
       return;
@@ -491,26 +502,26 @@ public final class Frame extends Slot {
       return;
     } else if (!(applications
         || hasPast()
-        || Messages.isRequest(content)
+        || MessageClasses.isRequest(content)
         || sendsCommon(content))) {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
       return;
     }
     untouchedRequest &= !applications;
     open();
-    Node.recorder().send(context, applications ? content : Messages.asRecorded(content));
+    Node.recorder().send(context, applications ? content : MessageClasses.asRecorded(content));
     out.causelineCarry(context.stampId(), context.stampBits(), content);
   }
 
   /** Whether the application sends one of the framework's own classes, such as {@code Done}. */
   @DontInline
   private boolean sendsCommon(Object content) {
-    return (Messages.isCommon(content) || Messages.isPillOrKill(content))
+    return (MessageClasses.isCommon(content) || MessageClasses.isPillOrKill(content))
         && continuation.isApplications();
   }
 
   /** Records whatever must come before the frame's next send or wait. */
-  void open() {
+  public void open() {
     if (mode == Mode.ACTOR) {
       activation.open();
       recordLooks();

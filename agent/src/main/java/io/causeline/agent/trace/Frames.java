@@ -1,5 +1,12 @@
 package io.causeline.agent.trace;
 
+import io.causeline.agent.trace.actors.PersistenceLane;
+import io.causeline.agent.trace.services.Queries;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.agent.trace.tasks.Discards;
+import io.causeline.agent.trace.tasks.Pools;
+import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -29,12 +36,12 @@ public final class Frames extends PersistenceLane {
   private static final int TAKEN_KEPT = 16;
 
   private final long threadId = Direct.threadId();
-  final boolean ofWorker = Thread.currentThread() instanceof ForkJoinWorkerThread;
+  public final boolean ofWorker = Thread.currentThread() instanceof ForkJoinWorkerThread;
 
   /** How many of the thread's calls account for what leaves a queue; see {@link Discards}. */
-  int accounting;
+  public int accounting;
 
-  Queries.@Nullable Original lookedAt;
+  public Queries.@Nullable Original lookedAt;
 
   private Frame[] frames = {new Frame(this, 0)};
 
@@ -42,10 +49,10 @@ public final class Frames extends PersistenceLane {
   private int bareUses;
 
   /** Takes a stamp that is read at once. */
-  Slot scratch = new Slot();
+  public OwnCarrier scratch = new OwnCarrier();
 
   /** What the pool has done whose tasks the thread runs, if it is the application's. */
-  Pools.@Nullable Work pool;
+  public Pools.@Nullable Work pool;
 
   private @Nullable Completion pastless;
   private int uses;
@@ -68,14 +75,14 @@ public final class Frames extends PersistenceLane {
 
   /** The thread's stack, without those frames that its lane stands for. */
   @ForceInline
-  static Frames withLane() {
+  public static Frames withLane() {
     Frames own = listed();
     return own != null ? own : find();
   }
 
   /** The same, if it is in {@link #BY_THREAD}; otherwise null. */
   @ForceInline
-  static @Nullable Frames listed() {
+  public static @Nullable Frames listed() {
     long id = Direct.threadId();
     Frames found = BY_THREAD[placeOf(id)];
     return found != null && found.threadId == id ? found : null;
@@ -115,7 +122,7 @@ public final class Frames extends PersistenceLane {
   }
 
   /** Lets go of the stack of the running thread, which is ending. */
-  static void unlist() {
+  public static void unlist() {
     if (listed() != null) {
       BY_THREAD[placeOf(Direct.threadId())] = null;
     }
@@ -140,7 +147,7 @@ public final class Frames extends PersistenceLane {
 
   @Override
   @ForceInline
-  Frame frameAt(int place) {
+  public Frame frameAt(int place) {
     return place < frames.length ? frames[place] : deepen(place);
   }
 
@@ -162,7 +169,7 @@ public final class Frames extends PersistenceLane {
 
   /** A blank frame that is not yet on the stack. */
   @ForceInline
-  Frame next() {
+  public Frame next() {
     if (++uses > USES_WHILE_YOUNG) {
       renewFrames();
     }
@@ -173,7 +180,7 @@ public final class Frames extends PersistenceLane {
   private void renewFrames() {
     if (depth == 0) {
       frames = new Frame[] {frames[0]};
-      scratch = new Slot();
+      scratch = new OwnCarrier();
       context.renew();
     }
     // Further up, it tries again soon.
@@ -182,19 +189,19 @@ public final class Frames extends PersistenceLane {
 
   /** A thread's own turns are even, and all others odd. */
   @Override
-  long newTurn(boolean threads) {
+  public long newTurn(boolean threads) {
     if (lastTurn % TURNS_AT_ONCE == 0) {
       lastTurn = TURNS.addAndGet(TURNS_AT_ONCE);
     }
     return ++lastTurn << 1 | (threads ? 0 : 1);
   }
 
-  static boolean isThreads(long turn) {
+  public static boolean isThreads(long turn) {
     return (turn & 1) == 0;
   }
 
   /** The completion of any future by this thread, while it has no past. */
-  Completion pastlessCompletion(String thread) {
+  public Completion pastlessCompletion(String thread) {
     if (pastless == null || !pastless.thread.equals(thread)) {
       pastless = new Completion(Stamp.NONE, Stamps.NO_PAST, 0, null, thread, null);
     }
@@ -202,7 +209,7 @@ public final class Frames extends PersistenceLane {
   }
 
   /** Keeps a loop that reads one cached future from writing a record each time round. */
-  boolean isNews(long turn, long record, long tick) {
+  public boolean isNews(long turn, long record, long tick) {
     if (taken == null) {
       taken = new long[3 * TAKEN_KEPT];
     }
@@ -216,7 +223,7 @@ public final class Frames extends PersistenceLane {
 
   /** Begins a pool's task on the bare thread. Inside another task it returns false. */
   @ForceInline
-  boolean beginOutermostTask() {
+  public boolean beginOutermostTask() {
     if (inTask || (state | depth) != 0) {
       return false;
     }
@@ -226,7 +233,7 @@ public final class Frames extends PersistenceLane {
 
   /** Ends a pool's task. The next one does not come after it. */
   @ForceInline
-  void startAfresh() {
+  public void startAfresh() {
     if (isIdle() && pool == null) {
       inTask = false;
     } else {

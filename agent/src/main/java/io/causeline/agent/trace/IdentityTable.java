@@ -8,20 +8,20 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A concurrent map that compares its keys by identity and keeps none of them alive. */
-final class IdentityTable<V> {
+public final class IdentityTable<V> {
   private final ConcurrentHashMap<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return entries.isEmpty();
   }
 
-  @Nullable V get(Object key) {
+  public @Nullable V get(Object key) {
     return entries.get(new Key(key, null));
   }
 
   /** Replaces a key's value atomically. Null stands for none. */
-  @Nullable V update(Object key, UnaryOperator<@Nullable V> change) {
+  public @Nullable V update(Object key, UnaryOperator<@Nullable V> change) {
     for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
       entries.remove((Key) gone);
     }

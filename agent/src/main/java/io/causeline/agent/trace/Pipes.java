@@ -1,6 +1,6 @@
 package io.causeline.agent.trace;
 
-import io.causeline.recorder.Supertypes;
+import io.causeline.recorder.fields.Supertypes;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;

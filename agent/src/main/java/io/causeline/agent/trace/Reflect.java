@@ -3,7 +3,7 @@ package io.causeline.agent.trace;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.Direct;
 import io.causeline.recorder.Privileged;
-import io.causeline.recorder.StoredField;
+import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import java.lang.reflect.Field;
@@ -74,7 +74,7 @@ public final class Reflect {
         : getter.field != null ? getter.field.in(target) : invoke(getter.method, target);
   }
 
-  static long callLong(Object target, String name) {
+  public static long callLong(Object target, String name) {
     StoredField field = getterOf(target, name, codeOf(name)).field;
     return field != null && field.isWhole() ? field.wholeIn(target) : (Long) call(target, name);
   }
@@ -164,8 +164,9 @@ public final class Reflect {
   }
 
   /** The elements of a Scala collection. */
-  static List<Object> elements(Object collection) {
-    if (Messages.isListCell(collection) && !Messages.isListCell(call(collection, "next"))) {
+  public static List<Object> elements(Object collection) {
+    if (MessageClasses.isListCell(collection)
+        && !MessageClasses.isListCell(call(collection, "next"))) {
       return List.of(call(collection, "head"));
     }
     List<Object> elements = new ArrayList<>();
@@ -177,10 +178,10 @@ public final class Reflect {
 
   /** What a Scala option holds, or null. */
   public static @Nullable Object orNull(Object option) {
-    return Messages.isSome(option) ? call(option, "value") : null;
+    return MessageClasses.isSome(option) ? call(option, "value") : null;
   }
 
-  static @Nullable Object read(Field field, Object target) {
+  public static @Nullable Object read(Field field, Object target) {
     try {
       return field.get(target);
     } catch (IllegalAccessException e) {

@@ -2,7 +2,7 @@ package io.causeline.agent.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.causeline.recorder.SendFinder;
+import io.causeline.recorder.fields.SendFinder;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;

@@ -18,7 +18,7 @@ public final class Stamps {
   }
 
   /** Whether the send has no record of its own, and names its sender's latest. */
-  static boolean isPlainSend(long record, long tick) {
+  public static boolean isPlainSend(long record, long tick) {
     return Stamp.isRecord(record) && Stamp.index(tick) != 0;
   }
 

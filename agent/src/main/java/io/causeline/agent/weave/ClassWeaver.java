@@ -116,7 +116,7 @@ final class ClassWeaver extends ClassVisitor {
   @Override
   public void visitEnd() {
     for (Graft graft : grafts) {
-      graft.addTo(new Members(cv, reader.getClassName(), fields));
+      graft.addTo(new AddedFields(cv, reader.getClassName(), fields));
     }
     super.visitEnd();
   }

@@ -1,19 +1,19 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.ActorHolder;
-import io.causeline.agent.trace.Adapter;
-import io.causeline.agent.trace.Callback;
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.FrameBuffer;
 import io.causeline.agent.trace.Holder;
-import io.causeline.agent.trace.Noted;
-import io.causeline.agent.trace.Outcomes;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.SeldomCarrier;
-import io.causeline.agent.trace.SetUp;
-import io.causeline.agent.trace.StampedDeque;
-import io.causeline.agent.trace.Stashed;
-import io.causeline.agent.trace.StreamPart;
+import io.causeline.agent.trace.actors.ActorHolder;
+import io.causeline.agent.trace.actors.Stashed;
+import io.causeline.agent.trace.remoting.FrameBuffer;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.tasks.Adapter;
+import io.causeline.agent.trace.tasks.Callback;
+import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.Outcomes;
+import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.tasks.StampedDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
@@ -150,7 +150,7 @@ enum Graft {
     this.classes = List.of(classes);
   }
 
-  void addTo(Members type) {
+  void addTo(AddedFields type) {
     switch (this) {
       case CARRIER -> carrier(type);
       case PARCEL, REUSED_PARCEL -> {
@@ -194,14 +194,14 @@ enum Graft {
     return this == STAMPED_DEQUE ? new Substitute(out, StampedDeque.class) : out;
   }
 
-  private static void carrier(Members type) {
+  private static void carrier(AddedFields type) {
     type.property("causelineRecord", long.class);
     type.property("causelineTick", long.class);
     type.property("causelinePayload", Object.class);
     type.setter("causelineCarry", "causelineRecord", "causelineTick", "causelinePayload");
   }
 
-  private static void holder(Members type) {
+  private static void holder(AddedFields type) {
     type.property("causelineHeld", Object.class);
     type.setter("causelineHold", "causelineHeld");
   }

@@ -1,6 +1,6 @@
 package io.causeline.agent.weave;
 
-import io.causeline.agent.trace.Library;
+import io.causeline.agent.trace.services.Library;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;

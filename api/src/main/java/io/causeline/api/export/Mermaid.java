@@ -10,18 +10,18 @@ import java.util.stream.Collectors;
 
 /** A chain as a Mermaid sequence diagram. */
 final class Mermaid {
-  private final Chain chain;
+  private final ChainLayout chain;
   private final Map<String, String> lanes = new LinkedHashMap<>();
   private final StringBuilder body = new StringBuilder();
 
-  private Mermaid(Chain chain) {
+  private Mermaid(ChainLayout chain) {
     this.chain = chain;
   }
 
   static String of(Report report) {
-    Mermaid diagram = new Mermaid(new Chain(report));
+    Mermaid diagram = new Mermaid(new ChainLayout(report));
     List<Event> events = diagram.chain.events();
-    for (Chain.Row row : diagram.chain.folded()) {
+    for (ChainLayout.Row row : diagram.chain.folded()) {
       if (row.isFolded()) {
         diagram.note(row.first(), row.text());
       } else {
@@ -43,13 +43,15 @@ final class Mermaid {
     String lane = lane(event);
     Optional<Event> send = chain.sendOf(event);
     send.ifPresent(
-        from -> body.append(line(lane(from) + "->>" + lane + ": ", Chain.message(event))));
+        from -> body.append(line(lane(from) + "->>" + lane + ": ", ChainLayout.message(event))));
     Optional<String> part = chain.part(event);
     if (part.isPresent()) {
-      String lines = Chain.lines(event);
-      note(event, part.get() + " - " + Chain.what(event) + (lines.isEmpty() ? "" : ", " + lines));
+      String lines = ChainLayout.lines(event);
+      note(
+          event,
+          part.get() + " - " + ChainLayout.what(event) + (lines.isEmpty() ? "" : ", " + lines));
     } else if (send.isEmpty() && !chain.isReceived(event)) {
-      note(event, Chain.what(event));
+      note(event, ChainLayout.what(event));
     }
   }
 

@@ -29,11 +29,11 @@ final class Otlp {
   private static final int STATUS_ERROR = 2;
 
   private final Report report;
-  private final Chain chain;
+  private final ChainLayout chain;
 
   private Otlp(Report report) {
     this.report = report;
-    this.chain = new Chain(report);
+    this.chain = new ChainLayout(report);
   }
 
   static ObjectNode of(Report report) {
@@ -61,7 +61,7 @@ final class Otlp {
     String nanos = Long.toString(Times.micros(event.time()) * 1000);
     String message = Objects.requireNonNullElse(event.message(), "");
     span.put("traceId", report.id()).put("spanId", spanId(event.id()));
-    span.put("name", (event.who() + " " + Chain.verb(event) + " " + message).strip());
+    span.put("name", (event.who() + " " + ChainLayout.verb(event) + " " + message).strip());
     span.put("kind", kind(event)).put("startTimeUnixNano", nanos).put("endTimeUnixNano", nanos);
     link(span, event);
     attribute(span, "causeline.actor", event.actor());

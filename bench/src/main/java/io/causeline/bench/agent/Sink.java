@@ -4,8 +4,8 @@ import io.causeline.rules.RuleCompiler;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -49,7 +49,7 @@ public final class Sink implements AutoCloseable {
   public volatile boolean stalled;
 
   private final ServerSocket server;
-  private final Frame.Plan plan;
+  private final AgentMessage.Plan plan;
   private final Map<Long, Integer> nodes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> nextBatches = new ConcurrentHashMap<>();
   private final AtomicInteger lastNode = new AtomicInteger();
@@ -66,7 +66,9 @@ public final class Sink implements AutoCloseable {
       parameters.setUseCipherSuitesOrder(false);
       secure.setSSLParameters(parameters);
     }
-    plan = new Frame.Plan(RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
+    plan =
+        new AgentMessage.Plan(
+            RuleCompiler.compile("bench", RULES).capturePlan(1).encode(), false, 0);
     inBackground(
         () -> {
           while (true) {
@@ -95,36 +97,38 @@ public final class Sink implements AutoCloseable {
     try (socket) {
       socket.setTcpNoDelay(true);
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      long token = ((Frame.Hello) next(in)).token();
+      long token = ((AgentMessage.Hello) next(in)).token();
       int node = nodes.computeIfAbsent(token, unused -> lastNode.incrementAndGet());
       long wanted = nextBatches.getOrDefault(node, 0L);
-      send(socket, new Frame.Welcome(1, node, now(), 0, wanted, List.of(address())));
+      send(socket, new AgentMessage.Welcome(1, node, now(), 0, wanted, List.of(address())));
       send(socket, plan);
-      for (Frame frame = next(in); !(frame instanceof Frame.Goodbye); frame = next(in)) {
-        if (frame instanceof Frame.Ping ping) {
-          send(socket, new Frame.Pong(ping.nonce(), now(), 0));
-        } else if (frame instanceof Frame.Batch batch) {
+      for (AgentMessage frame = next(in);
+          !(frame instanceof AgentMessage.Goodbye);
+          frame = next(in)) {
+        if (frame instanceof AgentMessage.Ping ping) {
+          send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
+        } else if (frame instanceof AgentMessage.Batch batch) {
           BatchHeader header = BatchHeader.read(batch.bytes());
           records.addAndGet(header.records());
           losses.addAndGet(header.notices().stream().filter(Notice.Loss.class::isInstance).count());
           nextBatches.put(node, header.number() + 1);
-          send(socket, new Frame.Ack(header.number()));
+          send(socket, new AgentMessage.Ack(header.number()));
         }
       }
     }
   }
 
-  private Frame next(DataInputStream in) throws IOException {
+  private AgentMessage next(DataInputStream in) throws IOException {
     while (stalled && !server.isClosed()) {
       LockSupport.parkNanos(100_000_000);
     }
-    int length = Frames.checkLength(in.readInt());
-    bytes.addAndGet(Frames.LENGTH_BYTES + length);
-    return Frames.decode(in.readNBytes(length));
+    int length = AgentMessages.checkLength(in.readInt());
+    bytes.addAndGet(AgentMessages.LENGTH_BYTES + length);
+    return AgentMessages.decode(in.readNBytes(length));
   }
 
-  private static void send(Socket socket, Frame frame) throws IOException {
-    socket.getOutputStream().write(Frames.encode(frame));
+  private static void send(Socket socket, AgentMessage frame) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(frame));
   }
 
   private static long now() {

@@ -37,7 +37,7 @@ public final class Archive {
   private static final int HEAP_BYTES_PER_SLICE = 90;
 
   private final ArchiveFiles files;
-  private final Pages pages;
+  private final ChecksummedPages pages;
   private final long bytesMax;
   private final long slicesMax;
 
@@ -63,7 +63,7 @@ public final class Archive {
     slicesMax = heapBytesMax / HEAP_BYTES_PER_SLICE;
     this.files = files;
     this.bytesMax = bytesMax;
-    pages = new Pages(files);
+    pages = new ChecksummedPages(files);
     Map<String, Long> found = files.list();
     found.forEach(this::resize);
     for (String name : found.keySet()) {
@@ -111,14 +111,14 @@ public final class Archive {
 
   private void loadUncatalogued(long volume) {
     Long next = volumes.higherKey(volume);
-    long end = Pages.endOf(sizes.getOrDefault(Volumes.name(volume), 0L));
+    long end = ChecksummedPages.endOf(sizes.getOrDefault(Volumes.name(volume), 0L));
     long serial = volume;
     try {
       for (long at = 0; at < end && (next == null || next > nextSerial); serial++) {
         Volumes.Placed placed = Volumes.read(pages, volume, at, serial);
         at = placed.end();
         Postings own = placed.catalog().postings;
-        boolean hasKeys = Pages.endOf(sizes.getOrDefault(own.file(), 0L)) >= own.bytes();
+        boolean hasKeys = ChecksummedPages.endOf(sizes.getOrDefault(own.file(), 0L)) >= own.bytes();
         if (serial >= nextSerial && at <= end && hasKeys) {
           catalogs.add(placed.catalog());
         }
@@ -171,9 +171,9 @@ public final class Archive {
       delete(keysFile);
       throw failure;
     }
-    resize(keysFile, Pages.fileBytes(keys.pages().length));
+    resize(keysFile, ChecksummedPages.fileBytes(keys.pages().length));
     address = placed.end();
-    resize(Volumes.name(volume), Pages.fileBytes(address));
+    resize(Volumes.name(volume), ChecksummedPages.fileBytes(address));
     catalogs.add(placed.catalog());
     noteInVolume(placed.catalog().slices.get(0));
     while (!volumes.isEmpty() && fullness() > 1) {
@@ -206,7 +206,7 @@ public final class Archive {
             finish(merge);
           }
         }
-      } catch (Pages.Damage damage) {
+      } catch (ChecksummedPages.Damage damage) {
         // A catalog that cannot be read would stop all merging at its level.
         for (Catalog input : merge.inputs) {
           if (input.postings.file().equals(damage.file)) {
@@ -223,7 +223,7 @@ public final class Archive {
 
   private void finish(Merge merge) throws IOException {
     Catalog merged = merge.result();
-    resize(merge.file, Pages.fileBytes(merged.finish(pages)));
+    resize(merge.file, ChecksummedPages.fileBytes(merged.finish(pages)));
     merged.holdFrom(volumes.firstKey());
     merges.remove(merge);
     catalogs.add(catalogs.indexOf(merge.inputs.get(0)), merged);

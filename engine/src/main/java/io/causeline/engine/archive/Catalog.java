@@ -65,7 +65,7 @@ final class Catalog {
   }
 
   /** Ends the file that has its postings, and returns the address after it. */
-  long finish(Pages pages) throws IOException {
+  long finish(ChecksummedPages pages) throws IOException {
     ByteWriter list = new ByteWriter().varint(slices.size());
     slices.forEach(stored -> stored.write(list));
     long end =
@@ -73,12 +73,12 @@ final class Catalog {
     long[] trailer = {
       FORMAT, level, firstSerial, postings.count(), list.size(), nextSerial, postings.bytes()
     };
-    return pages.append(postings.file(), end, List.of(Pages.bytesOf(trailer)));
+    return pages.append(postings.file(), end, List.of(ChecksummedPages.bytesOf(trailer)));
   }
 
   /** It fails if the file was not finished. */
-  static Catalog read(Pages pages, String file, long fileBytes) throws IOException {
-    long lastPage = Math.max(0, Pages.endOf(fileBytes) - Pages.CONTENT_BYTES);
+  static Catalog read(ChecksummedPages pages, String file, long fileBytes) throws IOException {
+    long lastPage = Math.max(0, ChecksummedPages.endOf(fileBytes) - ChecksummedPages.CONTENT_BYTES);
     long[] trailer = pages.readWords(file, lastPage, TRAILER_WORDS);
     if (trailer[0] != FORMAT && trailer[0] != FORMAT_PLAIN) {
       throw new IOException(file + " is unfinished, or of another format");
@@ -87,7 +87,7 @@ final class Catalog {
         trailer[0] == FORMAT
             ? Postings.packed(file, trailer[3], trailer[6])
             : Postings.plain(file, 0, trailer[3]);
-    byte[] list = pages.read(file, Pages.roundUp(postings.bytes()), (int) trailer[4]);
+    byte[] list = pages.read(file, ChecksummedPages.roundUp(postings.bytes()), (int) trailer[4]);
     return new Catalog(
         (int) trailer[1],
         trailer[2],

@@ -19,7 +19,7 @@ final class Merge {
 
   final List<Catalog> inputs;
   final String file;
-  private final Pages pages;
+  private final ChecksummedPages pages;
   private final long total;
   private final long width;
   private final List<Reading> readings = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Merge {
     }
   }
 
-  Merge(Pages pages, List<Catalog> inputs) {
+  Merge(ChecksummedPages pages, List<Catalog> inputs) {
     this.pages = pages;
     this.inputs = inputs;
     file = inputs.get(0).firstSerial + "-" + inputs.get(0).level + Catalog.SUFFIX;

@@ -54,12 +54,12 @@ final class PostingPages {
 
   /** Returns the place of the first posting that did not fit. */
   private int addPage(long[] postings, int from, int to) {
-    if (end + Pages.CONTENT_BYTES + SLACK > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * bytes.length + Pages.CONTENT_BYTES);
+    if (end + ChecksummedPages.CONTENT_BYTES + SLACK > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length + ChecksummedPages.CONTENT_BYTES);
     }
     byte[] page = bytes;
     int start = end;
-    end += Pages.CONTENT_BYTES;
+    end += ChecksummedPages.CONTENT_BYTES;
     int endBit = 8 * end;
     int bit = 8 * (start + HEAD_BYTES);
     long unfinished = 0;

@@ -90,13 +90,14 @@ record Postings(String file, long address, long count, long bytes, boolean isPac
   }
 
   long pageCount() {
-    return Pages.roundUp(bytes) / Pages.CONTENT_BYTES;
+    return ChecksummedPages.roundUp(bytes) / ChecksummedPages.CONTENT_BYTES;
   }
 
   /** Fills a list with the postings of at most so many pages. */
-  void read(Pages pages, long firstPage, int most, LongArrayList into) throws IOException {
-    long offset = firstPage * Pages.CONTENT_BYTES;
-    int length = (int) Math.min((long) most * Pages.CONTENT_BYTES, bytes - offset);
+  void read(ChecksummedPages pages, long firstPage, int most, LongArrayList into)
+      throws IOException {
+    long offset = firstPage * ChecksummedPages.CONTENT_BYTES;
+    int length = (int) Math.min((long) most * ChecksummedPages.CONTENT_BYTES, bytes - offset);
     if (!isPacked) {
       into.clear();
       into.addElements(0, pages.readWords(file, address + offset, length / Long.BYTES));
@@ -104,16 +105,16 @@ record Postings(String file, long address, long count, long bytes, boolean isPac
     }
     byte[] content = new byte[length + PostingPages.SLACK];
     pages.read(file, address + offset, content, length);
-    into.size(length / Pages.CONTENT_BYTES * PostingPages.POSTINGS_MAX);
+    into.size(length / ChecksummedPages.CONTENT_BYTES * PostingPages.POSTINGS_MAX);
     int read = 0;
-    for (int start = 0; start < length; start += Pages.CONTENT_BYTES) {
+    for (int start = 0; start < length; start += ChecksummedPages.CONTENT_BYTES) {
       read = PostingPages.read(content, start, into.elements(), read);
     }
     into.size(read);
   }
 
   /** Adds the numbers of the slices that may have a key. */
-  void find(Pages pages, long key, IntCollection numbers) throws IOException {
+  void find(ChecksummedPages pages, long key, IntCollection numbers) throws IOException {
     long wanted = of(key);
     long low = 0;
     long high = pageCount();

@@ -31,7 +31,7 @@ public record SliceKeys(int count, byte[] pages) {
 
   public static SliceKeys read(ByteReader in) {
     SliceKeys keys = new SliceKeys(in.count(), in.blob());
-    if (keys.pages.length % Pages.CONTENT_BYTES != 0) {
+    if (keys.pages.length % ChecksummedPages.CONTENT_BYTES != 0) {
       throw new WireException("a slice's keys fill no whole pages");
     }
     return keys;

@@ -43,7 +43,7 @@ final class Volumes {
   }
 
   static Placed append(
-      Pages pages,
+      ChecksummedPages pages,
       long volume,
       long address,
       long serial,
@@ -62,13 +62,14 @@ final class Volumes {
       parts.stream().mapToLong(ByteBuffer::remaining).sum()
     };
     parts.add(0, ByteBuffer.wrap(written.toArray()));
-    parts.add(0, Pages.bytesOf(prefix));
+    parts.add(0, ChecksummedPages.bytesOf(prefix));
     pages.append(keysName(serial), 0, List.of(ByteBuffer.wrap(keys.pages())));
     pages.append(name(volume), address, parts);
     return place(volume, address, serial, head, prefix);
   }
 
-  static Placed read(Pages pages, long volume, long address, long serial) throws IOException {
+  static Placed read(ChecksummedPages pages, long volume, long address, long serial)
+      throws IOException {
     long[] prefix = pages.readWords(name(volume), address, PREFIX_WORDS);
     if (prefix[0] != FORMAT && prefix[0] != FORMAT_WITH_POSTINGS) {
       throw new IOException(name(volume) + " is of another format");
@@ -77,7 +78,7 @@ final class Volumes {
     return place(volume, address, serial, Stored.Head.read(new ByteReader(head)), prefix);
   }
 
-  static int contentBytes(Pages pages, Stored slice) throws IOException {
+  static int contentBytes(ChecksummedPages pages, Stored slice) throws IOException {
     return Math.toIntExact(pages.readWords(name(slice.volume()), slice.start(), PREFIX_WORDS)[3]);
   }
 
@@ -95,6 +96,7 @@ final class Volumes {
     }
     List<Stored> slice = List.of(new Stored(head, volume, address, contentAt));
     return new Placed(
-        new Catalog(0, serial, serial + 1, slice, postings), Pages.roundUp(contentAt + prefix[3]));
+        new Catalog(0, serial, serial + 1, slice, postings),
+        ChecksummedPages.roundUp(contentAt + prefix[3]));
   }
 }

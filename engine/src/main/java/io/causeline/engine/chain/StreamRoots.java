@@ -31,7 +31,7 @@ final class StreamRoots {
   record Place(long record, long until, boolean read) {}
 
   private final Graph graph;
-  private final Chain causes;
+  private final ChainBuilder causes;
   private final LongOpenHashSet seen = new LongOpenHashSet();
   private final PriorityQueue<Place> open =
       new PriorityQueue<>(Comparator.comparingLong(Place::until).reversed());
@@ -41,7 +41,7 @@ final class StreamRoots {
   /** {@code clock} is that of the event whose causes pass through the streams. */
   StreamRoots(Graph graph, long clock, Flow flow) {
     this.graph = graph;
-    causes = new Chain(graph, clock, flow);
+    causes = new ChainBuilder(graph, clock, flow);
   }
 
   /** The time of the latest root behind these places, or {@code known} if that is later. */

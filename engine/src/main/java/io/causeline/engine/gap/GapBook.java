@@ -4,12 +4,12 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -31,7 +31,7 @@ public final class GapBook {
   private static final long SECOND = 1_000_000;
 
   private final Plan plan;
-  private final Roster roster;
+  private final NodesById roster;
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final NodeGaps nodeGaps;
@@ -63,7 +63,7 @@ public final class GapBook {
     }
   }
 
-  public GapBook(Plan plan, Roster roster) {
+  public GapBook(Plan plan, NodesById roster) {
     this.plan = plan;
     this.roster = roster;
     witnesses = new PeerWitnesses(progress, roster);
@@ -83,14 +83,17 @@ public final class GapBook {
   public void add(Outline outline) {
     long end = Slices.lastMicro(outline.extent().lastSlice());
     progress.clocks.add(Math.max(end, outline.extent().latest()), outline.clockErrors().worst());
-    for (Remark remark : outline.remarks()) {
-      addOfNode(remark, outline);
-      Slot slot = remark.kind() == Remark.Kind.UNREADABLE_KEY ? plan.named(remark.subject()) : null;
+    for (Announcement announcement : outline.announcements()) {
+      addOfNode(announcement, outline);
+      Slot slot =
+          announcement.kind() == Announcement.Kind.UNREADABLE_KEY
+              ? plan.named(announcement.subject())
+              : null;
       if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null && !slot.retired) {
-        addUnreadableTriggers(slot.check, remark);
+        addUnreadableTriggers(slot.check, announcement);
       }
     }
-    witnesses.add(outline.extent(), outline.remarks(), false);
+    witnesses.add(outline.extent(), outline.announcements(), false);
     progress.reach(end);
   }
 
@@ -99,16 +102,17 @@ public final class GapBook {
    * cannot read needs a gap. So does a loss that reaches back from a slice that the first lacked.
    */
   public void addLate(Outline outline) {
-    witnesses.add(outline.extent(), outline.remarks(), true);
+    witnesses.add(outline.extent(), outline.announcements(), true);
     boolean whole = outline.extent().whole();
-    for (Remark remark : outline.remarks()) {
+    for (Announcement announcement : outline.announcements()) {
       boolean isLoss =
-          switch (remark.kind()) {
+          switch (announcement.kind()) {
             case MISSING_PIECES, LOST_EVENTS, LOST_OWED, UNMONITORED_PEER -> true;
             default -> false;
           };
-      if (isLoss && (!whole || reachesBack(remark, outline) || isOfKilledNode(remark))) {
-        addOfNode(remark, outline);
+      if (isLoss
+          && (!whole || reachesBack(announcement, outline) || isOfKilledNode(announcement))) {
+        addOfNode(announcement, outline);
       }
     }
   }
@@ -125,50 +129,54 @@ public final class GapBook {
     }
   }
 
-  private void addOfNode(Remark remark, Outline outline) {
+  private void addOfNode(Announcement announcement, Outline outline) {
     boolean mayBeNews =
-        switch (remark.kind()) {
-          case LOST_EVENTS -> reachesBack(remark, outline) || isOfKilledNode(remark);
-          case LOST_OWED, MISSING_PIECES -> isOfKilledNode(remark);
-          case PLAN_USED -> remark.number() < plan.edition().version();
+        switch (announcement.kind()) {
+          case LOST_EVENTS -> reachesBack(announcement, outline) || isOfKilledNode(announcement);
+          case LOST_OWED, MISSING_PIECES -> isOfKilledNode(announcement);
+          case PLAN_USED -> announcement.number() < plan.edition().version();
           default -> false;
         };
     if (mayBeNews) {
-      passed.hasNewsOf(roster.nameOf(remark.node()));
+      passed.hasNewsOf(roster.nameOf(announcement.node()));
     }
-    nodeGaps.add(remark);
+    nodeGaps.add(announcement);
   }
 
   /**
    * Its last moment always gets a gap of its own, so that others can say they were checked late.
    */
-  private boolean isOfKilledNode(Remark loss) {
+  private boolean isOfKilledNode(Announcement loss) {
     NodeState node = roster.get(loss.node());
     return loss.lossCause().equals(LossCause.KILLED)
         || (node != null && node.status() == NodeState.Status.GONE);
   }
 
-  private static boolean reachesBack(Remark remark, Outline outline) {
-    return remark.from() < Slices.firstMicro(outline.extent().slice());
+  private static boolean reachesBack(Announcement announcement, Outline outline) {
+    return announcement.from() < Slices.firstMicro(outline.extent().slice());
   }
 
-  private void addUnreadableTriggers(Check check, Remark remark) {
+  private void addUnreadableTriggers(Check check, Announcement announcement) {
     Map<String, Object> key = new LinkedHashMap<>();
-    for (int place = 0; place < remark.key().size(); place++) {
-      Object value = remark.key().get(place);
+    for (int place = 0; place < announcement.key().size(); place++) {
+      Object value = announcement.key().get(place);
       if (value != null && value != Values.UNREADABLE) {
         key.put(check.rule.variables().get(check.trigger.key.get(place)), value);
       }
     }
     String id =
-        Ids.of(remark.reason(), check.rule.name(), key.isEmpty(), remark.to() / (2 * SECOND));
+        Ids.of(
+            announcement.reason(),
+            check.rule.name(),
+            key.isEmpty(),
+            announcement.to() / (2 * SECOND));
     var extent = new Gaps.Extent(null, key.isEmpty() ? null : List.of(key), null);
     gaps.state(
         id,
         List.of(check.rule.name()),
-        remark.from(),
-        remark.to(),
-        new Reason(Cause.UNREADABLE, remark.reason()),
+        announcement.from(),
+        announcement.to(),
+        new Reason(Cause.UNREADABLE, announcement.reason()),
         extent,
         List.of());
   }

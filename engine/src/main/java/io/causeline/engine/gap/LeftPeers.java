@@ -1,6 +1,6 @@
 package io.causeline.engine.gap;
 
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -24,13 +24,13 @@ public final class LeftPeers {
   private static final int NO_NODE = 0;
 
   private final Gaps gaps;
-  private final Roster roster;
+  private final NodesById roster;
   private final PeerWitnesses witnesses;
 
   /** By the id of an open gap, the rules for which this engine has stated it. */
   private final Map<String, List<String>> stated = new HashMap<>();
 
-  LeftPeers(Gaps gaps, PeerWitnesses witnesses, Roster roster) {
+  LeftPeers(Gaps gaps, PeerWitnesses witnesses, NodesById roster) {
     this.gaps = gaps;
     this.witnesses = witnesses;
     this.roster = roster;

@@ -2,8 +2,8 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.order.Roster;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.order.NodesById;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
@@ -28,7 +28,7 @@ final class NodeGaps {
 
   private final Gaps gaps;
   private final Progress progress;
-  private final Roster roster;
+  private final NodesById roster;
   private final DeclaredLosses declared;
   private final UnmonitoredPeers peers;
   private final LeftPeers leftPeers;
@@ -48,7 +48,11 @@ final class NodeGaps {
   private record Silence(long since, long to) {}
 
   NodeGaps(
-      Gaps gaps, Progress progress, Roster roster, Incidents incidents, PeerWitnesses witnesses) {
+      Gaps gaps,
+      Progress progress,
+      NodesById roster,
+      Incidents incidents,
+      PeerWitnesses witnesses) {
     this.incidents = incidents;
     this.gaps = gaps;
     this.progress = progress;
@@ -136,17 +140,20 @@ final class NodeGaps {
         List.of(node.name()));
   }
 
-  void add(Remark remark) {
-    for (Loss loss : Loss.of(remark)) {
-      LossGaps.of(loss, describe(remark.node()), installed).forEach(part -> add(part, remark));
+  void add(Announcement announcement) {
+    for (Loss loss : Loss.of(announcement)) {
+      LossGaps.of(loss, describe(announcement.node()), installed)
+          .forEach(part -> add(part, announcement));
     }
-    if (remark.kind() == Remark.Kind.PLAN_USED && remark.node() != 0) {
-      String node = roster.nameOf(remark.node());
+    if (announcement.kind() == Announcement.Kind.PLAN_USED && announcement.node() != 0) {
+      String node = roster.nameOf(announcement.node());
       for (InstalledRule rule : installed) {
         rule.clauses().stream()
             .filter(
-                clause -> clause.since() > remark.number() && remark.to() >= clause.installedAt())
-            .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, remark));
+                clause ->
+                    clause.since() > announcement.number()
+                        && announcement.to() >= clause.installedAt())
+            .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, announcement));
       }
     }
   }
@@ -159,7 +166,7 @@ final class NodeGaps {
         roster.endedAt(id) != Long.MAX_VALUE);
   }
 
-  private void add(LossGaps.Part part, Remark word) {
+  private void add(LossGaps.Part part, Announcement word) {
     String id = part.id();
     if (id != null) {
       String incident =
@@ -167,17 +174,17 @@ final class NodeGaps {
               ? null
               : incidents.add(word.node(), id, part.from(), part.to(), part.reason().text());
       state(id, incident, part.rules(), part.from(), part.to(), part.reason(), part.nodes());
-    } else if (word.kind() == Remark.Kind.MISSING_PIECES) {
+    } else if (word.kind() == Announcement.Kind.MISSING_PIECES) {
       addHole(word, part);
       peers.addHole(word);
-    } else if (word.kind() == Remark.Kind.UNMONITORED_PEER) {
+    } else if (word.kind() == Announcement.Kind.UNMONITORED_PEER) {
       peers.add(word);
     } else {
       declared.add(word.node(), part.reason(), part.nodes(), part.from(), part.to());
     }
   }
 
-  private void addHole(Remark hole, LossGaps.Part part) {
+  private void addHole(Announcement hole, LossGaps.Part part) {
     Silence silence = silences.get(hole.node());
     if (silence != null && hole.from() > silence.since && hole.to() <= silence.to) {
       return;
@@ -205,7 +212,8 @@ final class NodeGaps {
   }
 
   /** Flags the time that a node took to start capturing for a new rule. */
-  private void addOldPlan(List<String> name, InstalledClause clause, String node, Remark used) {
+  private void addOldPlan(
+      List<String> name, InstalledClause clause, String node, Announcement used) {
     if (used.to() > clause.installedAt() + SECOND) {
       var reason =
           new Reason(Cause.RULE_CHANGED, node + " did not yet run this version of the rule");

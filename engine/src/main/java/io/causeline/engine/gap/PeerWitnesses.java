@@ -1,9 +1,9 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
@@ -39,7 +39,7 @@ final class PeerWitnesses {
 
     private long skippedThrough;
 
-    private Witness(Remark word, boolean isLate) {
+    private Witness(Announcement word, boolean isLate) {
       node = word.node();
       peer = word.lossCause().peer();
       at = word.to();
@@ -56,24 +56,24 @@ final class PeerWitnesses {
   record Last(Witness witness, long blindSince, boolean mayReturn) {}
 
   private final Progress progress;
-  private final Roster roster;
+  private final NodesById roster;
   private final Map<Integer, Witness> byNode = new HashMap<>();
   private long lateReached;
 
-  PeerWitnesses(Progress progress, Roster roster) {
+  PeerWitnesses(Progress progress, NodesById roster) {
     this.progress = progress;
     this.roster = roster;
   }
 
   /** Takes a slice that the first pass or a late one has read. */
-  void add(Extent extent, List<Remark> remarks, boolean isLate) {
+  void add(Extent extent, List<Announcement> announcements, boolean isLate) {
     long end = Slices.lastMicro(extent.lastSlice());
     lateReached = isLate ? end : lateReached;
-    for (Remark remark : remarks) {
-      if (remark.kind() == Remark.Kind.UNMONITORED_PEER) {
-        addWord(remark, isLate);
-      } else if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-        addHole(remark);
+    for (Announcement announcement : announcements) {
+      if (announcement.kind() == Announcement.Kind.UNMONITORED_PEER) {
+        addWord(announcement, isLate);
+      } else if (announcement.kind() == Announcement.Kind.MISSING_PIECES) {
+        addHole(announcement);
       }
     }
     for (Witness witness : byNode.values()) {
@@ -85,7 +85,7 @@ final class PeerWitnesses {
   }
 
   /** A node's {@link LossCause#PEER_LEFT_BEHIND} follows its word of the peer. */
-  private void addWord(Remark word, boolean isLate) {
+  private void addWord(Announcement word, boolean isLate) {
     Witness known = byNode.get(word.node());
     if (word.lossCause().kind() == LossCause.Kind.PEER_LEFT_BEHIND) {
       if (known != null && known.at <= word.to()) {
@@ -96,7 +96,7 @@ final class PeerWitnesses {
     }
   }
 
-  private void addHole(Remark hole) {
+  private void addHole(Announcement hole) {
     Witness witness = byNode.get(hole.node());
     if (witness != null && hole.from() <= lastKnownOrUnread(witness) + Timing.RETRY) {
       witness.missingThrough = Math.max(witness.missingThrough, hole.to());

@@ -2,7 +2,7 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.report.HangsOn;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -61,7 +61,7 @@ final class TriggerGaps {
   private final @Nullable String incident;
   private final Progress progress;
   private final Gaps gaps;
-  private final Roster roster;
+  private final NodesById roster;
   private final List<Unchecked> round = new ArrayList<>();
   private final List<Unchecked> furtherSuspects = new ArrayList<>();
   private final Map<Long, Tally> keysBySecond = new LinkedHashMap<>();
@@ -142,7 +142,7 @@ final class TriggerGaps {
     }
   }
 
-  TriggerGaps(Subject subject, Progress progress, Gaps gaps, Roster roster) {
+  TriggerGaps(Subject subject, Progress progress, Gaps gaps, NodesById roster) {
     this.roster = roster;
     this.subject = subject;
     incident = subject.incident == null ? null : subject.incident.id();

@@ -3,7 +3,7 @@ package io.causeline.engine.gap;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -30,7 +30,7 @@ public final class UnheardRun {
       return List.of();
     }
     var owner = new LossGaps.Node(node.name(), node.joinedAt(), /* hasEnded= */ false);
-    return Loss.of(Remark.of(node.id(), loss)).stream()
+    return Loss.of(Announcement.of(node.id(), loss)).stream()
         .flatMap(each -> LossGaps.of(each, owner, installed).stream())
         .map(UnheardRun::gap)
         .toList();

@@ -2,7 +2,7 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Announcement;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +11,7 @@ final class UnmonitoredPeers {
   private final DeclaredLosses declared;
 
   /** By node, its latest word, or the hole that has followed it. */
-  private final Map<Integer, Remark> latest = new HashMap<>();
+  private final Map<Integer, Announcement> latest = new HashMap<>();
 
   private long lastWordAt;
 
@@ -19,7 +19,7 @@ final class UnmonitoredPeers {
     this.declared = declared;
   }
 
-  void add(Remark word) {
+  void add(Announcement word) {
     // The reason names one run of the peer, so that has run ever since it was last declared.
     Long before = declared.lastDeclared(Reason.of(word.lossCause()));
     long from = before == null ? word.from() : Math.min(before, word.from());
@@ -33,13 +33,14 @@ final class UnmonitoredPeers {
   }
 
   /** A node that falls silent has not seen its peer go. */
-  void addHole(Remark hole) {
-    Remark word = latest.get(hole.node());
+  void addHole(Announcement hole) {
+    Announcement word = latest.get(hole.node());
     if (word != null && hole.from() <= word.to() + Timing.RETRY) {
       long to = Math.max(word.to(), hole.to());
       declared.add(Loss.PEER, Reason.of(word.lossCause()), null, hole.from(), to);
       latest.put(
-          word.node(), Remark.of(word.kind(), word.node(), word.from(), to, word.lossCause()));
+          word.node(),
+          Announcement.of(word.kind(), word.node(), word.from(), to, word.lossCause()));
     }
   }
 }

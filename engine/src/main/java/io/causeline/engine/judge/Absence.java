@@ -35,9 +35,9 @@ final class Absence {
   private final Row row;
   private final Orders orders;
   private final Trials trials;
-  private final Limits limits;
+  private final ClauseAllowances limits;
 
-  Absence(Key key, Orders orders, Trials trials, Limits limits) {
+  Absence(Key key, Orders orders, Trials trials, ClauseAllowances limits) {
     this.key = key;
     this.orders = orders;
     this.trials = trials;

@@ -28,7 +28,7 @@ final class Agendas {
   private int rulesVersion = -1;
   private long emptiedAt;
 
-  Agendas(Key key, Limits limits) {
+  Agendas(Key key, ClauseAllowances limits) {
     this.key = key;
     usesMax = Math.min(USES_MAX, limits.crowd - 1);
   }

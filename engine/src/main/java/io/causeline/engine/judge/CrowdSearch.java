@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks for one trigger's events among the records that are related to it, and not in its key. */
 final class CrowdSearch {
   private final Key key;
-  private final Crowd crowd;
+  private final BusyKeyIndex crowd;
   private final Trial trial;
   private final Check check;
 
@@ -37,7 +37,7 @@ final class CrowdSearch {
   int work;
 
   /** The trial must have its values. */
-  CrowdSearch(Key key, Crowd crowd, Trial trial) {
+  CrowdSearch(Key key, BusyKeyIndex crowd, Trial trial) {
     this.key = key;
     this.crowd = crowd;
     this.trial = trial;

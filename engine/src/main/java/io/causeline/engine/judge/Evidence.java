@@ -1,6 +1,6 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.chain.Standings;
 import io.causeline.engine.chain.Summary;
@@ -103,7 +103,7 @@ final class Evidence {
       return shown;
     }
     ruling.mayCount.intStream().limit(trial.check.clause.count()).forEach(shown::add);
-    Crowd crowd = key.crowd(trial.check);
+    BusyKeyIndex crowd = key.crowd(trial.check);
     if (crowd != null) {
       shown.addAll(nearestInCrowd(crowd, trial, ruling, false));
       if (trial.check.relation.backward()
@@ -153,17 +153,18 @@ final class Evidence {
    * A large crowd is mostly other requests' events, so only the very nearest are shown. But a first
    * pass may have lacked those from before the verdict, and its stored report cannot gain them.
    */
-  private boolean growsFully(Crowd crowd) {
+  private boolean growsFully(BusyKeyIndex crowd) {
     return key.scope.isLate || crowd.isSmall();
   }
 
   /** For a missing later event, those are the first that came too late. */
-  private IntArrayList nearestInCrowd(Crowd crowd, Trial trial, Ruling ruling, boolean onlyLate) {
+  private IntArrayList nearestInCrowd(
+      BusyKeyIndex crowd, Trial trial, Ruling ruling, boolean onlyLate) {
     return nearestInCrowd(crowd, trial, ruling, onlyLate, IntSet.of());
   }
 
   private IntArrayList nearestInCrowd(
-      Crowd crowd, Trial trial, Ruling ruling, boolean onlyLate, IntSet skipped) {
+      BusyKeyIndex crowd, Trial trial, Ruling ruling, boolean onlyLate, IntSet skipped) {
     long earliest =
         trial.check.relation.backward() && !onlyLate ? trial.from : ruling.settledAt + 1;
     return crowd.nearest(
@@ -202,7 +203,7 @@ final class Evidence {
     Stream.concat(paths.stream(), sequence.stream())
         .flatMapToLong(LongArrayList::longStream)
         .forEach(flow::needs);
-    Chain.fetch(
+    ChainBuilder.fetch(
         graph,
         IntStream.concat(IntStream.of(trial.cell), matches.intStream())
             .mapToLong(row::id)
@@ -210,10 +211,10 @@ final class Evidence {
         trial.clock);
     Ways.Way way =
         check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
-    Chain triggersCauses = matches.isEmpty() ? newChain(trial) : causesOf(trial.cell, trial);
+    ChainBuilder triggersCauses = matches.isEmpty() ? newChain(trial) : causesOf(trial.cell, trial);
     List<String> assumptions = assumptions(trial, ruling, matches, triggersCauses.latestRoot());
 
-    Chain chain = newChain(trial);
+    ChainBuilder chain = newChain(trial);
     chain.recall(key.recalled(trial.use));
     Event trigger = chain.event(trial.record);
     if (trigger == null || (clause.negated() && !canShow(trial, matches, paths))) {
@@ -289,7 +290,11 @@ final class Evidence {
   }
 
   private List<Event> addMatches(
-      Chain chain, Chain triggersCauses, Trial trial, IntArrayList matches, Standings standings) {
+      ChainBuilder chain,
+      ChainBuilder triggersCauses,
+      Trial trial,
+      IntArrayList matches,
+      Standings standings) {
     List<Event> matched = new ArrayList<>();
     LongArrayList shown = new LongArrayList();
     for (int cell : matches) {
@@ -328,7 +333,7 @@ final class Evidence {
   }
 
   private boolean canShow(Trial trial, IntArrayList forbidden, List<LongArrayList> paths) {
-    Chain proof = newChain(trial);
+    ChainBuilder proof = newChain(trial);
     forbidden.forEach((int cell) -> proof.event(row.id(cell)));
     paths.forEach(proof::addPath);
     return !forbidden.isEmpty()
@@ -362,7 +367,7 @@ final class Evidence {
   private boolean mayBeOrderedOutside(
       Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
     Relation relation = trial.check.relation;
-    Crowd crowd = key.crowd(trial.check);
+    BusyKeyIndex crowd = key.crowd(trial.check);
     IntArrayList matches =
         !relation.backward()
             ? shown
@@ -409,12 +414,12 @@ final class Evidence {
         || row.clock(earlier) < causesOf(later, trial).latestRoot();
   }
 
-  private Chain newChain(Trial trial) {
-    return new Chain(key.graph(), trial.clock, Objects.requireNonNull(flow));
+  private ChainBuilder newChain(Trial trial) {
+    return new ChainBuilder(key.graph(), trial.clock, Objects.requireNonNull(flow));
   }
 
-  private Chain causesOf(int cell, Trial trial) {
-    Chain causes = newChain(trial);
+  private ChainBuilder causesOf(int cell, Trial trial) {
+    ChainBuilder causes = newChain(trial);
     causes.addCauses(row.id(cell));
     return causes;
   }
@@ -425,7 +430,7 @@ final class Evidence {
     if (mayYetGainUndecided(trial, until)) {
       return key.moment.frontier() + Timing.RETRY;
     }
-    Crowd crowd = key.crowd(trial.check);
+    BusyKeyIndex crowd = key.crowd(trial.check);
     IntArrayList nearest =
         crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling, growsFully(crowd));
     return nearest.size() < MATCHES_SHOWN

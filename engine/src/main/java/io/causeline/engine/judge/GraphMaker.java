@@ -5,14 +5,15 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Directory;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 
 /** Gives a key an empty graph when it first has a question. */
-public record GraphMaker(Directory directory, Roster roster, int searchBudget, Budget extensions) {
+public record GraphMaker(
+    Directory directory, NodesById roster, int searchBudget, Budget extensions) {
   private static final int EXTENSIONS_PER_SECOND = 2;
   private static final int EXTENSIONS_SAVED_SECONDS = 10;
 
-  public GraphMaker(Directory directory, Roster roster, int searchBudget) {
+  public GraphMaker(Directory directory, NodesById roster, int searchBudget) {
     this(
         directory,
         roster,

@@ -52,7 +52,7 @@ final class Key {
   final Row row = new Row();
   final Plan plan;
   final WitnessMisses misses;
-  Scope scope;
+  JudgedPartition scope;
   Coverage coverage;
   Moment moment;
 
@@ -84,7 +84,7 @@ final class Key {
   private long work;
 
   /** By the check's index. */
-  private final Int2ObjectMap<Crowd> crowds = new Int2ObjectArrayMap<>();
+  private final Int2ObjectMap<BusyKeyIndex> crowds = new Int2ObjectArrayMap<>();
 
   /** What the row shows of one history. */
   static final class Lifetime {
@@ -120,13 +120,13 @@ final class Key {
     this.graphs = graphs;
 
     coverage = new Coverage();
-    scope = new Scope(0, coverage, new ShownSuspects());
+    scope = new JudgedPartition(0, coverage, new ShownSuspects());
     moment = new Moment(0, 0, 0, 0);
   }
 
   /** Call it once the row has been loaded. */
   @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
-  void begin(Scope in, Moment at, @Nullable Graph fetched) {
+  void begin(JudgedPartition in, Moment at, @Nullable Graph fetched) {
     // Storing a reference costs the collector's barrier, and a slice's keys all have the same.
     if (scope != in || moment != at || coverage != in.coverage) {
       scope = in;
@@ -465,13 +465,13 @@ final class Key {
     }
     for (Check check : plan.checksEver()) {
       if (counts[check.index] >= crowd) {
-        crowds.computeIfAbsent(check.index, unused -> new Crowd(this, check)).thin(crowd);
+        crowds.computeIfAbsent(check.index, unused -> new BusyKeyIndex(this, check)).thin(crowd);
       }
     }
   }
 
   /** Null if the clause has few events here. */
-  @Nullable Crowd crowd(Check check) {
+  @Nullable BusyKeyIndex crowd(Check check) {
     return crowds.isEmpty() ? null : crowds.get(check.index);
   }
 

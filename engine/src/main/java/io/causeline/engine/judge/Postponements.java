@@ -15,9 +15,9 @@ final class Postponements {
 
   private final Key key;
   private final Row row;
-  private final Limits limits;
+  private final ClauseAllowances limits;
 
-  Postponements(Key key, Limits limits) {
+  Postponements(Key key, ClauseAllowances limits) {
     this.key = key;
     this.limits = limits;
     row = key.row;

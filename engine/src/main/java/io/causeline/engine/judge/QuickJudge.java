@@ -35,7 +35,7 @@ final class QuickJudge {
   private final Key key;
   private final Row row;
   private final UseIndex index;
-  private final Limits limits;
+  private final ClauseAllowances limits;
   private final TriggerLifecycle lifecycle;
   final EncodedValues values;
   private final Orders orders;
@@ -55,7 +55,7 @@ final class QuickJudge {
   /** By check. */
   private int[] untoldTriggers = new int[0];
 
-  QuickJudge(Key key, UseIndex index, Limits limits, TriggerLifecycle lifecycle) {
+  QuickJudge(Key key, UseIndex index, ClauseAllowances limits, TriggerLifecycle lifecycle) {
     this.key = key;
     this.index = index;
     this.limits = limits;

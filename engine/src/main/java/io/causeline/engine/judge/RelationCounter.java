@@ -74,7 +74,7 @@ final class RelationCounter {
    * that doubt. For concurrency every event that counts is listed.
    */
   boolean count(Trial trial, Ruling ruling) {
-    Crowd crowd = key.crowd(trial.check);
+    BusyKeyIndex crowd = key.crowd(trial.check);
     if (crowd != null) {
       return countInCrowd(crowd, trial, ruling);
     }
@@ -83,7 +83,7 @@ final class RelationCounter {
   }
 
   /** Witnesses settle most triggers. The others are walked from, once their window has closed. */
-  private boolean countInCrowd(Crowd crowd, Trial trial, Ruling ruling) {
+  private boolean countInCrowd(BusyKeyIndex crowd, Trial trial, Ruling ruling) {
     candidates.clear();
     crowd.addWitnessed(trial, candidates);
     if (countCandidates(trial, ruling)) {

@@ -62,7 +62,7 @@ final class Tidying {
       @Nullable Check withPersists,
       boolean beginsSequence) {}
 
-  Tidying(Key key, Limits limits) {
+  Tidying(Key key, ClauseAllowances limits) {
     this.key = key;
     row = key.row;
     waypoints = new Waypoints(key);

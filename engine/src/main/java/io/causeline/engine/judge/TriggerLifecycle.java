@@ -45,7 +45,7 @@ final class TriggerLifecycle {
 
   private final Key key;
   private final Row row;
-  private final Limits limits;
+  private final ClauseAllowances limits;
   private final Trials trials;
   private final RelationCounter counter;
   private final Evidence evidence;
@@ -59,7 +59,7 @@ final class TriggerLifecycle {
   /** Whether the trigger has a violation that got no chain for want of time. */
   private boolean refused;
 
-  TriggerLifecycle(Key key, Limits limits) {
+  TriggerLifecycle(Key key, ClauseAllowances limits) {
     this.key = key;
     this.limits = limits;
     row = key.row;
@@ -440,7 +440,7 @@ final class TriggerLifecycle {
       matches.removeIf(isLate.negate());
     }
     if (said != digest) {
-      Limits.Chains chains = limits.of(check).reports();
+      ClauseAllowances.Chains chains = limits.of(check).reports();
       settledAt = settledAt(trial, partner);
       boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
       Report report = flood ? null : reportOrKeptSuspect(id, trial, matches);
@@ -517,7 +517,7 @@ final class TriggerLifecycle {
   }
 
   /** Whether a chain may be made. Once begun it is finished, however the allowance changes. */
-  private boolean admits(Limits.Chains chains, Trial trial, long id) {
+  private boolean admits(ClauseAllowances.Chains chains, Trial trial, long id) {
     long code = trial.code(Trial.NoteKind.CHAIN_BEGUN, id);
     boolean admitted =
         !chains.limits(key.scope)
@@ -530,7 +530,7 @@ final class TriggerLifecycle {
     return admitted;
   }
 
-  private void charge(Limits.Chains chains, Report report) {
+  private void charge(ClauseAllowances.Chains chains, Report report) {
     if (chains.limits(key.scope)) {
       chains.made(report, key.moment.frontier());
     }
@@ -547,7 +547,7 @@ final class TriggerLifecycle {
   /** The report that a trigger in doubt would get. Null if it was shown, or too many have been. */
   private @Nullable Report suspect(Trial bare, int partner) {
     Trial trial = trials.withValues(bare);
-    Limits.Chains chains = limits.of(trial.check).suspects();
+    ClauseAllowances.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
     if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
         || (key.scope.isLate

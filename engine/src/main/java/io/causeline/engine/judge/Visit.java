@@ -9,9 +9,9 @@ import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.RowSurvey;
@@ -68,7 +68,7 @@ public final class Visit {
   /** Events older than this are dropped to make room; 0 for none. */
   public long forgetBefore;
 
-  public Visit(Plan plan, RecordTypes types, GraphMaker graphs, Limits limits) {
+  public Visit(Plan plan, RecordTypes types, GraphMaker graphs, ClauseAllowances limits) {
     key = new Key(plan, types, graphs, limits.misses);
     row = key.row;
     historiesAhead = new HistoriesAhead(plan);
@@ -91,7 +91,8 @@ public final class Visit {
    * @param fetched what an earlier try at this moment has fetched
    * @return the graph whose questions the key must wait for, or null if it is done
    */
-  public @Nullable Graph run(Scope scope, Moment moment, int reasons, @Nullable Graph fetched) {
+  public @Nullable Graph run(
+      JudgedPartition scope, Moment moment, int reasons, @Nullable Graph fetched) {
     key.begin(scope, moment, fetched);
     if (row.length > WORDS_PER_KEY) {
       thinOut();
@@ -222,7 +223,7 @@ public final class Visit {
   }
 
   /** Puts every trigger of a loaded row under a gap, and keeps it. It asks no question. */
-  public void flagAll(Scope scope, Moment moment) {
+  public void flagAll(JudgedPartition scope, Moment moment) {
     key.begin(scope, moment, null);
     scope.heldBack.set(row.key, Rows.NEVER);
     for (int use = 0; use < row.useCount; use++) {
@@ -234,7 +235,7 @@ public final class Visit {
   }
 
   /** Flags the triggers of a loaded row that time which was put aside may have settled. */
-  public void flagSkipped(Scope scope, Moment endOfSkip) {
+  public void flagSkipped(JudgedPartition scope, Moment endOfSkip) {
     key.begin(scope, endOfSkip, null);
     for (int use = 0; use < row.useCount; use++) {
       Check check = triggerOf(use);
@@ -262,16 +263,20 @@ public final class Visit {
   }
 
   /** Every partition hears of a trigger whose key is unreadable, so one counts it for all. */
-  public void countKeyless(Scope scope, Outline outline) {
-    for (Remark remark : outline.remarks()) {
+  public void countKeyless(JudgedPartition scope, Outline outline) {
+    for (Announcement announcement : outline.announcements()) {
       Slot slot =
-          remark.kind() == Remark.Kind.UNREADABLE_KEY ? key.plan.named(remark.subject()) : null;
+          announcement.kind() == Announcement.Kind.UNREADABLE_KEY
+              ? key.plan.named(announcement.subject())
+              : null;
       if (slot != null
           && slot.part == Slot.Part.TRIGGER
           && slot.check != null
           && Keys.partition(slot.emptyKeyHash) == scope.partition) {
-        scope.output.counts.add(remark.to(), slot.check, Counts.Kind.TRIGGERS, remark.number());
-        scope.output.counts.add(remark.to(), slot.check, Counts.Kind.UNCHECKED, remark.number());
+        scope.output.counts.add(
+            announcement.to(), slot.check, Counts.Kind.TRIGGERS, announcement.number());
+        scope.output.counts.add(
+            announcement.to(), slot.check, Counts.Kind.UNCHECKED, announcement.number());
       }
     }
   }
@@ -282,7 +287,7 @@ public final class Visit {
   }
 
   /** Makes a loss of each event of a row that could not be stored. */
-  public void forgetRow(Scope scope, String reason) {
+  public void forgetRow(JudgedPartition scope, String reason) {
     scope.heldBack.set(row.key, Rows.NEVER);
     row.parse();
     for (int use = 0; use < row.useCount; use++) {
@@ -293,7 +298,7 @@ public final class Visit {
   }
 
   /** Only an event's own slot lacks it, so matches that wait for other events stay checked. */
-  private void forget(Scope scope, int use, String reason) {
+  private void forget(JudgedPartition scope, int use, String reason) {
     Slot slot = key.slot(use);
     long clock = row.clock(row.cellOf(use));
     scope.coverage.forget(slot.name, clock, clock);

@@ -1,6 +1,6 @@
 package io.causeline.engine.judge;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Graph;
@@ -20,7 +20,7 @@ import java.util.List;
 /** Finds the way from a trigger to the actor that owes it an event. */
 final class Ways {
   private static final int STEPS_SHOWN_FOR_A_DEADLINE = 10;
-  private static final int EFFECTS_MAX = 4 * Chain.EVENTS_MAX;
+  private static final int EFFECTS_MAX = 4 * ChainBuilder.EVENTS_MAX;
 
   private final Key key;
   private final Orders orders;

@@ -3,8 +3,8 @@ package io.causeline.engine.loss;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Groups;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.Outage;
 import io.causeline.rules.Relation;
 import io.causeline.wire.ByteReader;
@@ -58,39 +58,40 @@ public final class Coverage {
   }
 
   /** Takes what a slice's outline says. */
-  public void add(Remark remark) {
-    long from = remark.from();
-    long to = remark.to();
-    Loss.of(remark).forEach(this::addLoss);
-    switch (remark.kind()) {
-      case TIES_SAID -> known.ties.noteSpoken(remark.node());
-      case TIED -> tie(remark.node(), (int) remark.number(), from);
+  public void add(Announcement announcement) {
+    long from = announcement.from();
+    long to = announcement.to();
+    Loss.of(announcement).forEach(this::addLoss);
+    switch (announcement.kind()) {
+      case TIES_SAID -> known.ties.noteSpoken(announcement.node());
+      case TIED -> tie(announcement.node(), (int) announcement.number(), from);
       case CLUSTER -> {
-        long system = Clusters.system(remark.node(), (int) remark.number());
-        remark.key().forEach(member -> known.clusters.note(system, Keys.code(member)));
+        long system = Clusters.system(announcement.node(), (int) announcement.number());
+        announcement.key().forEach(member -> known.clusters.note(system, Keys.code(member)));
       }
-      case CAN_PERSIST -> known.ableToPersist.add(remark.node());
-      case STATES_REACHED -> known.journals.addReached(remark);
-      case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(remark));
-      case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(remark);
+      case CAN_PERSIST -> known.ableToPersist.add(announcement.node());
+      case STATES_REACHED -> known.journals.addReached(announcement);
+      case STATES_RECOVERED -> noteUnmonitoredWrite(known.journals.addRecovered(announcement));
+      case CHANNEL_WRITTEN, POSITION_SCHEME -> noteWritten(announcement);
       case CHANNEL_READ, CHANNEL_EXITED, WRITES_OPENED, WRITES_SETTLED ->
-          known.crossings.add(remark);
-      case UNSEEN_START -> known.withUnseenStarts.add(remark.node());
+          known.crossings.add(announcement);
+      case UNSEEN_START -> known.withUnseenStarts.add(announcement.node());
       case ID_SCHEME -> {
         long[] span =
-            known.idSchemes.computeIfAbsent(remark.number(), unused -> new long[] {from, to});
+            known.idSchemes.computeIfAbsent(announcement.number(), unused -> new long[] {from, to});
         span[0] = Math.min(span[0], from);
         span[1] = Math.max(span[1], to);
       }
-      case PLAN_USED -> notePlanUsed(remark);
+      case PLAN_USED -> notePlanUsed(announcement);
       case UNREADABLE_KEY, UNRECORDED -> {
         long skew = clocks.skewSince(from);
-        String slot = remark.subject();
-        String name = remark.kind() == Remark.Kind.UNRECORDED ? Shape.unrecorded(slot) : slot;
+        String slot = announcement.subject();
+        String name =
+            announcement.kind() == Announcement.Kind.UNRECORDED ? Shape.unrecorded(slot) : slot;
         known
             .unreadableBySlot
             .computeIfAbsent(name, unused -> new UnreadableKeys())
-            .add(remark.key(), Math.max(0, from - skew), to + skew);
+            .add(announcement.key(), Math.max(0, from - skew), to + skew);
         noteNewLoss(from);
       }
       default -> {}
@@ -98,7 +99,7 @@ public final class Coverage {
   }
 
   /** A write may join open matches to a lost node that is otherwise unrelated. */
-  private void noteWritten(Remark written) {
+  private void noteWritten(Announcement written) {
     if (known.awaitsWrites) {
       known.awaitsWrites = false;
       noteNewLoss(written.from());
@@ -160,7 +161,7 @@ public final class Coverage {
   }
 
   /** An idle node shows only later that it was behind the rules, when matches are open already. */
-  private void notePlanUsed(Remark used) {
+  private void notePlanUsed(Announcement used) {
     int version = (int) used.number();
     long before = known.planUsedThrough.getOrDefault(version, 0L);
     known.planUsedThrough.put(version, Math.max(before, used.to()));
@@ -169,11 +170,13 @@ public final class Coverage {
     }
   }
 
-  /** Takes all the remarks of the slice that begins at {@code start}, after {@link #add} has. */
+  /**
+   * Takes all the announcements of the slice that begins at {@code start}, after {@link #add} has.
+   */
   public void followRemovals(
-      long start, List<Remark> remarks, IntPredicate isLive, IntPredicate hasEnded) {
-    long withdrawn = known.removals.take(start, remarks, isLive, hasEnded);
-    if (withdrawn != Removals.NEVER) {
+      long start, List<Announcement> announcements, IntPredicate isLive, IntPredicate hasEnded) {
+    long withdrawn = known.removals.take(start, announcements, isLive, hasEnded);
+    if (withdrawn != CutOffNodes.NEVER) {
       noteNewLoss(withdrawn);
     }
   }

@@ -1,9 +1,9 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.OpenWrite;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -63,15 +63,20 @@ public final class CrossingUse {
     }
   }
 
-  void add(Remark remark) {
-    switch (remark.kind()) {
-      case CHANNEL_WRITTEN -> written.of((int) remark.number()).add(remark.from(), remark.to());
-      case CHANNEL_READ -> read.of((int) remark.number()).add(remark.from(), remark.to());
-      case CHANNEL_EXITED -> exited.of((int) remark.number()).add(remark.from(), remark.to());
-      case WRITES_OPENED -> addOpened(remark);
-      case WRITES_SETTLED -> addSettled(remark);
-      case POSITION_SCHEME -> timesOf(remark.number()).add(remark.from(), remark.to());
-      default -> throw new IllegalArgumentException(remark.kind() + " is not about crossings");
+  void add(Announcement announcement) {
+    switch (announcement.kind()) {
+      case CHANNEL_WRITTEN ->
+          written.of((int) announcement.number()).add(announcement.from(), announcement.to());
+      case CHANNEL_READ ->
+          read.of((int) announcement.number()).add(announcement.from(), announcement.to());
+      case CHANNEL_EXITED ->
+          exited.of((int) announcement.number()).add(announcement.from(), announcement.to());
+      case WRITES_OPENED -> addOpened(announcement);
+      case WRITES_SETTLED -> addSettled(announcement);
+      case POSITION_SCHEME ->
+          timesOf(announcement.number()).add(announcement.from(), announcement.to());
+      default ->
+          throw new IllegalArgumentException(announcement.kind() + " is not about crossings");
     }
   }
 
@@ -79,11 +84,11 @@ public final class CrossingUse {
     return schemes.computeIfAbsent(scheme, unused -> new Intervals(SPANS_MAX));
   }
 
-  private void addOpened(Remark remark) {
-    List<OpenWrite> listed = OpenWrite.in(remark);
+  private void addOpened(Announcement announcement) {
+    List<OpenWrite> listed = OpenWrite.in(announcement);
     listed.forEach(write -> open.put(write.key(), write));
-    if (listed.size() < remark.number()) {
-      unlisted.add(remark.from(), remark.to());
+    if (listed.size() < announcement.number()) {
+      unlisted.add(announcement.from(), announcement.to());
     }
     while (open.size() > OPEN_MAX) {
       OpenWrite oldest = open.removeFirst();
@@ -92,14 +97,14 @@ public final class CrossingUse {
     }
   }
 
-  private void addSettled(Remark remark) {
-    for (int at = 0; at < remark.key().size(); at++) {
-      if (open.containsKey(remark.numberAt(at))) {
-        settledAt.put(remark.numberAt(at), remark.to());
+  private void addSettled(Announcement announcement) {
+    for (int at = 0; at < announcement.key().size(); at++) {
+      if (open.containsKey(announcement.numberAt(at))) {
+        settledAt.put(announcement.numberAt(at), announcement.to());
       }
     }
-    if (remark.number() > 0) {
-      confirmations.add(remark.to(), (remark.number() + 1) / 2);
+    if (announcement.number() > 0) {
+      confirmations.add(announcement.to(), (announcement.number() + 1) / 2);
     }
   }
 

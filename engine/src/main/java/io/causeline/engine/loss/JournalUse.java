@@ -1,8 +1,8 @@
 package io.causeline.engine.loss;
 
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Recovered;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.BitSet;
@@ -24,29 +24,30 @@ final class JournalUse {
   long lastUsedAt;
   long unmonitoredUntil;
 
-  void addReached(Remark remark) {
-    firstReachedAt = Math.min(firstReachedAt, remark.from());
-    lastUsedAt = Math.max(lastUsedAt, remark.to());
+  void addReached(Announcement announcement) {
+    firstReachedAt = Math.min(firstReachedAt, announcement.from());
+    lastUsedAt = Math.max(lastUsedAt, announcement.to());
     BitSet prints = reached;
     if (prints != null) {
-      for (int at = 0; at < remark.key().size(); at++) {
-        prints.set(printOf(remark.numberAt(at)));
+      for (int at = 0; at < announcement.key().size(); at++) {
+        prints.set(printOf(announcement.numberAt(at)));
       }
-      boolean full = remark.number() > remark.key().size() || prints.nextClearBit(0) >= PRINTS;
+      boolean full =
+          announcement.number() > announcement.key().size() || prints.nextClearBit(0) >= PRINTS;
       reached = full ? null : prints;
     }
   }
 
   /** Returns the time until which these recoveries show an unmonitored writer at work, or 0. */
-  long addRecovered(Remark remark) {
+  long addRecovered(Announcement announcement) {
     long until = 0;
-    lastUsedAt = Math.max(lastUsedAt, remark.to());
-    for (Recovered recovery : Recovered.in(remark)) {
+    lastUsedAt = Math.max(lastUsedAt, announcement.to());
+    for (Recovered recovery : Recovered.in(announcement)) {
       long writtenBy = recovery.writtenBy();
       if (writtenBy < firstReachedAt
           || (reached != null && !reached.get(printOf(recovery.state())))) {
         // Whoever wrote that may have gone on until the monitored nodes took over.
-        long takenOverAt = Math.min(firstReachedAt, remark.from());
+        long takenOverAt = Math.min(firstReachedAt, announcement.from());
         until = Math.max(until, Math.max(writtenBy, takenOverAt));
       }
     }

@@ -15,8 +15,8 @@ final class KnownLosses {
   final LossStore losses = new LossStore();
   final ClockErrors clocks = new ClockErrors();
   final NodeClocks nodeClocks = new NodeClocks(clocks);
-  final Ties ties = new Ties();
-  final Removals removals = new Removals(ties);
+  final TiedNodes ties = new TiedNodes();
+  final CutOffNodes removals = new CutOffNodes(ties);
   final Clusters clusters = new Clusters();
   final JournalUse journals = new JournalUse();
   final CrossingUse crossings = new CrossingUse();

@@ -1,6 +1,6 @@
 package io.causeline.engine.loss;
 
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.LossCause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,22 +17,27 @@ public record Loss(
   /** In place of a node: some peer that has no agent. */
   public static final int PEER = 0;
 
-  /** The losses that a slice's remark tells of. Most remarks tell of none. */
-  public static List<Loss> of(Remark remark) {
-    long from = remark.from();
-    long to = remark.to();
-    return switch (remark.kind()) {
-      case MISSING_PIECES, LOST_EVENTS -> List.of(ofNode(Hidden.EVENTS, remark));
-      case UNMONITORED_PEER -> List.of(new Loss(Hidden.EVENTS, PEER, "", from, to, remark.cause()));
-      case LOST_STEPS -> List.of(ofNode(Hidden.STEPS, remark));
+  /** The losses that a slice's announcement tells of. Most announcements tell of none. */
+  public static List<Loss> of(Announcement announcement) {
+    long from = announcement.from();
+    long to = announcement.to();
+    return switch (announcement.kind()) {
+      case MISSING_PIECES, LOST_EVENTS -> List.of(ofNode(Hidden.EVENTS, announcement));
+      case UNMONITORED_PEER ->
+          List.of(new Loss(Hidden.EVENTS, PEER, "", from, to, announcement.cause()));
+      case LOST_STEPS -> List.of(ofNode(Hidden.STEPS, announcement));
       case LOST_OWED ->
-          remark.number() == 0
-              ? List.of(ofNode(Hidden.OWED, remark), ofNode(Hidden.OWED_STEPS, remark))
-              : List.of(ofNode(remark.number() == 1 ? Hidden.OWED : Hidden.OWED_RECEIVES, remark));
+          announcement.number() == 0
+              ? List.of(ofNode(Hidden.OWED, announcement), ofNode(Hidden.OWED_STEPS, announcement))
+              : List.of(
+                  ofNode(
+                      announcement.number() == 1 ? Hidden.OWED : Hidden.OWED_RECEIVES,
+                      announcement));
       case UNKNOWN_CAUSE -> List.of(of(Hidden.CAUSES, from, to));
       case HIDDEN_HAND_OFF ->
-          List.of(of(remark.node() == 0 ? Hidden.ENTITY_IDS : Hidden.STOPS, from, to));
-      case STEPS_WITHOUT_ID -> List.of(ofSubject(Hidden.STEP_IDS, remark.subject(), from, to));
+          List.of(of(announcement.node() == 0 ? Hidden.ENTITY_IDS : Hidden.STOPS, from, to));
+      case STEPS_WITHOUT_ID ->
+          List.of(ofSubject(Hidden.STEP_IDS, announcement.subject(), from, to));
       default -> List.of();
     };
   }
@@ -41,8 +46,14 @@ public record Loss(
     return ofSubject(hides, "", from, to);
   }
 
-  private static Loss ofNode(Hidden hides, Remark remark) {
-    return new Loss(hides, remark.node(), "", remark.from(), remark.to(), remark.cause());
+  private static Loss ofNode(Hidden hides, Announcement announcement) {
+    return new Loss(
+        hides,
+        announcement.node(),
+        "",
+        announcement.from(),
+        announcement.to(),
+        announcement.cause());
   }
 
   static Loss ofSubject(Hidden hides, String subject, long from, long to) {

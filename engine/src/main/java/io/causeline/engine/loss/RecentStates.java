@@ -1,10 +1,10 @@
 package io.causeline.engine.loss;
 
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Recovered;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Span;
 import io.causeline.wire.JournalAge;
 import io.causeline.wire.Slices;
@@ -72,11 +72,11 @@ public final class RecentStates {
             Slices.of(firstJoin),
             Slices.of(outline.retentionMicros()));
     List<Recovered> recovered = List.of();
-    for (Remark remark : outline.remarks()) {
-      if (remark.kind() == Remark.Kind.STATES_REACHED) {
-        add(slice, remark, isNew);
-      } else if (remark.kind() == Remark.Kind.STATES_RECOVERED) {
-        recovered = Recovered.in(remark);
+    for (Announcement announcement : outline.announcements()) {
+      if (announcement.kind() == Announcement.Kind.STATES_REACHED) {
+        add(slice, announcement, isNew);
+      } else if (announcement.kind() == Announcement.Kind.STATES_RECOVERED) {
+        recovered = Recovered.in(announcement);
       }
     }
     return explain(slice, recovered);
@@ -116,7 +116,7 @@ public final class RecentStates {
     return any;
   }
 
-  private void add(long slice, Remark reached, boolean isNew) {
+  private void add(long slice, Announcement reached, boolean isNew) {
     IntList prints = new IntArrayList();
     for (int at = 0; at < reached.key().size(); at++) {
       long state = reached.numberAt(at);

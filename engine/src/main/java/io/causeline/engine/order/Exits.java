@@ -27,7 +27,7 @@ final class Exits {
   private static final int FETCHED_MAX = 10_000;
 
   private final Graph graph;
-  private final Positions positions;
+  private final PositionJoin positions;
   private final KeyedRecords records;
   private final CrossingUse use;
   private final long since;
@@ -41,7 +41,7 @@ final class Exits {
   /** Whether {@link #partnersOf} may have left one out. */
   boolean partial;
 
-  Exits(Graph graph, Positions positions, long since, long until) {
+  Exits(Graph graph, PositionJoin positions, long since, long until) {
     this.graph = graph;
     this.positions = positions;
     this.since = since;

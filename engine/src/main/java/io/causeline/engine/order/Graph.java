@@ -64,7 +64,7 @@ public final class Graph {
 
   public Coverage coverage;
   public final Moment moment;
-  public final Roster roster;
+  public final NodesById roster;
   final int budget;
   HandOffs handOffs = new HandOffs(this);
 
@@ -93,7 +93,7 @@ public final class Graph {
 
   public Graph(
       Directory directory,
-      Roster roster,
+      NodesById roster,
       Coverage coverage,
       Moment moment,
       int budget,

@@ -50,7 +50,7 @@ public record Persisted(
   private static Persisted find(Graph graph, Vertex event, long since) {
     long frontier = graph.moment.frontier();
     CrossingRecord confirmation =
-        new Positions(graph, event.clock, frontier).confirmationAfter(event.id);
+        new PositionJoin(graph, event.clock, frontier).confirmationAfter(event.id);
     if (confirmation == null
         && event.clock > frontier - Timing.RETRY
         && graph
@@ -68,7 +68,7 @@ public record Persisted(
     }
     CrossingRecord own = writes.get(writes.size() - 1);
     long earliest = own.record.clock - graph.skewSince(own.record.clock);
-    Positions positions = new Positions(graph, earliest, Long.MAX_VALUE);
+    PositionJoin positions = new PositionJoin(graph, earliest, Long.MAX_VALUE);
     if (!positions.want(writes)) {
       throw NotYet.INSTANCE;
     }
@@ -133,7 +133,7 @@ public record Persisted(
     long since = open.stream().mapToLong(OpenWrite::clock).min().orElse(to);
     List<Vertex> found = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), since);
     List<CrossingRecord> writes = found.stream().map(CrossingRecord::new).toList();
-    Positions positions = new Positions(graph, since - graph.skewSince(since), to);
+    PositionJoin positions = new PositionJoin(graph, since - graph.skewSince(since), to);
     if (!positions.want(writes)) {
       throw NotYet.INSTANCE;
     }

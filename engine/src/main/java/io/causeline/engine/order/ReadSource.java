@@ -24,17 +24,17 @@ public final class ReadSource {
     long[] stages = {
       record.clock - Timing.RETRY, record.clock - Timing.PROMISE, graph.moment.horizon() + 1, begun
     };
-    Positions.Sources sources = Positions.Sources.NONE;
+    PositionJoin.Sources sources = PositionJoin.Sources.NONE;
     long since = Long.MAX_VALUE;
     for (long stage : stages) {
       since = Math.min(since, Math.max(stage, begun));
-      Positions positions = new Positions(graph, since, record.clock);
+      PositionJoin positions = new PositionJoin(graph, since, record.clock);
       sources = positions.sourcesOf(read);
       if (sources.sure()) {
         long write = sources.writes().get(0).id();
         // An earlier question may have brought a write that is older than this stage.
         long written = Math.min(since, sources.writes().get(0).clock());
-        return new Positions(graph, written, record.clock)
+        return new PositionJoin(graph, written, record.clock)
             .confirmationsOf(read)
             .filter(it -> it.proof == read.proof)
             .flatMap(it -> Stream.ofNullable(graph.findForChain(it.record.previous, record.clock)))

@@ -37,7 +37,7 @@ final class SearchCrossings {
   private final Behind behind;
   private final long since;
   private final long skew;
-  final Positions positions;
+  final PositionJoin positions;
   private final Exits exits;
 
   private final List<End> unasked = new ArrayList<>(0);
@@ -78,7 +78,7 @@ final class SearchCrossings {
         };
     this.since = since;
     skew = graph.skewSince(since);
-    positions = new Positions(graph, since, until);
+    positions = new PositionJoin(graph, since, until);
     exits = new Exits(graph, positions, since, until);
   }
 
@@ -143,8 +143,8 @@ final class SearchCrossings {
   }
 
   private void crossBack(End read) {
-    Positions.Sources sources = positions.sourcesOf(read.fields);
-    for (Positions.Write write : sources.writes()) {
+    PositionJoin.Sources sources = positions.sourcesOf(read.fields);
+    for (PositionJoin.Write write : sources.writes()) {
       if (sources.sure()) {
         behind.reachWrite(write.id(), read.visit);
       } else {

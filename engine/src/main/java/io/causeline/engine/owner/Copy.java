@@ -1,6 +1,6 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.state.Stash;
+import io.causeline.engine.state.KeptBytes;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -25,7 +25,7 @@ final class Copy {
     IN_AN_EARLIER_ONE
   }
 
-  final Stash snapshot;
+  final KeptBytes snapshot;
   final long slice;
 
   /** The nodes whose pieces were missing, and whether any slice was put aside. */
@@ -61,7 +61,7 @@ final class Copy {
 
   private boolean saved;
 
-  Copy(Stash snapshot, long slice) {
+  Copy(KeptBytes snapshot, long slice) {
     this.snapshot = snapshot;
     this.slice = slice;
   }
@@ -119,7 +119,8 @@ final class Copy {
   }
 
   /** {@code earlier} is what the checkpoint before this one held. */
-  static @Nullable Copy read(@Nullable Copy earlier, ByteReader in, Function<Pages, Stash> keep) {
+  static @Nullable Copy read(
+      @Nullable Copy earlier, ByteReader in, Function<Pages, KeptBytes> keep) {
     Stored stored = in.oneOf(Stored.values());
     if (stored == Stored.NONE) {
       return null;

@@ -1,6 +1,6 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.judge.Limits;
+import io.causeline.engine.judge.ClauseAllowances;
 import io.causeline.engine.judge.SearchCosts;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -32,12 +32,12 @@ final class CostMeter {
   }
 
   private final Plan plan;
-  private final Limits limits;
+  private final ClauseAllowances limits;
   private final LongSupplier processorMicros;
   private final Map<Integer, StateSample> states = new HashMap<>();
   private long processorMicrosTaken;
 
-  CostMeter(Plan plan, Limits limits, LongSupplier processorMicros) {
+  CostMeter(Plan plan, ClauseAllowances limits, LongSupplier processorMicros) {
     this.plan = plan;
     this.limits = limits;
     this.processorMicros = processorMicros;

@@ -3,8 +3,8 @@ package io.causeline.engine.owner;
 import io.causeline.engine.loss.RecentStates;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
-import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Request;
 import io.causeline.engine.state.SteppedActors;
 import io.causeline.wire.ByteReader;
@@ -32,7 +32,7 @@ final class Delivery {
   final byte[] message;
   private final byte[] legendBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
-  private @Nullable Legend legend;
+  private @Nullable Renumbering legend;
   private @Nullable Definitions<RecordType> legendReader;
   private @Nullable SteppedActors stepped;
 
@@ -86,7 +86,7 @@ final class Delivery {
 
   /** What it takes on the heap. */
   int bytes() {
-    return message.length + REMARK_BYTES * outline.remarks().size();
+    return message.length + REMARK_BYTES * outline.announcements().size();
   }
 
   /**
@@ -96,12 +96,12 @@ final class Delivery {
     boolean first = legend == null;
     if (!types.equals(legendReader)) {
       legendReader = types;
-      legend = Legend.read(new ByteReader(legendBytes), types, plan);
+      legend = Renumbering.read(new ByteReader(legendBytes), types, plan);
     }
     return first;
   }
 
-  Legend legend() {
+  Renumbering legend() {
     return Objects.requireNonNull(legend);
   }
 

@@ -1,7 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Limits;
+import io.causeline.engine.judge.ClauseAllowances;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ final class Flood {
   /** A slice is taken whole, however many violations it holds. */
   private static final int CHAINS_BEYOND_ROOM = 1_000;
 
-  private final Limits limits;
+  private final ClauseAllowances limits;
   private long room = Integer.MAX_VALUE;
   private long free = room;
   private long floodedUntil;
@@ -31,7 +31,7 @@ final class Flood {
   private boolean holdsBack;
   private boolean flooding;
 
-  Flood(Limits limits) {
+  Flood(ClauseAllowances limits) {
     this.limits = limits;
   }
 

@@ -28,7 +28,7 @@ enum HeapUse {
     this.giveUp = giveUp;
   }
 
-  /** Past the allowance, the use that takes the most gives way, where it is largest. */
+  /** Past the allowance, the use that takes the most is cut back, where it is largest. */
   static void bound(List<Pass> all, long keysMax) {
     double excess = inAll(all) - keysMax;
     if (excess <= 0) {

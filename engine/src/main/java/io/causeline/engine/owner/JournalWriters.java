@@ -5,7 +5,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Recovered;
@@ -35,7 +35,7 @@ final class JournalWriters {
 
   private final EngineConfig config;
   private final Plan plan;
-  private final Roster roster;
+  private final NodesById roster;
   private final Questions questions;
   private final RecentStates states;
   private final StateLoans loans;
@@ -50,7 +50,7 @@ final class JournalWriters {
   JournalWriters(
       EngineConfig config,
       Plan plan,
-      Roster roster,
+      NodesById roster,
       Questions questions,
       RecentStates states,
       StateLoans loans) {

@@ -1,11 +1,11 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.state.Chunks;
-import io.causeline.engine.state.Stash;
+import io.causeline.engine.state.KeptBytes;
 import io.causeline.report.NodeState;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Pages;
@@ -28,12 +28,12 @@ final class KeptCells {
   private static final int PART_IN_ALL = 3;
 
   private record Kept(
-      Stash message, String from, long partitions, int rulesVersion, IntList lacking) {}
+      KeptBytes message, String from, long partitions, int rulesVersion, IntList lacking) {}
 
   private final EngineConfig config;
   private final Chunks memory;
   private final Plan plan;
-  private final Roster roster;
+  private final NodesById roster;
   private final BiFunction<String, ByteReader, Delivery> reader;
   private final NavigableMap<Long, List<Kept>> bySlice = new TreeMap<>();
   private long bytes;
@@ -43,7 +43,7 @@ final class KeptCells {
       EngineConfig config,
       Chunks memory,
       Plan plan,
-      Roster roster,
+      NodesById roster,
       BiFunction<String, ByteReader, Delivery> reader) {
     this.config = config;
     this.memory = memory;
@@ -61,7 +61,7 @@ final class KeptCells {
       return;
     }
     delivery.kept = true;
-    var message = new Stash(new Pages(List.of(delivery.message)));
+    var message = new KeptBytes(new Pages(List.of(delivery.message)));
     if (heapBytes + message.length() > config.sliceBytes / HEAP_PART) {
       message.leaveHeap(memory);
     }

@@ -6,7 +6,7 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.loss.Loss;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.NodeState;
@@ -96,7 +96,7 @@ final class LackGaps {
   }
 
   /** A silence that lasts has a gap of its own, and so has a killed node's last moment. */
-  private static boolean standsFor(Gap gap, Loss loss, Roster roster, IntSet awaited) {
+  private static boolean standsFor(Gap gap, Loss loss, NodesById roster, IntSet awaited) {
     NodeState node = roster.get(loss.node());
     if (awaited.contains(loss.node())) {
       return false;

@@ -4,10 +4,10 @@ import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.state.Chunks;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -34,7 +34,7 @@ final class LateChecking {
 
   private final EngineConfig config;
   private final Plan plan;
-  private final Roster roster;
+  private final NodesById roster;
   private final Passes passes;
   private final LateRoom room;
   private final Pacing pacing;
@@ -48,7 +48,7 @@ final class LateChecking {
   LateChecking(
       EngineConfig config,
       Plan plan,
-      Roster roster,
+      NodesById roster,
       Passes passes,
       LateRoom room,
       Pacing pacing,
@@ -105,9 +105,9 @@ final class LateChecking {
   void beforeTaking(Partition partition, Delivery delivery) {
     Outline outline = delivery.outline;
     long until = Slices.lastMicro(outline.extent().lastSlice());
-    for (Remark remark : outline.remarks()) {
-      if (remark.kind() == Remark.Kind.MISSING_PIECES && mayStillCome(remark)) {
-        noteHole(partition, remark.node(), until);
+    for (Announcement announcement : outline.announcements()) {
+      if (announcement.kind() == Announcement.Kind.MISSING_PIECES && mayStillCome(announcement)) {
+        noteHole(partition, announcement.node(), until);
       }
     }
     if (partition.owesLateCheck() && awaitsAll(partition, outline.extent().lacking())) {
@@ -129,7 +129,7 @@ final class LateChecking {
    * Since the slice was sealed, a node may have sent its backlog and exited, or another agent may
    * have sent its spool. Only a killed node's last moment is sure not to come.
    */
-  private boolean mayStillCome(Remark hole) {
+  private boolean mayStillCome(Announcement hole) {
     NodeState node = roster.get(hole.node());
     return node != null
         && (node.status() != NodeState.Status.GONE || hole.to() < node.since() - CALM_MICROS);
@@ -346,7 +346,7 @@ final class LateChecking {
     Pass late = passes.restoreLate(partition, copy);
     restoredBytes += copy.snapshot.length();
     late.scope.isLate = true;
-    late.rows.arena().givesWay = true;
+    late.rows.arena().takesOnlySpareMemory = true;
     copy.aHoleHasClosed = false;
     partition.leftByLatePass.clear();
     partition.latePass = late;
@@ -394,7 +394,7 @@ final class LateChecking {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
-    late.rows.arena().givesWay = false;
+    late.rows.arena().takesOnlySpareMemory = false;
     partition.pass = late;
     partition.latePass = null;
     checked.addAll(copy.gaps.checked(partition, plan.edition(), partition.leftByLatePass));

@@ -2,7 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.state.Chunks;
-import io.causeline.engine.state.Stash;
+import io.causeline.engine.state.KeptBytes;
 import io.causeline.wire.Pages;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ final class LateRoom {
 
   private final EngineConfig config;
   private final Chunks memory;
-  private final List<Stash> stashes = new ArrayList<>();
+  private final List<KeptBytes> stashes = new ArrayList<>();
 
   LateRoom(EngineConfig config, Chunks memory) {
     this.config = config;
@@ -29,8 +29,8 @@ final class LateRoom {
   }
 
   /** The stash is lost if there is no room for it. */
-  Stash keep(Pages snapshot) {
-    Stash stash = new Stash(snapshot);
+  KeptBytes keep(Pages snapshot) {
+    KeptBytes stash = new KeptBytes(snapshot);
     if (!fitsHeap(stash.length())) {
       stash.leaveHeap(memory);
     }
@@ -39,19 +39,19 @@ final class LateRoom {
   }
 
   boolean fitsHeap(long bytes) {
-    return stashes.stream().mapToLong(Stash::heapBytes).sum() + bytes <= config.sliceBytes / 2;
+    return stashes.stream().mapToLong(KeptBytes::heapBytes).sum() + bytes <= config.sliceBytes / 2;
   }
 
   /** Frees what no partition's copy holds any more. */
   void tidy(List<Partition> all) {
     if (!stashes.isEmpty()) {
-      Set<Stash> held =
+      Set<KeptBytes> held =
           all.stream()
               .flatMap(partition -> partition.copies().stream())
               .map(copy -> copy.snapshot)
               .collect(Collectors.toSet());
-      stashes.stream().filter(stash -> !held.contains(stash)).forEach(Stash::drop);
-      stashes.removeIf(Stash::isLost);
+      stashes.stream().filter(stash -> !held.contains(stash)).forEach(KeptBytes::drop);
+      stashes.removeIf(KeptBytes::isLost);
     }
   }
 
@@ -71,12 +71,12 @@ final class LateRoom {
   }
 
   /** Copies that leave no room for any late pass are of no use, so the latest give theirs up. */
-  private boolean makeRoom(long bytes, Stash kept) {
-    List<Stash> others =
+  private boolean makeRoom(long bytes, KeptBytes kept) {
+    List<KeptBytes> others =
         stashes.stream()
             .filter(stash -> !stash.equals(kept) && !stash.isLost() && stash.heapBytes() == 0)
             .toList();
-    if (memory.canSpare(bytes - others.stream().mapToLong(Stash::length).sum())) {
+    if (memory.canSpare(bytes - others.stream().mapToLong(KeptBytes::length).sum())) {
       for (int at = others.size() - 1; at >= 0 && !memory.canSpare(bytes); at--) {
         others.get(at).drop();
       }

@@ -1,15 +1,15 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.Unjudged;
-import io.causeline.engine.judge.Scope;
+import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Moment;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Slices;
@@ -23,8 +23,8 @@ final class LossNotes {
       LossCause.of(
           LossCause.Kind.DID_NOT_ARRIVE, "records of a node are missing: they did not arrive");
 
-  private final Scope scope;
-  private final Roster roster;
+  private final JudgedPartition scope;
+  private final NodesById roster;
 
   /** Nothing is known of the slice before the next. */
   private boolean beginsBlind;
@@ -32,7 +32,7 @@ final class LossNotes {
   private long tiesTidiedAt;
   private boolean hasJustSkipped;
 
-  LossNotes(Scope scope, Roster roster) {
+  LossNotes(JudgedPartition scope, NodesById roster) {
     this.scope = scope;
     this.roster = roster;
   }
@@ -100,13 +100,14 @@ final class LossNotes {
     hasJustSkipped = false;
     beginsBlind = false;
     coverage.lacking().clear();
-    for (Remark remark : outline.remarks()) {
-      coverage.add(remark);
-      if (remark.kind() == Remark.Kind.MISSING_PIECES) {
-        coverage.lacking().add(remark.node());
+    for (Announcement announcement : outline.announcements()) {
+      coverage.add(announcement);
+      if (announcement.kind() == Announcement.Kind.MISSING_PIECES) {
+        coverage.lacking().add(announcement.node());
       }
     }
-    coverage.followRemovals(start, outline.remarks(), this::isLive, node -> hasEnded(node, start));
+    coverage.followRemovals(
+        start, outline.announcements(), this::isLive, node -> hasEnded(node, start));
     if (start - tiesTidiedAt > TIDY_TIES_EVERY) {
       tiesTidiedAt = start;
       coverage.dropTies(node -> roster.get(node) == null && hasEnded(node, start));
@@ -130,11 +131,11 @@ final class LossNotes {
     boolean lost = beginsBlind || hasJustSkipped;
     if (lost) {
       scope.coverage.forget(start, end);
-      scope.coverage.add(Remark.of(Remark.Kind.LOST_STEPS, 0, start, end, cause));
+      scope.coverage.add(Announcement.of(Announcement.Kind.LOST_STEPS, 0, start, end, cause));
     }
     for (int node : scope.coverage.lacking()) {
       if (isBack(node, outline, start)) {
-        scope.coverage.add(Remark.of(Remark.Kind.LOST_EVENTS, node, start, end, cause));
+        scope.coverage.add(Announcement.of(Announcement.Kind.LOST_EVENTS, node, start, end, cause));
         lost = true;
       }
     }
@@ -146,11 +147,11 @@ final class LossNotes {
   /** Whether a node's hole ends here. Its gap may not reach as far as its unread pieces do. */
   private boolean isBack(int node, Outline outline, long start) {
     return roster.endedAt(node) >= start
-        && outline.remarks().stream()
+        && outline.announcements().stream()
             .noneMatch(
-                remark ->
-                    remark.kind() == Remark.Kind.MISSING_PIECES
-                        && remark.node() == node
-                        && remark.from() <= start);
+                announcement ->
+                    announcement.kind() == Announcement.Kind.MISSING_PIECES
+                        && announcement.node() == node
+                        && announcement.from() <= start);
   }
 }

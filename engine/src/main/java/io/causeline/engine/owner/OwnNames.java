@@ -1,8 +1,8 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.wire.Keys;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -25,25 +25,25 @@ final class OwnNames {
 
   /** The outline, in which such an event is unrecorded unless the application has the name. */
   Outline resolve(Outline outline) {
-    for (Remark remark : outline.remarks()) {
-      if (remark.kind() == Remark.Kind.OWN_NAME) {
-        said.add(remark.number());
+    for (Announcement announcement : outline.announcements()) {
+      if (announcement.kind() == Announcement.Kind.OWN_NAME) {
+        said.add(announcement.number());
       }
     }
-    List<Remark> resolved = new ArrayList<>(outline.remarks().size());
-    for (Remark remark : outline.remarks()) {
-      switch (remark.kind()) {
+    List<Announcement> resolved = new ArrayList<>(outline.announcements().size());
+    for (Announcement announcement : outline.announcements()) {
+      switch (announcement.kind()) {
         case OWN_NAME -> {}
         case UNRECORDED_UNLESS_OWN -> {
-          if (!isOwn(remark.key().get(0), remark.key().get(1))) {
-            resolved.add(as(Remark.Kind.UNREADABLE_KEY, remark));
-            resolved.add(as(Remark.Kind.UNRECORDED, remark));
+          if (!isOwn(announcement.key().get(0), announcement.key().get(1))) {
+            resolved.add(as(Announcement.Kind.UNREADABLE_KEY, announcement));
+            resolved.add(as(Announcement.Kind.UNRECORDED, announcement));
           }
         }
-        default -> resolved.add(remark);
+        default -> resolved.add(announcement);
       }
     }
-    return outline.withRemarks(resolved);
+    return outline.withAnnouncements(resolved);
   }
 
   /** A library's class is among no node's own, so it is known only by its records. */
@@ -51,8 +51,8 @@ final class OwnNames {
     return said.contains(Keys.code(name)) || types.hasMet(name, field);
   }
 
-  private static Remark as(Remark.Kind kind, Remark it) {
-    return new Remark(
+  private static Announcement as(Announcement.Kind kind, Announcement it) {
+    return new Announcement(
         kind, 0, it.from(), it.to(), it.subject(), it.reason(), it.number(), List.of());
   }
 }

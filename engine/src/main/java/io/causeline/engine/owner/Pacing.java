@@ -3,7 +3,7 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Limits;
+import io.causeline.engine.judge.ClauseAllowances;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Letters;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Pacing {
   private final LongSupplier stopwatch;
   private final Questions questions;
   private final Plan plan;
-  private final Limits limits;
+  private final ClauseAllowances limits;
   private final ObjLongConsumer<Partition> skip;
   private long turnBegunAt;
   private long turnMicros;
@@ -65,7 +65,7 @@ final class Pacing {
   Pacing(
       EngineConfig config,
       Plan plan,
-      Limits limits,
+      ClauseAllowances limits,
       Questions questions,
       Letters toKeys,
       ObjLongConsumer<Partition> skip) {

@@ -3,11 +3,11 @@ package io.causeline.engine.owner;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.judge.Scope;
+import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Residences;
@@ -37,9 +37,9 @@ final class Pass {
   /** With more keys waiting it takes no further slice, which bounds their memory. */
   private static final int WAITING_MAX = 4_000;
 
-  final Scope scope;
+  final JudgedPartition scope;
   final Rows rows;
-  final Roster roster;
+  final NodesById roster;
   final Residences residences = new Residences();
 
   /** The keys that have new questions, and those whose answers have come. */
@@ -102,10 +102,10 @@ final class Pass {
   private boolean closed;
 
   Pass(
-      Scope scope,
+      JudgedPartition scope,
       Arena arena,
       EngineConfig config,
-      Roster roster,
+      NodesById roster,
       long nextSlice,
       long judgedThrough) {
     this.scope = scope;

@@ -2,13 +2,13 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.host.Checkpoint;
 import io.causeline.engine.host.EngineConfig;
-import io.causeline.engine.judge.Scope;
+import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.loss.Coverage;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
+import io.causeline.engine.state.KeptBytes;
 import io.causeline.engine.state.ShownSuspects;
-import io.causeline.engine.state.Stash;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** Makes passes, and shares the memory among them. */
 final class Passes {
   private final EngineConfig config;
-  private final Roster roster;
+  private final NodesById roster;
   private final Snapshots snapshots;
   private final Chunks chunks;
   private final LateRoom room;
 
-  Passes(EngineConfig config, Roster roster, Snapshots snapshots, Chunks chunks, LateRoom room) {
+  Passes(EngineConfig config, NodesById roster, Snapshots snapshots, Chunks chunks, LateRoom room) {
     this.config = config;
     this.roster = roster;
     this.snapshots = snapshots;
@@ -112,7 +112,7 @@ final class Passes {
   }
 
   @Nullable Copy copyOf(Pass pass, Pages bytes) {
-    Stash snapshot = room.keep(bytes);
+    KeptBytes snapshot = room.keep(bytes);
     return snapshot.isLost() ? null : new Copy(snapshot, pass.nextSlice);
   }
 
@@ -141,6 +141,11 @@ final class Passes {
       long judgedThrough) {
     Arena arena = new Arena(chunks);
     return new Pass(
-        new Scope(partition, coverage, suspects), arena, config, roster, nextSlice, judgedThrough);
+        new JudgedPartition(partition, coverage, suspects),
+        arena,
+        config,
+        roster,
+        nextSlice,
+        judgedThrough);
   }
 }

@@ -4,7 +4,7 @@ import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.plan.Slot;
-import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.engine.state.RowSurvey;
@@ -72,7 +72,7 @@ final class Snapshots {
     if (whole) {
       surveyed.accept(used, plan);
     }
-    Legend.write(out, used.types().mapToObj(types::get).toList(), plan, used::hasSlot);
+    Renumbering.write(out, used.types().mapToObj(types::get).toList(), plan, used::hasSlot);
     pass.scope.output.counts.write(out, plan);
     out.blob(rows.toPages());
     pass.residences.write(out, whole, saves);
@@ -104,7 +104,7 @@ final class Snapshots {
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
     Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (ByteReader in : readers) {
-      Legend legend = Legend.read(in, types.newReader(), plan);
+      Renumbering legend = Renumbering.read(in, types.newReader(), plan);
       pass.scope.output.counts.read(in, plan);
       in.count(); // The length of the rows, which say themselves where they end.
       pass.rows.read(in, scratch, row -> row.translate(legend, removed), lost);

@@ -4,8 +4,8 @@ import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.RuleCounts;
 import io.causeline.rules.History;
 import io.causeline.rules.Rule;
@@ -49,21 +49,21 @@ final class Tally {
 
   /** Notes the patterns that have matched, and the values that could not be read. */
   void add(Outline outline) {
-    for (Remark remark : outline.remarks()) {
-      Slot slot = plan.named(remark.subject());
+    for (Announcement announcement : outline.announcements()) {
+      Slot slot = plan.named(announcement.subject());
       if (slot == null || slot.retired) {
         continue;
       }
-      if (remark.kind() == Remark.Kind.MATCHED) {
+      if (announcement.kind() == Announcement.Kind.MATCHED) {
         slot.hasMatched = true;
-        if (said.add(slot.name + remark.number())) {
-          noteMatch(slot, (int) remark.number());
+        if (said.add(slot.name + announcement.number())) {
+          noteMatch(slot, (int) announcement.number());
         }
-      } else if (remark.kind() == Remark.Kind.UNREADABLE_KEY
-          || remark.kind() == Remark.Kind.UNREADABLE_VALUE) {
-        if (said.add(slot.name + remark.reason())) {
+      } else if (announcement.kind() == Announcement.Kind.UNREADABLE_KEY
+          || announcement.kind() == Announcement.Kind.UNREADABLE_VALUE) {
+        if (said.add(slot.name + announcement.reason())) {
           for (Rule rule : rulesOf(slot)) {
-            String error = selectorIn(rule, slot).error(remark.reason());
+            String error = selectorIn(rule, slot).error(announcement.reason());
             add(rule.name(), new RuleCounts(0, 0, 0, 0, List.of(), List.of(error)));
           }
         }

@@ -2,7 +2,7 @@ package io.causeline.engine.owner;
 
 import io.causeline.engine.judge.Visit;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Renumbering;
 import io.causeline.wire.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ final class Worker {
    * Reads the cells, and groups them by key. They come latest first, and each list earliest first.
    * Returns how many words they take.
    */
-  int group(ByteReader in, Legend legend) {
+  int group(ByteReader in, Renumbering legend) {
     int end = read(in);
     int most = end / (1 + Cell.USES) + 1;
     if (keys.length < most) {

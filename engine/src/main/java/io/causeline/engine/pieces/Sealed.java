@@ -1,7 +1,7 @@
 package io.causeline.engine.pieces;
 
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
-import io.causeline.engine.protocol.Remark;
 import java.util.List;
 
 /**
@@ -13,4 +13,8 @@ import java.util.List;
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
  */
 public record Sealed(
-    Extent extent, List<Piece> pieces, List<Remark> holes, List<Remark> foretold, long changes) {}
+    Extent extent,
+    List<Piece> pieces,
+    List<Announcement> holes,
+    List<Announcement> foretold,
+    long changes) {}

@@ -2,8 +2,8 @@ package io.causeline.engine.pieces;
 
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.report.NodeState;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
@@ -56,7 +56,7 @@ public final class Sealer {
     long latestEarlier = 0;
     List<NodeState> missing = new ArrayList<>();
     List<BatchHeader> later = new ArrayList<>();
-    List<Remark> foretold = new ArrayList<>();
+    List<Announcement> foretold = new ArrayList<>();
     for (NodeState node : situation.roster()) {
       if (node.joinedAt() > Slices.lastMicro(slice)) {
         lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);
@@ -83,7 +83,7 @@ public final class Sealer {
     if (waits && !missing.isEmpty() && !mayGoWithout(missing, slice, situation.now())) {
       return null;
     }
-    List<Remark> holes = new ArrayList<>();
+    List<Announcement> holes = new ArrayList<>();
     for (NodeState node : missing) {
       long from = Math.max(node.joinedAt(), Slices.firstMicro(slice));
       long to = Math.max(Slices.lastMicro(lastSlice), latestOfIncomplete.get(node.id()));
@@ -93,22 +93,23 @@ public final class Sealer {
       from = Math.max(from, vouchedThrough(node.id(), pieces) + 1);
       to = hasEnded(node) ? Math.max(from, Math.min(to, node.since())) : to;
       holes.add(
-          Remark.of(Remark.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
+          Announcement.of(
+              Announcement.Kind.MISSING_PIECES, node.id(), from, to, LossCause.DID_NOT_ARRIVE));
     }
-    IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Remark::node));
+    IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Announcement::node));
     foretold.addAll(lossesIn(slice, lastSlice, later));
     return new Sealed(
         extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, foretold, changes);
   }
 
   /** A monitor may have restarted while it waited here, and no checkpoint has that word. */
-  private static List<Remark> lastWordOfPeer(BatchHeader last, long slice) {
-    List<Remark> words = new ArrayList<>();
+  private static List<Announcement> lastWordOfPeer(BatchHeader last, long slice) {
+    List<Announcement> words = new ArrayList<>();
     for (Notice notice : last.notices()) {
       if (notice instanceof Notice.Loss loss
           && loss.scope() == Notice.Scope.PEER
           && loss.to() + Timing.RETRY >= Slices.firstMicro(slice)) {
-        words.add(Remark.of(last.node(), loss));
+        words.add(Announcement.of(last.node(), loss));
       }
     }
     return words;
@@ -118,14 +119,14 @@ public final class Sealer {
    * A later piece shows that its node has no record in these slices, and it may say why: as that
    * the node had joined, and was not yet recording. In its own slice that would come too late.
    */
-  private static List<Remark> lossesIn(long slice, long lastSlice, List<BatchHeader> later) {
-    List<Remark> losses = new ArrayList<>();
+  private static List<Announcement> lossesIn(long slice, long lastSlice, List<BatchHeader> later) {
+    List<Announcement> losses = new ArrayList<>();
     for (BatchHeader header : later) {
       for (Notice notice : header.notices()) {
         if (notice instanceof Notice.Loss loss
             && loss.from() <= Slices.lastMicro(lastSlice)
             && loss.to() >= Slices.firstMicro(slice)) {
-          losses.add(Remark.of(header.node(), loss));
+          losses.add(Announcement.of(header.node(), loss));
         }
       }
     }

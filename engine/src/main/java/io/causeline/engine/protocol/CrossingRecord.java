@@ -70,7 +70,7 @@ public final class CrossingRecord {
         && !oneActor;
   }
 
-  /** Whether a slice must index such records, or remark on them. */
+  /** Whether a slice must index such records, or announcement on them. */
   public static boolean isIndexed(RecordType type) {
     return switch (type.mark()) {
       case WRITE, PLACED, ANSWERED, AWAITED_WRITING, CONFIRMED, READ, READ_UNTRACED -> true;

@@ -37,8 +37,8 @@ public final class Messages {
     /** To a key's owner: an {@link Extent}. */
     EXTENT,
     /**
-     * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Legend} as a
-     * blob, the error within which no clock falls, the partitions as bits, and for each three
+     * To a key's owner, alone in its message: a purpose, an {@link Outline}, a {@link Renumbering}
+     * as a blob, the error within which no clock falls, the partitions as bits, and for each three
      * arrays of words, each after a word with its length: each first receive of an earlier slice's
      * send, as its key, the send, its record and its actor; each key with a {@link Cell}, and each
      * start or stop of an entity as its actor, record and tick.

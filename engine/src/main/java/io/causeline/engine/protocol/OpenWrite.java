@@ -16,16 +16,16 @@ public record OpenWrite(long key, long record, long clock, int channel) {
     values.addAll(List.of(key, record, clock, (long) channel));
   }
 
-  /** Those of a {@link Remark.Kind#WRITES_OPENED}. */
-  public static List<OpenWrite> in(Remark remark) {
+  /** Those of an {@link Announcement.Kind#WRITES_OPENED}. */
+  public static List<OpenWrite> in(Announcement announcement) {
     List<OpenWrite> all = new ArrayList<>();
-    for (int at = 0; at < remark.key().size(); at += VALUES) {
+    for (int at = 0; at < announcement.key().size(); at += VALUES) {
       all.add(
           new OpenWrite(
-              remark.numberAt(at),
-              remark.numberAt(at + 1),
-              remark.numberAt(at + 2),
-              (int) remark.numberAt(at + 3)));
+              announcement.numberAt(at),
+              announcement.numberAt(at + 1),
+              announcement.numberAt(at + 2),
+              (int) announcement.numberAt(at + 3)));
     }
     return all;
   }

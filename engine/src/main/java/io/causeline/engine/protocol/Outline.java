@@ -19,7 +19,7 @@ public record Outline(
     int rulesVersion,
     StatedErrors clockErrors,
     long retentionMicros,
-    List<Remark> remarks,
+    List<Announcement> announcements,
     long[] stepped,
     long[] writes,
     List<Fate> fates) {
@@ -29,7 +29,7 @@ public record Outline(
     return (int) address;
   }
 
-  public Outline withRemarks(List<Remark> others) {
+  public Outline withAnnouncements(List<Announcement> others) {
     return new Outline(
         extent, rulesVersion, clockErrors, retentionMicros, others, stepped, writes, fates);
   }
@@ -37,8 +37,8 @@ public record Outline(
   public void write(ByteWriter out) {
     extent.write(out);
     clockErrors.write(out.varint(rulesVersion));
-    out.varint(retentionMicros).varint(remarks.size());
-    remarks.forEach(remark -> remark.write(out));
+    out.varint(retentionMicros).varint(announcements.size());
+    announcements.forEach(announcement -> announcement.write(out));
     out.varint(stepped.length).words(stepped, 0, stepped.length);
     out.varint(writes.length).words(writes, 0, writes.length);
     Fate.writeAll(fates, out);
@@ -50,7 +50,7 @@ public record Outline(
         in.count(),
         StatedErrors.read(in),
         in.varint(),
-        in.list(Remark::read),
+        in.list(Announcement::read),
         Messages.words(in),
         Messages.words(in),
         Fate.readAll(in));

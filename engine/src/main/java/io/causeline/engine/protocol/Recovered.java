@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A state of a journal that an actor has recovered, as a remark names it.
+ * A state of a journal that an actor has recovered, as an announcement names it.
  *
  * @param writtenSince 0 if the journal does not say when it was written
  */
@@ -16,11 +16,15 @@ public record Recovered(long state, long writtenSince, long writtenBy) {
     key.addAll(List.of(state, writtenSince, writtenBy));
   }
 
-  /** Those of a {@link Remark.Kind#STATES_RECOVERED}. */
-  public static List<Recovered> in(Remark remark) {
+  /** Those of an {@link Announcement.Kind#STATES_RECOVERED}. */
+  public static List<Recovered> in(Announcement announcement) {
     List<Recovered> all = new ArrayList<>();
-    for (int at = 0; at < remark.key().size(); at += VALUES) {
-      all.add(new Recovered(remark.numberAt(at), remark.numberAt(at + 1), remark.numberAt(at + 2)));
+    for (int at = 0; at < announcement.key().size(); at += VALUES) {
+      all.add(
+          new Recovered(
+              announcement.numberAt(at),
+              announcement.numberAt(at + 1),
+              announcement.numberAt(at + 2)));
     }
     return all;
   }

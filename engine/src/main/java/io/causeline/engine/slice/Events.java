@@ -5,8 +5,8 @@ import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordValues;
 import io.causeline.engine.plan.Route;
 import io.causeline.engine.plan.RouteTable;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.BatchValues;
 import java.util.Arrays;
@@ -93,7 +93,7 @@ final class Events {
     cells.beginPiece(atHand.values, records.id(start) - start);
   }
 
-  void match(Records records, int position, Handling handling, Remarks remarks) {
+  void match(Records records, int position, Handling handling, Announcements announcements) {
     Route[] routes = handling.routes;
     if (keys.length < routes.length) {
       keys = new long[routes.length];
@@ -106,7 +106,7 @@ final class Events {
     long fitting = handling.table.matchPlainly(atHand);
     if (fitting == RouteTable.NOT_PLAIN
         || (fitting != 0 && !filePlainly(records, position, handling, fitting))) {
-      matchEach(records, position, handling, remarks);
+      matchEach(records, position, handling, announcements);
     }
   }
 
@@ -155,7 +155,8 @@ final class Events {
     return new Fit(handling.routes[first], filing, others == 0 ? null : fitOf(handling, others));
   }
 
-  private void matchEach(Records records, int position, Handling handling, Remarks remarks) {
+  private void matchEach(
+      Records records, int position, Handling handling, Announcements announcements) {
     Route[] routes = handling.routes;
     count = 0;
     unreadableSlot = 0;
@@ -176,7 +177,8 @@ final class Events {
           }
           note(key, handling.table.slot(at));
         } else {
-          handling.matched[at] |= bind(routes[at], handling.type, records.clock(position), remarks);
+          handling.matched[at] |=
+              bind(routes[at], handling.type, records.clock(position), announcements);
         }
       }
     }
@@ -189,7 +191,7 @@ final class Events {
   }
 
   /** Returns whether the record is sure to match. */
-  private boolean bind(Route route, RecordType type, long clock, Remarks remarks) {
+  private boolean bind(Route route, RecordType type, long clock, Announcements announcements) {
     List<@Nullable Object[]> ways =
         route.ways(ofElements != null ? ofElements.values : values(type));
     boolean matches = false;
@@ -200,7 +202,7 @@ final class Events {
       if (answer == Answer.YES) {
         note(route.keyHash(bindings), route.slot.id);
       } else if (answer == Answer.UNKNOWN) {
-        noteDoubt(route, route.problem(ways.get(at)), bindings, clock, remarks);
+        noteDoubt(route, route.problem(ways.get(at)), bindings, clock, announcements);
       }
       matches |= answer == Answer.YES;
     }
@@ -215,21 +217,25 @@ final class Events {
   }
 
   private void noteDoubt(
-      Route route, String problem, @Nullable Object[] bindings, long clock, Remarks remarks) {
+      Route route,
+      String problem,
+      @Nullable Object[] bindings,
+      long clock,
+      Announcements announcements) {
     String slot = route.slot.name;
     List<@Nullable Object> meant = route.ownClassMeant();
     if (!meant.isEmpty()) {
-      remarks.unrecordedUnlessOwn(slot, problem, meant, clock);
+      announcements.unrecordedUnlessOwn(slot, problem, meant, clock);
     } else if (route.hasKey(bindings) && route.slot.needsOrder()) {
       // A history's events are used by their time alone, so one in doubt is of no use.
-      remarks.widen(Remark.Kind.UNREADABLE_VALUE, slot, problem, 0, clock);
+      announcements.widen(Announcement.Kind.UNREADABLE_VALUE, slot, problem, 0, clock);
       note(route.keyHash(bindings), route.slot.id | Use.UNSURE);
     } else {
       boolean isFirst = route.slot.id != unreadableSlot;
-      remarks.unreadableKey(slot, problem, route.keyValues(bindings), clock, isFirst);
+      announcements.unreadableKey(slot, problem, route.keyValues(bindings), clock, isFirst);
       unreadableSlot = route.slot.id;
       if (route.unrecorded) {
-        remarks.widen(Remark.Kind.UNRECORDED, slot, "", 0, clock);
+        announcements.widen(Announcement.Kind.UNRECORDED, slot, "", 0, clock);
       }
     }
   }
@@ -274,7 +280,7 @@ final class Events {
     return filed;
   }
 
-  static void remarkOnMatches(List<Handling> handlings, Remarks remarks) {
+  static void announceMatches(List<Handling> handlings, Announcements announcements) {
     handlings.stream()
         .flatMap(
             handling ->
@@ -284,11 +290,11 @@ final class Events {
         .map(
             route -> {
               int alternative = route.slot.selector.alternatives().indexOf(route.pattern);
-              return new Remark(
-                  Remark.Kind.MATCHED, 0, 0, 0, route.slot.name, "", alternative, List.of());
+              return new Announcement(
+                  Announcement.Kind.MATCHED, 0, 0, 0, route.slot.name, "", alternative, List.of());
             })
         .distinct()
-        .sorted(Comparator.comparing(Remark::subject).thenComparingLong(Remark::number))
-        .forEach(remarks::add);
+        .sorted(Comparator.comparing(Announcement::subject).thenComparingLong(Announcement::number))
+        .forEach(announcements::add);
   }
 }

@@ -23,7 +23,7 @@ final class Handling {
 
   static final int EVENT = 3;
 
-  /** Such records have keys or remarks of their own. */
+  /** Such records have keys or announcements of their own. */
   static final int SPECIAL = 4;
 
   /** The bits between are {@link PieceScan}'s own. */

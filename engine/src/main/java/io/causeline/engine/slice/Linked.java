@@ -1,8 +1,8 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Outline;
+import io.causeline.engine.protocol.Renumbering;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.stream.Stream;
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What linking a slice gives.
  *
  * @param forArchives null if no rule needs old slices
- * @param outline an {@link Outline} and its {@link Legend}, as {@link Messages.Part#CELLS} has them
+ * @param outline an {@link Outline} and its {@link Renumbering}, as {@link Messages.Part#CELLS} has
+ *     them
  * @param edges by partition
  * @param keysOfUnreceived by record, the key of each send whose first receive is yet to be found
  * @param lacking the nodes of which a piece was missing, or could not be read

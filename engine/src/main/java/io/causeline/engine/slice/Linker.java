@@ -7,13 +7,13 @@ import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.plan.RecordTypes;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Fate;
-import io.causeline.engine.protocol.Legend;
 import io.causeline.engine.protocol.NameRecord;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.engine.protocol.ThreadKeys;
 import io.causeline.engine.protocol.WitnessHints;
@@ -50,7 +50,7 @@ final class Linker {
   private final LongArrayList marks = new LongArrayList();
 
   private final List<Fate> fates = new ArrayList<>();
-  private Remarks remarks = new Remarks();
+  private Announcements announcements = new Announcements();
 
   /** If false, only the index of what it gives is of use. That takes half the time. */
   private boolean withCells;
@@ -83,15 +83,15 @@ final class Linker {
     boolean archives =
         withCells && plan.needsArchives(Math.min(searchMicros, source.retentionMicros()));
     IntList lacking = new IntArrayList(sealed.extent().lacking());
-    sealed.holes().forEach(remarks::add);
-    sealed.foretold().forEach(remarks::add);
+    sealed.holes().forEach(announcements::add);
+    sealed.foretold().forEach(announcements::add);
     for (Piece piece : sealed.pieces()) {
       BatchHeader whole = piece.wholeHeader();
       if (whole == null) {
         source.index().forget(piece.header());
         return null;
       }
-      remarks.addHeader(whole, plan.edition().version());
+      announcements.addHeader(whole, plan.edition().version());
     }
     for (int piece = 0; piece < table.pieces.length; piece++) {
       BatchHeader header = table.pieces[piece].header();
@@ -114,13 +114,15 @@ final class Linker {
       }
       records.hops.putMissing(table.starts[piece], table.starts[piece + 1]);
       lacking.add(header.node());
-      // A misdated piece has the remark of its header.
+      // A misdated piece has the announcement of its header.
       if (!Decoder.isMisdated(header)) {
         long to = Math.max(header.since(), Math.max(header.watermark(), header.latest()));
         LossCause cause =
             LossCause.of(
                 LossCause.Kind.BATCH_UNREADABLE, "its records could not be read: " + problem);
-        remarks.add(Remark.of(Remark.Kind.LOST_EVENTS, header.node(), header.since(), to, cause));
+        announcements.add(
+            Announcement.of(
+                Announcement.Kind.LOST_EVENTS, header.node(), header.since(), to, cause));
       }
     }
     if (handlings.planVersionNeeded() > plan.edition().version()) {
@@ -140,7 +142,8 @@ final class Linker {
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
-    var falls = new ClockFalls(sealed, lacking, remarks.clockErrors, source.index(), edges, marks);
+    var falls =
+        new ClockFalls(sealed, lacking, announcements.clockErrors, source.index(), edges, marks);
     return new Linked(
         records,
         built,
@@ -177,7 +180,7 @@ final class Linker {
     stepped.clear();
     marks.clear();
     fates.clear();
-    remarks = new Remarks();
+    announcements = new Announcements();
     scan.beginSlice(table);
   }
 
@@ -198,7 +201,7 @@ final class Linker {
     events.beginPiece(records, piece);
     for (int at = scan.events.count - 1; withCells && at >= 0; at--) {
       int position = scan.events.at[at];
-      events.match(records, position, handlings.of(records.typeNumber(position)), remarks);
+      events.match(records, position, handlings.of(records.typeNumber(position)), announcements);
     }
   }
 
@@ -209,7 +212,7 @@ final class Linker {
     }
     // An unknown previous record lies in a declared loss, which may be hours earlier.
     if (records.cause(position) == Stamp.UNKNOWN) {
-      remarks.unknownCause(records.clock(position));
+      announcements.unknownCause(records.clock(position));
     }
     if (handling.tellsFate) {
       fates.add(fateIn(records, position));
@@ -232,7 +235,7 @@ final class Linker {
         || (records.previous(position) == Stamp.UNKNOWN
             && handling.type.role.outlivesIncarnations()
             && !records.onStrand(position))) {
-      remarks.unseenStart(Stamp.node(records.id(position)));
+      announcements.unseenStart(Stamp.node(records.id(position)));
     }
   }
 
@@ -262,13 +265,13 @@ final class Linker {
     long clock = records.clock(position);
     handling.noteClock(clock);
     if (handling.type.handsOver()) {
-      remarks.journals.reached(state, clock);
+      announcements.journals.reached(state, clock);
     } else {
       long age = records.field(position, 2) instanceof Long millis ? millis : 0;
-      remarks.journals.recovered(state, clock, age);
+      announcements.journals.recovered(state, clock, age);
     }
     if (state == Keys.UNREADABLE) {
-      remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
+      announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
     } else {
       index.addFar(state, position);
       Edges.add(marks, state, records, position);
@@ -280,8 +283,8 @@ final class Linker {
 
   private void indexCrossing(Records records, int position) {
     CrossingRecord crossing = new CrossingRecord(records.vertex(position, values));
-    remarks.crossings.add(crossing);
-    remarks.crossings.writes.add(crossing, position);
+    announcements.crossings.add(crossing);
+    announcements.crossings.writes.add(crossing, position);
     records.hasReads |= crossing.position != 0 && CrossingRecord.isRead(crossing.record.type);
     LongArrayList keys = new LongArrayList(4);
     crossing.addKeys(keys);
@@ -308,10 +311,10 @@ final class Linker {
 
   private byte[] outline(
       Records records, Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
-    Events.remarkOnMatches(handlings.seen, remarks);
+    Events.announceMatches(handlings.seen, announcements);
     List<RecordType> routed = new ArrayList<>();
     for (Handling handling : handlings.seen) {
-      remarkOnIds(handling);
+      announceIds(handling);
       if (handling.routes.length > 0 || cells.carriers.has(handling.type)) {
         routed.add(handling.type);
       }
@@ -332,37 +335,37 @@ final class Linker {
     new Outline(
             extent,
             plan.edition().version(),
-            StatedErrors.of(remarks.clockErrors),
+            StatedErrors.of(announcements.clockErrors),
             retentionMicros,
-            remarks.all(),
+            announcements.all(),
             prints,
-            remarks.crossings.writes.words(records),
+            announcements.crossings.writes.words(records),
             fates)
         .write(out);
     ByteWriter legend = new ByteWriter();
-    Legend.write(legend, routed, plan, retired -> false);
+    Renumbering.write(legend, routed, plan, retired -> false);
     return out.blob(legend.toArray()).toArray();
   }
 
   /** An entity is known by its id, so one that is absent or hashed anew hides its hand-offs. */
-  private void remarkOnIds(Handling handling) {
+  private void announceIds(Handling handling) {
     Role role = handling.type.role;
     for (long clock :
         handling.lastClock == 0
             ? new long[0]
             : new long[] {handling.firstClock, handling.lastClock}) {
       for (String kind : handling.steppedKinds) {
-        remarks.widen(Remark.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
+        announcements.widen(Announcement.Kind.STEPS_WITHOUT_ID, kind, "", 0, clock);
       }
       if (handling.type.mark().writesJournal()) {
-        remarks.crossings.notePosition(role, clock);
+        announcements.crossings.notePosition(role, clock);
       }
       if (handling.boundsIncarnation && hidesIdentity(role)) {
-        remarks.widen(Remark.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
+        announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, clock);
       } else if (handling.boundsIncarnation || handling.type.mark().hasJournalState()) {
         // An agent that names no home gives the same entity another identity.
         long scheme = role.idScheme() ^ (Homes.realm(role.home()) == 0 ? 0 : 1);
-        remarks.widen(Remark.Kind.ID_SCHEME, "", "", scheme, clock);
+        announcements.widen(Announcement.Kind.ID_SCHEME, "", "", scheme, clock);
       }
     }
   }

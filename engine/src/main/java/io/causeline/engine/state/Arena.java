@@ -35,7 +35,7 @@ public final class Arena {
   private long wordsCut;
 
   /** Whether it leaves the last of the memory to other arenas. */
-  public boolean givesWay;
+  public boolean takesOnlySpareMemory;
 
   public Arena(Chunks memory) {
     this.memory = memory;
@@ -114,11 +114,12 @@ public final class Arena {
     long reserved = Arrays.stream(chunks).mapToLong(LongBuffer::capacity).sum();
     long doubled = Math.min(SMALL_CHUNK, FIRST_CHUNK + reserved);
     long step = Math.max(doubled, Long.highestOneBit(reserved / GROWTH_DIVISOR));
-    if (chunks.length == CHUNKS_MAX || (givesWay && !memory.canSpare(0))) {
+    if (chunks.length == CHUNKS_MAX || (takesOnlySpareMemory && !memory.canSpare(0))) {
       return false;
     }
     int wanted = (int) Math.min(1 << OFFSET_BITS, Math.max(step, 2L * words));
-    LongBuffer more = givesWay ? memory.take(wanted, words + 1) : memory.claim(wanted, words + 1);
+    LongBuffer more =
+        takesOnlySpareMemory ? memory.take(wanted, words + 1) : memory.claim(wanted, words + 1);
     if (more != null) {
       chunks = Arrays.copyOf(chunks, chunks.length + 1);
       chunks[chunks.length - 1] = more;

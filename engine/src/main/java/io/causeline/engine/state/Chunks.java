@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chunks {
   private final StateMemory memory;
   private final NavigableMap<Integer, ArrayDeque<LongBuffer>> spareBySize = new TreeMap<>();
-  private final Set<Stash> stashes = new LinkedHashSet<>();
+  private final Set<KeptBytes> stashes = new LinkedHashSet<>();
   private long words;
   private long spareWords;
   private boolean hostIsOut;
@@ -67,11 +67,11 @@ public final class Chunks {
     return chunk;
   }
 
-  synchronized void lentTo(Stash stash) {
+  synchronized void lentTo(KeptBytes stash) {
     stashes.add(stash);
   }
 
-  synchronized void returnedBy(Stash stash) {
+  synchronized void returnedBy(KeptBytes stash) {
     stashes.remove(stash);
   }
 

@@ -2,7 +2,7 @@ package io.causeline.engine.state;
 
 import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Cell;
-import io.causeline.engine.protocol.Legend;
+import io.causeline.engine.protocol.Renumbering;
 import io.causeline.engine.protocol.Use;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Values;
@@ -276,7 +276,7 @@ public final class Row {
   }
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */
-  public void translate(Legend legend, BiConsumer<String, Long> droppedTrigger) {
+  public void translate(Renumbering legend, BiConsumer<String, Long> droppedTrigger) {
     for (int at = 0;
         at < length;
         at += Notes.isNote(words[at]) ? Notes.length(words[at]) : Cell.length(words[at])) {

@@ -1,6 +1,6 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.report.Event;
 import io.causeline.report.Link;
 import io.causeline.rules.Spelling;
@@ -16,21 +16,21 @@ import java.util.stream.Stream;
 record Focus(String event, List<Event> events, List<Link> links, boolean complete) {
 
   /** {@code wanted} is an event's id, or a message's name for its latest send. */
-  static Focus onCauses(String wanted, Chain story, Linking linking) {
+  static Focus onCauses(String wanted, ChainBuilder story, Linking linking) {
     List<Event> named = named(wanted, story);
     String event = named.get(named.size() - 1).id();
-    Chain causes = linking.causesOf(recordsOf(event, story).get(0));
+    ChainBuilder causes = linking.causesOf(recordsOf(event, story).get(0));
     return of(event, causes, Link::to, Link::from, causes.isComplete());
   }
 
   /** Here a message's name stands for its earliest send. */
-  static Focus onEffects(String wanted, Chain story, Linking linking, long until) {
+  static Focus onEffects(String wanted, ChainBuilder story, Linking linking, long until) {
     String event = named(wanted, story).get(0).id();
-    Chain effects = linking.effectsOf(recordsOf(event, story), until);
+    ChainBuilder effects = linking.effectsOf(recordsOf(event, story), until);
     return of(event, effects, Link::from, Link::to, !linking.lacksEffects());
   }
 
-  private static List<Event> named(String wanted, Chain story) {
+  private static List<Event> named(String wanted, ChainBuilder story) {
     List<Event> named =
         story.events().stream()
             .filter(it -> wanted.equals(it.id()) || wanted.equals(it.message()))
@@ -49,17 +49,17 @@ record Focus(String event, List<Event> events, List<Link> links, boolean complet
   }
 
   /** A send that no rule names has no record, so its receives stand in for it. */
-  private static List<Long> recordsOf(String event, Chain story) {
+  private static List<Long> recordsOf(String event, ChainBuilder story) {
     Stream<String> recorded =
-        Chain.recordOf(event) != Stamp.NONE
+        ChainBuilder.recordOf(event) != Stamp.NONE
             ? Stream.of(event)
             : story.links().stream().filter(link -> link.from().equals(event)).map(Link::to);
-    return recorded.map(Chain::recordOf).toList();
+    return recorded.map(ChainBuilder::recordOf).toList();
   }
 
   private static Focus of(
       String event,
-      Chain chain,
+      ChainBuilder chain,
       Function<Link, String> near,
       Function<Link, String> far,
       boolean complete) {

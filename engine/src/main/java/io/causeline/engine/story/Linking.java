@@ -1,6 +1,6 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.loss.Coverage;
 import io.causeline.engine.order.Directory;
@@ -8,8 +8,8 @@ import io.causeline.engine.order.Effects;
 import io.causeline.engine.order.Followers;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.order.NotYet;
-import io.causeline.engine.order.Roster;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
@@ -42,7 +42,7 @@ final class Linking {
   /**
    * All slices up to {@code lastSlice} are taken for old, so that no directory of them is needed.
    */
-  Linking(Asker asker, Roster roster, long lastSlice, Flow flow) {
+  Linking(Asker asker, NodesById roster, long lastSlice, Flow flow) {
     this.asker = asker;
     this.flow = flow;
     long end = Slices.lastMicro(lastSlice);
@@ -55,7 +55,7 @@ final class Linking {
             roster,
             unknown,
             new Moment(lastSlice, end, end, end),
-            Chain.EVENTS_MAX,
+            ChainBuilder.EVENTS_MAX,
             never -> false);
   }
 
@@ -66,11 +66,11 @@ final class Linking {
   }
 
   /** The matches, so many of each one's nearest causes, and the receives of what they sent. */
-  Chain around(List<Vertex> matches, int causes) {
+  ChainBuilder around(List<Vertex> matches, int causes) {
     Followers followers = new Followers(graph, matches, RECEIVED_WITHIN);
     return whenAnswered(
         () -> {
-          Chain chain = newChain(matches);
+          ChainBuilder chain = newChain(matches);
           forEachAtOnce(matches, match -> chain.addCauses(match.id, causes));
           forEachAtOnce(receives(followers.await()), it -> chain.addCauses(it.id, 1));
           matches.stream()
@@ -87,25 +87,25 @@ final class Linking {
     return kind == RecordKind.STEP || kind == RecordKind.START || kind == RecordKind.STOP;
   }
 
-  Chain causesOf(long record) {
+  ChainBuilder causesOf(long record) {
     return whenAnswered(
         () -> {
-          Chain chain = newChain(find(List.of(record)));
+          ChainBuilder chain = newChain(find(List.of(record)));
           chain.addCauses(record);
           return chain;
         });
   }
 
-  Chain effectsOf(List<Long> records, long until) {
+  ChainBuilder effectsOf(List<Long> records, long until) {
     return whenAnswered(
         () -> {
           List<Vertex> first = find(records);
-          Chain chain = newChain(first);
+          ChainBuilder chain = newChain(first);
           List<Vertex> all = new ArrayList<>(first);
           forEachAtOnce(
               first,
               it -> {
-                Effects.Found found = Effects.nearest(graph, it, until, Chain.EVENTS_MAX);
+                Effects.Found found = Effects.nearest(graph, it, until, ChainBuilder.EVENTS_MAX);
                 lacksEffects |= found.cutShort();
                 all.addAll(found.records());
               });
@@ -133,7 +133,7 @@ final class Linking {
     return records.stream()
         .filter(it -> it.receivesMessage() && it.type.isShown() && !it.type.isTentative())
         .sorted(Vertex.BY_CLOCK)
-        .limit(2L * Chain.EVENTS_MAX)
+        .limit(2L * ChainBuilder.EVENTS_MAX)
         .toList();
   }
 
@@ -144,8 +144,8 @@ final class Linking {
         .toList();
   }
 
-  private Chain newChain(List<Vertex> byClock) {
-    return new Chain(graph, byClock.isEmpty() ? 0 : byClock.get(0).clock, flow);
+  private ChainBuilder newChain(List<Vertex> byClock) {
+    return new ChainBuilder(graph, byClock.isEmpty() ? 0 : byClock.get(0).clock, flow);
   }
 
   /** Goes on after a record that must wait, so that one round asks what all of them need. */

@@ -1,6 +1,6 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.ScanReply;
 import io.causeline.engine.protocol.ScanReply.Lost;
 import io.causeline.engine.protocol.Span;
@@ -28,11 +28,11 @@ final class Missing {
   /** Slices go to the monitors in turn, so what one monitor lacks is a comb, told as one loss. */
   private static final long APART_MICROS = 5_000_000;
 
-  private final Roster roster;
+  private final NodesById roster;
   private final List<Lost> all = new ArrayList<>();
   private long archivedThrough;
 
-  Missing(Roster roster) {
+  Missing(NodesById roster) {
     this.roster = roster;
   }
 

@@ -1,10 +1,10 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.Span;
@@ -42,8 +42,8 @@ public final class Telling {
   private final StoryQuery query;
   private final Scan scan;
   private final Plan plan = new Plan();
-  private final Roster roster = new Roster();
-  private final Advice advice;
+  private final NodesById roster = new NodesById();
+  private final StoryCaveats advice;
   private final long lastSlice;
 
   /**
@@ -51,7 +51,7 @@ public final class Telling {
    */
   public Telling(StoryQuery query, Situation situation, CapturePlan captured, long reported) {
     this.query = query;
-    advice = new Advice(query, captured);
+    advice = new StoryCaveats(query, captured);
     plan.install(situation.rules());
     roster.set(situation.roster());
     roster.setForgotten(situation.forgottenNodes());
@@ -112,7 +112,7 @@ public final class Telling {
     found.find(sources::searchedBackTo, verdicts::expect);
     sources.searchedBackTo(from);
 
-    var flow = new Flow(scan.value(), Advice.carriers(found.records(), scan));
+    var flow = new Flow(scan.value(), StoryCaveats.carriers(found.records(), scan));
     Linking linking = new Linking(asker, roster, lastSlice, flow);
     List<Vertex> matches = new ArrayList<>(linking.withOutcomes(found.records()));
     List<String> notes = new ArrayList<>();
@@ -125,7 +125,7 @@ public final class Telling {
             : advice.onMatches(matches, scan, plan));
 
     verdicts.expect(matches);
-    Chain chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
+    ChainBuilder chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
     Focus focus = matches.isEmpty() ? null : focus(chain, linking, notes);
     if (focus == null && chain.lacksEvents()) {
       notes.add("Some causes are lost, or no longer kept.");
@@ -141,7 +141,7 @@ public final class Telling {
         found.recordsFrom() == Long.MAX_VALUE ? null : Times.instant(found.recordsFrom()),
         events,
         focus == null ? chain.links() : focus.links(),
-        matches.stream().map(it -> Chain.idOf(it.id, 0)).filter(shown::contains).toList(),
+        matches.stream().map(it -> ChainBuilder.idOf(it.id, 0)).filter(shown::contains).toList(),
         focus == null ? null : focus.event(),
         verdicts.all().stream().filter(it -> shown.contains(it.trigger())).toList(),
         missing.between(begins, to, sources),
@@ -151,7 +151,7 @@ public final class Telling {
         null);
   }
 
-  private @Nullable Focus focus(Chain chain, Linking linking, List<String> notes) {
+  private @Nullable Focus focus(ChainBuilder chain, Linking linking, List<String> notes) {
     String why = query.why();
     String after = query.after();
     Focus focus =

@@ -1,8 +1,8 @@
 package io.causeline.engine.story;
 
-import io.causeline.engine.chain.Chain;
+import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Plan;
@@ -66,7 +66,7 @@ final class Trigger {
   }
 
   String event() {
-    return Chain.idOf(record.id, 0);
+    return ChainBuilder.idOf(record.id, 0);
   }
 
   FiledTrigger filed() {
@@ -104,7 +104,7 @@ final class Trigger {
     return isSure && gap.checkedLate().getOrDefault(partition(), 1L) == 0;
   }
 
-  boolean liesUnder(Gap gap, Roster roster) {
+  boolean liesUnder(Gap gap, NodesById roster) {
     return gap.rules().contains(check.rule.name())
         && !gap.beforeJoining()
         && Times.micros(gap.from()) <= record.clock

@@ -1,7 +1,7 @@
 package io.causeline.engine.story;
 
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Vertex;
@@ -26,7 +26,7 @@ final class Verdicts {
   private static final long EARLY_MICROS = 2 * Timing.CLOCK_ERROR_MAX;
 
   private final Sources sources;
-  private final Roster roster;
+  private final NodesById roster;
   private final Plan plan;
   private final Asker asker;
   private final Set<FiledTrigger> asked = new HashSet<>();
@@ -43,7 +43,7 @@ final class Verdicts {
     }
   }
 
-  Verdicts(Plan plan, Roster roster, Asker asker, Sources sources) {
+  Verdicts(Plan plan, NodesById roster, Asker asker, Sources sources) {
     this.plan = plan;
     this.roster = roster;
     this.asker = asker;

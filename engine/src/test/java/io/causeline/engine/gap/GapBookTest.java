@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.engine.order.Roster;
+import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
@@ -29,11 +29,12 @@ class GapBookTest {
     Rule rule = RuleCompiler.compile("test.rules", text).rules().get(0);
     Plan plan = new Plan();
     plan.install(new RuleEdition(1, List.of(new InstalledRule(rule, 1, 1, 0)), List.of()));
-    GapBook book = new GapBook(plan, new Roster());
+    GapBook book = new GapBook(plan, new NodesById());
     book.rulesChanged();
     book.add(outline(200, List.of()));
-    Remark loss =
-        Remark.of(Remark.Kind.LOST_EVENTS, 1, 2_000_000, 10_000_005, LossCause.RAN_UNHEARD);
+    Announcement loss =
+        Announcement.of(
+            Announcement.Kind.LOST_EVENTS, 1, 2_000_000, 10_000_005, LossCause.RAN_UNHEARD);
 
     book.addLate(outline(100, List.of(loss)));
 
@@ -43,9 +44,16 @@ class GapBookTest {
         .containsExactly(Times.instant(loss.from()), Times.instant(loss.to()));
   }
 
-  private static Outline outline(long slice, List<Remark> remarks) {
+  private static Outline outline(long slice, List<Announcement> announcements) {
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
-        extent, 1, StatedErrors.NONE, Long.MAX_VALUE, remarks, new long[0], new long[0], List.of());
+        extent,
+        1,
+        StatedErrors.NONE,
+        Long.MAX_VALUE,
+        announcements,
+        new long[0],
+        new long[0],
+        List.of());
   }
 }

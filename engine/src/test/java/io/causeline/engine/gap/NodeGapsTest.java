@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.order.Roster;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.order.NodesById;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class NodeGapsTest {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
-  private final Roster roster = new Roster();
+  private final NodesById roster = new NodesById();
   private final NodeGaps nodeGaps =
       new NodeGaps(gaps, progress, roster, new Incidents(), new PeerWitnesses(progress, roster));
 
@@ -32,12 +32,14 @@ class NodeGapsTest {
     InstalledRule old = rule("old", 1, 0);
     nodeGaps.rules(List.of(old));
     nodeGaps.add(
-        Remark.of(Remark.Kind.MISSING_PIECES, 1, 1_000_000, 8_099_999, LossCause.DID_NOT_ARRIVE));
+        Announcement.of(
+            Announcement.Kind.MISSING_PIECES, 1, 1_000_000, 8_099_999, LossCause.DID_NOT_ARRIVE));
     gaps.take();
 
     nodeGaps.rules(List.of(old, rule("newer", 2, 8_200_000)));
     nodeGaps.add(
-        Remark.of(Remark.Kind.MISSING_PIECES, 1, 8_100_000, 8_699_999, LossCause.DID_NOT_ARRIVE));
+        Announcement.of(
+            Announcement.Kind.MISSING_PIECES, 1, 8_100_000, 8_699_999, LossCause.DID_NOT_ARRIVE));
 
     assertThat(gaps.take()).singleElement().matches(gap -> gap.rules().contains("newer"));
   }
@@ -65,7 +67,8 @@ class NodeGapsTest {
     nodeGaps.rules(List.of(rule("ordered", 1, 0), race));
     roster.set(List.of(new NodeState(1, "west", 20_000_000, Status.LIVE, 0)));
     nodeGaps.add(
-        Remark.of(Remark.Kind.LOST_EVENTS, 1, 7_000_000, 20_100_000, LossCause.RAN_UNHEARD));
+        Announcement.of(
+            Announcement.Kind.LOST_EVENTS, 1, 7_000_000, 20_100_000, LossCause.RAN_UNHEARD));
 
     assertThat(gaps.take())
         .singleElement()
@@ -82,7 +85,7 @@ class NodeGapsTest {
     nodeGaps.rules(rules);
     roster.set(List.of(node));
     progress.clocks.add(20_100_000, Timing.CLOCK_ERROR_MAX);
-    nodeGaps.add(Remark.of(1, loss));
+    nodeGaps.add(Announcement.of(1, loss));
     nodeGaps.stateDeclared(Set.of());
 
     assertThat(UnheardRun.gaps(node, loss, rules))
@@ -120,7 +123,7 @@ class NodeGapsTest {
   private void declare(Notice.Scope scope, LossCause cause) throws RuleException {
     nodeGaps.rules(List.of(rule("r", 1, 0)));
     roster.set(List.of(new NodeState(1, "west", 0, Status.LIVE, 0)));
-    nodeGaps.add(Remark.of(1, new Notice.Loss(7_000_000, 7_100_000, scope, cause)));
+    nodeGaps.add(Announcement.of(1, new Notice.Loss(7_000_000, 7_100_000, scope, cause)));
     nodeGaps.stateDeclared(Set.of());
   }
 

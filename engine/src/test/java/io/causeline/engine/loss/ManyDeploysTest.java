@@ -2,7 +2,7 @@ package io.causeline.engine.loss;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.LossCause;
 import org.junit.jupiter.api.Test;
@@ -14,11 +14,12 @@ class ManyDeploysTest {
   void replacedNodesAreForgottenEvenOnceOldKillsAreNoLongerToldApart() {
     for (int node = 1; node <= 1_100; node++) {
       long at = node * 60_000_000L;
-      coverage.add(Remark.of(Remark.Kind.LOST_OWED, node, at, at + 1, LossCause.KILLED));
+      coverage.add(
+          Announcement.of(Announcement.Kind.LOST_OWED, node, at, at + 1, LossCause.KILLED));
     }
     int before = bytes();
     for (int node = 2_000; node < 3_000; node++) {
-      coverage.add(Remark.of(Remark.Kind.TIES_SAID, node, 1, 1));
+      coverage.add(Announcement.of(Announcement.Kind.TIES_SAID, node, 1, 1));
     }
     coverage.dropTies(node -> true);
 

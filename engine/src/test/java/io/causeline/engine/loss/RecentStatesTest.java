@@ -3,10 +3,10 @@ package io.causeline.engine.loss;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.protocol.Recovered;
-import io.causeline.engine.protocol.Remark;
 import io.causeline.engine.protocol.StatedErrors;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -140,7 +140,8 @@ class RecentStatesTest {
     List<@Nullable Object> states = new ArrayList<>();
     IntStream.range(0, WRITES).forEach(write -> states.add(state(statesOf, write)));
     long time = Slices.firstMicro(slice);
-    var reached = new Remark(Remark.Kind.STATES_REACHED, 0, time, time, "", "", WRITES, states);
+    var reached =
+        new Announcement(Announcement.Kind.STATES_REACHED, 0, time, time, "", "", WRITES, states);
     var extent = new Extent(slice, slice, IntList.of(), 0, 0, new long[0]);
     return new Outline(
         extent,

@@ -18,7 +18,7 @@ class GraphTest {
     Directory directory = new Directory();
     directory.add(new Extent(100, 100, IntList.of(), late, 0, new long[0]), "m");
     directory.add(new Extent(102, 102, IntList.of(), 0, late, new long[0]), "m");
-    Roster roster = new Roster();
+    NodesById roster = new NodesById();
     roster.set(List.of(new NodeState(1, "east", 1, NodeState.Status.LIVE, 0)));
     Moment moment = new Moment(102, Slices.lastMicro(102), 0, 0);
     Graph graph = new Graph(directory, roster, new Coverage(), moment, 100, time -> false);

@@ -6,7 +6,7 @@ import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
-import io.causeline.engine.protocol.Remark;
+import io.causeline.engine.protocol.Announcement;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -62,7 +62,7 @@ class SealerTest implements PieceSource {
     joiner.notice(loss);
     arrives(joiner, begun);
 
-    assertThat(sealedAt(begun).foretold()).containsExactly(Remark.of(3, loss));
+    assertThat(sealedAt(begun).foretold()).containsExactly(Announcement.of(3, loss));
   }
 
   private BatchWriter started(int node) {
@@ -140,7 +140,7 @@ class SealerTest implements PieceSource {
     assertThat(sealed.extent().whole()).isFalse();
     assertThat(sealed.holes())
         .singleElement()
-        .extracting(Remark::node, Remark::from, Remark::to)
+        .extracting(Announcement::node, Announcement::from, Announcement::to)
         .containsExactly(2, from, to);
   }
 

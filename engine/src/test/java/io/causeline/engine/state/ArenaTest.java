@@ -49,14 +49,14 @@ class ArenaTest {
   }
 
   @Test
-  void anArenaThatGivesWayLeavesRoomForTheOthers() {
+  void anArenaOfSpareMemoryLeavesRoomForTheOthers() {
     Chunks memory = chunksOf(200_000);
     Arena first = new Arena(memory);
     fill(first);
     first.clear();
     first.trim();
     Arena late = new Arena(memory);
-    late.givesWay = true;
+    late.takesOnlySpareMemory = true;
 
     assertThat(fill(late)).isGreaterThan(15_000);
     assertThat(fill(first)).isGreaterThan(1_000);

@@ -2,8 +2,8 @@ package io.causeline.simulator;
 
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -41,17 +41,17 @@ final class IntakeStub implements AutoCloseable {
     try (Socket socket = server.accept()) {
       new Thread(this::serve).start();
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      Frame.Hello hello = (Frame.Hello) Frames.read(in);
+      AgentMessage.Hello hello = (AgentMessage.Hello) AgentMessages.read(in);
       int node = hello.node() != 0 ? hello.node() : lastNode.incrementAndGet();
-      send(socket, new Frame.Welcome(1, node, now(), 0, hello.oldestBatch(), addresses()));
-      send(socket, new Frame.Plan(plan.encode(), false, 0));
-      for (Frame frame = Frames.read(in);
-          !(frame instanceof Frame.Goodbye);
-          frame = Frames.read(in)) {
-        if (frame instanceof Frame.Ping ping) {
-          send(socket, new Frame.Pong(ping.nonce(), now(), 0));
-        } else if (frame instanceof Frame.Batch batch) {
-          send(socket, new Frame.Ack(BatchHeader.read(batch.bytes()).number()));
+      send(socket, new AgentMessage.Welcome(1, node, now(), 0, hello.oldestBatch(), addresses()));
+      send(socket, new AgentMessage.Plan(plan.encode(), false, 0));
+      for (AgentMessage frame = AgentMessages.read(in);
+          !(frame instanceof AgentMessage.Goodbye);
+          frame = AgentMessages.read(in)) {
+        if (frame instanceof AgentMessage.Ping ping) {
+          send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
+        } else if (frame instanceof AgentMessage.Batch batch) {
+          send(socket, new AgentMessage.Ack(BatchHeader.read(batch.bytes()).number()));
         }
       }
       exited.add(hello.name());
@@ -60,8 +60,8 @@ final class IntakeStub implements AutoCloseable {
     }
   }
 
-  private static void send(Socket socket, Frame frame) throws IOException {
-    socket.getOutputStream().write(Frames.encode(frame));
+  private static void send(Socket socket, AgentMessage frame) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(frame));
   }
 
   private static long now() {

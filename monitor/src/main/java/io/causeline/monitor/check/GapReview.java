@@ -2,8 +2,8 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.StoredGaps;
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import java.util.List;
@@ -20,7 +20,7 @@ final class GapReview {
 
   private final Ledger ledger;
   private final Executor reader;
-  private @Nullable CompletableFuture<List<Archive.Change<Gap>>> page;
+  private @Nullable CompletableFuture<List<StoredFindings.Change<Gap>>> page;
   private long held;
   private long leadersTimes;
   private boolean due;
@@ -72,7 +72,7 @@ final class GapReview {
       page =
           CompletableFuture.supplyAsync(() -> ledger.archive().gapsAfter(position, PAGE), reader);
     }
-    CompletableFuture<List<Archive.Change<Gap>>> read = page;
+    CompletableFuture<List<StoredFindings.Change<Gap>>> read = page;
     if (!read.isDone()) {
       return List.of();
     }
@@ -81,9 +81,9 @@ final class GapReview {
       notBefore = now + Timing.RETRY;
       return List.of();
     }
-    List<Archive.Change<Gap>> changes = read.join();
+    List<StoredFindings.Change<Gap>> changes = read.join();
     due = !changes.isEmpty();
     changes.forEach(change -> gaps.moveTo(change.sequence()));
-    return gaps.checked(changes.stream().map(Archive.Change::value).toList());
+    return gaps.checked(changes.stream().map(StoredFindings.Change::value).toList());
   }
 }

@@ -4,11 +4,11 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.protocol.FiledTrigger;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.Findings;
@@ -56,7 +56,7 @@ public final class KeyStage {
   private final Supplier<KeyOwner> owners;
   private final IntSupplier loadPercent;
   private final Mailbox mailbox;
-  private final Outbox outbox;
+  private final FindingsQueue outbox;
   private final Partitions partitions;
   private final GapReview gapReview;
   private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
@@ -66,7 +66,7 @@ public final class KeyStage {
   private long skipsCounted;
   private long skippedAt;
   private long costsTakenAt;
-  private volatile Standing.Judging judging = Standing.Judging.NONE;
+  private volatile MonitorState.Judging judging = MonitorState.Judging.NONE;
   private volatile boolean stuck;
   private volatile long workedThrough;
   private volatile boolean rests;
@@ -90,7 +90,7 @@ public final class KeyStage {
     this.loadPercent = loadPercent;
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
-    outbox = new Outbox(around.ledger(), bufferBytes);
+    outbox = new FindingsQueue(around.ledger(), bufferBytes);
     gapReview = new GapReview(around.ledger(), ledgerReader);
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
     partitions = new Partitions(keeper, suspects, outbox, around.counters(), bufferBytes);
@@ -101,7 +101,7 @@ public final class KeyStage {
     mailbox.add(from, message);
   }
 
-  public Standing.Judging judging() {
+  public MonitorState.Judging judging() {
     return judging;
   }
 
@@ -204,7 +204,7 @@ public final class KeyStage {
     }
     workedThrough = engine.workedThrough();
     judging =
-        new Standing.Judging(
+        new MonitorState.Judging(
             partitions.held(engine),
             partitions.awaited(),
             engine.frontier(),
@@ -231,7 +231,7 @@ public final class KeyStage {
 
   private void addCosts(Map<String, RuleCost> since, View view) {
     Map<String, RuleCost> all = new HashMap<>();
-    for (RuleSet.Installed rule : view.rules().rules()) {
+    for (StoredRules.Installed rule : view.rules().rules()) {
       RuleCost before = costs.getOrDefault(rule.name(), RuleCost.NONE);
       all.put(rule.name(), before.then(since.getOrDefault(rule.name(), RuleCost.NONE)));
     }
@@ -249,6 +249,6 @@ public final class KeyStage {
     owner = null;
     skipsCounted = 0;
     gapReview.startAfresh();
-    judging = Standing.Judging.NONE;
+    judging = MonitorState.Judging.NONE;
   }
 }

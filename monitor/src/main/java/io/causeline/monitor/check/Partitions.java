@@ -26,7 +26,7 @@ final class Partitions {
 
   private final Keeper keeper;
   private final StoredSuspects suspects;
-  private final Outbox outbox;
+  private final FindingsQueue outbox;
   private final Counters counters;
   private final long bytesMax;
   private final List<Partition> all =
@@ -64,7 +64,11 @@ final class Partitions {
   }
 
   Partitions(
-      Keeper keeper, StoredSuspects suspects, Outbox outbox, Counters counters, long bytesMax) {
+      Keeper keeper,
+      StoredSuspects suspects,
+      FindingsQueue outbox,
+      Counters counters,
+      long bytesMax) {
     this.keeper = keeper;
     this.suspects = suspects;
     this.outbox = outbox;

@@ -6,7 +6,8 @@ import static java.util.stream.Collectors.toSet;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.rules.Clause;
@@ -35,7 +36,7 @@ public final class Rulebook {
 
   // The rest is the compiler thread's.
   private final List<EndedRule> ended = new ArrayList<>();
-  private io.causeline.ledger.RuleSet latest = io.causeline.ledger.RuleSet.NONE;
+  private StoredRules latest = StoredRules.NONE;
   private Map<String, String> compiledTexts = Map.of();
   private RuleSet compiledFile = RuleSet.EMPTY;
 
@@ -86,7 +87,7 @@ public final class Rulebook {
     }
   }
 
-  private void goOnTo(io.causeline.ledger.RuleSet next, long checkedThrough) {
+  private void goOnTo(StoredRules next, long checkedThrough) {
     if (next.version() > latest.version()) {
       if (next.appliedAt() > checkedThrough) {
         ended.addAll(0, endedBy(next));
@@ -120,7 +121,7 @@ public final class Rulebook {
     return compiledFile;
   }
 
-  private List<EndedRule> endedBy(io.causeline.ledger.RuleSet next) {
+  private List<EndedRule> endedBy(StoredRules next) {
     Map<String, Installed> goingOn =
         next.rules().stream().filter(Installed::on).collect(toMap(Installed::name, rule -> rule));
     Set<Integer> serials = goingOn.values().stream().map(Installed::serial).collect(toSet());
@@ -156,8 +157,7 @@ public final class Rulebook {
     }
   }
 
-  private static List<InstalledRule> switchedOn(
-      RuleSet compiled, io.causeline.ledger.RuleSet stored) {
+  private static List<InstalledRule> switchedOn(RuleSet compiled, StoredRules stored) {
     Map<String, Installed> installed =
         stored.rules().stream().collect(toMap(Installed::name, rule -> rule));
     List<InstalledRule> on = new ArrayList<>();

@@ -2,9 +2,9 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.state.SuspectedTriggers;
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
@@ -60,7 +60,7 @@ final class StoredSuspects {
   }
 
   private CompletableFuture<SuspectedTriggers> afterLatest(long from) {
-    var recent = new Search(null, null, null, null, Times.instant(from), null);
+    var recent = new ReportSearch(null, null, null, null, Times.instant(from), null);
     isQueued = true;
     return latest
         .triggers
@@ -74,8 +74,8 @@ final class StoredSuspects {
   }
 
   private CompletableFuture<SuspectedTriggers> pagesFrom(
-      @Nullable String place, Archive archive, Search recent, List<String> triggers) {
-    Archive.Page page = archive.suspects(recent, place, PAGE);
+      @Nullable String place, StoredFindings archive, ReportSearch recent, List<String> triggers) {
+    StoredFindings.Page page = archive.suspects(recent, place, PAGE);
     page.reports().forEach(suspect -> triggers.add(suspect.trigger()));
     return page.next() == null
         ? CompletableFuture.completedFuture(new SuspectedTriggers(triggers))

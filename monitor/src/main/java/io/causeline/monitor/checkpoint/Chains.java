@@ -50,10 +50,10 @@ final class Chains {
   }
 
   /** Reads a chain as far as it is intact, and makes that its tip. */
-  List<Link> links(int partition) {
-    List<Link> links = List.of();
+  List<ChainedCheckpoint> links(int partition) {
+    List<ChainedCheckpoint> links = List.of();
     try {
-      links = Link.decode(cluster, ChainTip.NONE, files.readAll(partition));
+      links = ChainedCheckpoint.decode(cluster, ChainTip.NONE, files.readAll(partition));
     } catch (IOException e) {
       warn("read", partition, e);
     }

@@ -5,8 +5,8 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ChainTip;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
@@ -213,7 +213,7 @@ public final class Keeper {
     // The name's hash tells apart the chains that two monitors begin at the same moment.
     long fresh = around.clock().now() << 10 | (around.peers().self().hashCode() & 1023);
     long id = checkpoint.whole() ? fresh : ownChains[partition];
-    Pages bytes = Link.encode(chains.cluster(), id, before.length(), checkpoint);
+    Pages bytes = ChainedCheckpoint.encode(chains.cluster(), id, before.length(), checkpoint);
     var tip = new ChainTip(id, before.length() + bytes.length(), checkpoint.nextSlice());
     boolean written =
         (checkpoint.whole() || (id != 0 && id == before.id()))
@@ -260,7 +260,7 @@ public final class Keeper {
 
   private static boolean isSpare(int partition, ChainTip own, List<Peers.Peer> live) {
     return live.stream().filter(peer -> peer.chain(partition).isLaterThan(own)).count()
-        >= Standing.COPIES;
+        >= MonitorState.COPIES;
   }
 
   private void restore(
@@ -294,7 +294,7 @@ public final class Keeper {
     if (handed.values().stream().mapToLong(Handed::bytes).sum() >= pullBytesMax) {
       return;
     }
-    List<Link> links = gather(chains, partition, pull);
+    List<ChainedCheckpoint> links = gather(chains, partition, pull);
     // A chain that stays ahead of the ledger vouches for findings that a recovery has lost.
     if (links == null
         || (absentees.time() - restore.begunAt < VIEW_AWAITED_MICROS
@@ -306,18 +306,19 @@ public final class Keeper {
     restore.result.complete(
         links.stream()
             .takeWhile(link -> link.checkedThrough() <= checkedThrough)
-            .map(Link::content)
+            .map(ChainedCheckpoint::content)
             .toList());
   }
 
   /** Null if a part turns out to be damaged, so that another copy must be found. */
-  private @Nullable List<Link> gather(Chains chains, int partition, @Nullable Pull pull) {
-    List<Link> links = new ArrayList<>();
+  private @Nullable List<ChainedCheckpoint> gather(
+      Chains chains, int partition, @Nullable Pull pull) {
+    List<ChainedCheckpoint> links = new ArrayList<>();
     ChainTip wanted = pull == null ? chains.tip(partition) : pull.before;
     if (wanted.exists()) {
       links.addAll(chains.links(partition));
     }
-    List<Link> pulled = pull == null ? List.of() : intactLinks(chains, pull);
+    List<ChainedCheckpoint> pulled = pull == null ? List.of() : intactLinks(chains, pull);
     if (pulled == null || (wanted.exists() && !wanted.equals(chains.tip(partition)))) {
       pulls.remove(partition);
       return null;
@@ -391,8 +392,9 @@ public final class Keeper {
     return best;
   }
 
-  private @Nullable List<Link> intactLinks(Chains chains, Pull pull) {
-    List<Link> links = Link.decode(chains.cluster(), pull.before, pull.bytes);
+  private @Nullable List<ChainedCheckpoint> intactLinks(Chains chains, Pull pull) {
+    List<ChainedCheckpoint> links =
+        ChainedCheckpoint.decode(chains.cluster(), pull.before, pull.bytes);
     if (!links.isEmpty() && links.get(links.size() - 1).tip().equals(pull.target)) {
       return links;
     }

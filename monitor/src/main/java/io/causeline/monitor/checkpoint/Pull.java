@@ -29,7 +29,7 @@ final class Pull {
   final int length;
   Pages bytes = Pages.EMPTY;
 
-  /** A takeover waits for it. Otherwise it is a backup, which gives way to pieces. */
+  /** A takeover waits for it. Otherwise it is a backup, which waits for pieces. */
   boolean urgent;
 
   private int tries;

@@ -1,11 +1,11 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.AgentMessage;
 
 /** One agent's connection. It never waits. */
 public interface AgentLink {
   /** The frames share one write. */
-  void send(Frame... frames);
+  void send(AgentMessage... frames);
 
   /** Stops reading from the agent, or reads on. What has been read already still arrives. */
   void setPaused(boolean paused);

@@ -4,7 +4,7 @@ import io.causeline.engine.gap.UnheardRun;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.leader.Pulse;
@@ -23,8 +23,8 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
 import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frame.Reason;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessage.Reason;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +81,7 @@ public final class Intake implements FetchServer.Spools {
     @Nullable Runnable postponed;
 
     boolean off;
-    Frame.@Nullable Goodbye goodbye;
+    AgentMessage.@Nullable Goodbye goodbye;
     boolean ending;
 
     Session(AgentLink link, String name) {
@@ -106,19 +106,21 @@ public final class Intake implements FetchServer.Spools {
     return startingTime;
   }
 
-  public void received(AgentLink link, Frame frame) {
+  public void received(AgentLink link, AgentMessage frame) {
     Session session = sessions.get(link);
-    if (frame instanceof Frame.Hello hello && session == null) {
+    if (frame instanceof AgentMessage.Hello hello && session == null) {
       greet(link, hello);
-    } else if (frame instanceof Frame.Ping ping && session != null) {
+    } else if (frame instanceof AgentMessage.Ping ping && session != null) {
       answer(session, ping);
-    } else if (frame instanceof Frame.Batch batch && session != null && session.node != 0) {
+    } else if (frame instanceof AgentMessage.Batch batch && session != null && session.node != 0) {
       take(session, batch.bytes());
-    } else if (frame instanceof Frame.Goodbye goodbye && session != null && session.node != 0) {
+    } else if (frame instanceof AgentMessage.Goodbye goodbye
+        && session != null
+        && session.node != 0) {
       session.goodbye = goodbye;
       catalog.flush();
       acknowledge(session);
-    } else if (frame instanceof Frame.Seen seen && session != null && session.node != 0) {
+    } else if (frame instanceof AgentMessage.Seen seen && session != null && session.node != 0) {
       try {
         catalog.add(seen.sighting());
       } catch (WireException e) {
@@ -204,7 +206,7 @@ public final class Intake implements FetchServer.Spools {
       }
       if (!session.members.equals(view.members())) {
         session.members = view.members();
-        session.link.send(new Frame.Members(addresses(view)));
+        session.link.send(new AgentMessage.Members(addresses(view)));
       }
       sendPlan(session, view);
       acknowledge(session);
@@ -251,12 +253,12 @@ public final class Intake implements FetchServer.Spools {
     }
     long from = notBefore.getAsLong();
     cursor.asked(slice, from, now);
-    session.link.send(new Frame.Resend(from));
+    session.link.send(new AgentMessage.Resend(from));
     around.counters().add(Count.RESENDS);
     return true;
   }
 
-  private void greet(AgentLink link, Frame.Hello hello) {
+  private void greet(AgentLink link, AgentMessage.Hello hello) {
     View view = around.ledger().view();
     if (hello.name().isBlank() || hello.name().length() > NAME_LENGTH_MAX) {
       reject(link, "a node's name must have 1 to " + NAME_LENGTH_MAX + " characters");
@@ -286,18 +288,18 @@ public final class Intake implements FetchServer.Spools {
     }
   }
 
-  private static boolean resumesARun(Frame.Hello hello, View view) {
+  private static boolean resumesARun(AgentMessage.Hello hello, View view) {
     NodeState node = nodeOf(hello, view);
     return node != null && !NodeMarks.hasEnded(node);
   }
 
   /** Null if these monitors do not know the node that it resumes. */
-  private static @Nullable NodeState nodeOf(Frame.Hello hello, View view) {
+  private static @Nullable NodeState nodeOf(AgentMessage.Hello hello, View view) {
     Integer id = view.nodeByRun().get(run(hello));
     return id == null || id != hello.node() || !isOfThisHistory(hello, view) ? null : view.node(id);
   }
 
-  private void resume(Session session, Frame.Hello hello) {
+  private void resume(Session session, AgentMessage.Hello hello) {
     NodeState node = nodeOf(hello, around.ledger().view());
     if (node == null) {
       refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
@@ -310,7 +312,7 @@ public final class Intake implements FetchServer.Spools {
    * A JVM that ran through a recovery ends its old node only once the new one has joined. So slices
    * wait for one or the other, and no verdict is given as if that JVM had done nothing between.
    */
-  private void succeed(Session session, Frame.Hello hello, NodeState node) {
+  private void succeed(Session session, AgentMessage.Hello hello, NodeState node) {
     View view = around.ledger().view();
     Integer earlier = view.nodeByRun().get(Long.toHexString(hello.earlierToken()));
     if (hello.earlierToken() == 0 || earlier == null || NodeMarks.hasEnded(view.node(earlier))) {
@@ -324,20 +326,20 @@ public final class Intake implements FetchServer.Spools {
   }
 
   /** The hello may have been on its way for about as long as its agent waits for an answer. */
-  private long begunAt(Frame.Hello hello) {
+  private long begunAt(AgentMessage.Hello hello) {
     return Math.max(0, around.clock().now() - hello.unheardMicros() - Timing.MONITOR_SILENT);
   }
 
   /** If a majority of the disks were set back together, only a later plan gives that away. */
-  private static boolean isOfThisHistory(Frame.Hello hello, View view) {
+  private static boolean isOfThisHistory(AgentMessage.Hello hello, View view) {
     return hello.cluster() == view.lineageId() && hello.planVersion() <= view.rules().version();
   }
 
-  private static @Nullable String origin(Frame.Hello hello) {
+  private static @Nullable String origin(AgentMessage.Hello hello) {
     return Origin.parse(hello.origin()) == null ? null : hello.origin();
   }
 
-  private static String run(Frame.Hello hello) {
+  private static String run(AgentMessage.Hello hello) {
     return Long.toHexString(hello.token());
   }
 
@@ -357,7 +359,7 @@ public final class Intake implements FetchServer.Spools {
             thread);
   }
 
-  private void welcome(Session session, Frame.Hello hello, NodeState node) {
+  private void welcome(Session session, AgentMessage.Hello hello, NodeState node) {
     // An agent that missed its last acknowledgement must not take itself for a new node.
     boolean exiting = node.status() == Status.EXITED && hello.node() != 0;
     if (NodeMarks.hasEnded(node) && !exiting) {
@@ -382,7 +384,7 @@ public final class Intake implements FetchServer.Spools {
     session.cursor = new SpoolCursor(mark);
     session.members = view.members();
     session.link.send(
-        new Frame.Welcome(
+        new AgentMessage.Welcome(
             around.peers().lineage(),
             node.id(),
             node.joinedAt(),
@@ -451,7 +453,7 @@ public final class Intake implements FetchServer.Spools {
     if (rules.version() != session.planVersion || off != session.off) {
       session.planVersion = rules.version();
       session.off = off;
-      session.link.send(new Frame.Plan(rules.plan(), off, keyPrint(rules.version())));
+      session.link.send(new AgentMessage.Plan(rules.plan(), off, keyPrint(rules.version())));
     }
   }
 
@@ -460,19 +462,19 @@ public final class Intake implements FetchServer.Spools {
     View view = around.ledger().view();
     return Stream.concat(Stream.of(view.rules()), view.earlierRules().stream())
         .filter(rules -> rules.version() == version)
-        .mapToLong(RuleSet::keyPrint)
+        .mapToLong(StoredRules::keyPrint)
         .findFirst()
         .orElse(0);
   }
 
-  private void answer(Session session, Frame.Ping ping) {
-    Frame.Ack ack = session.node == 0 ? null : dueAck(session, 0);
+  private void answer(Session session, AgentMessage.Ping ping) {
+    AgentMessage.Ack ack = session.node == 0 ? null : dueAck(session, 0);
     ClusterClock clock = around.clock();
-    var pong = new Frame.Pong(ping.nonce(), clock.now(), clock.error());
-    session.link.send(ack == null ? new Frame[] {pong} : new Frame[] {pong, ack});
+    var pong = new AgentMessage.Pong(ping.nonce(), clock.now(), clock.error());
+    session.link.send(ack == null ? new AgentMessage[] {pong} : new AgentMessage[] {pong, ack});
   }
 
-  private Frame.@Nullable Ack dueAck(Session session, long delay) {
+  private AgentMessage.@Nullable Ack dueAck(Session session, long delay) {
     NodeMarks.Mark mark = marks.of(session.node);
     long now = around.monotonic().getAsLong();
     // An agent that is exiting waits for its last acknowledgement. Others only need signs of life.
@@ -481,14 +483,14 @@ public final class Intake implements FetchServer.Spools {
     }
     session.ackAt = now + ACK_MICROS;
     session.acked = mark.nextBatch() - 1;
-    return new Frame.Ack(session.acked);
+    return new AgentMessage.Ack(session.acked);
   }
 
   private void acknowledge(Session session) {
-    Frame.Ack ack = dueAck(session, ACK_ALONE_MICROS);
+    AgentMessage.Ack ack = dueAck(session, ACK_ALONE_MICROS);
     if (ack == null && session.paused && session.acked >= 0) {
       // Its pings are not being read, and it must not take this monitor for dead.
-      ack = new Frame.Ack(session.acked);
+      ack = new AgentMessage.Ack(session.acked);
     }
     if (ack != null) {
       session.link.send(ack);
@@ -498,7 +500,7 @@ public final class Intake implements FetchServer.Spools {
     }
   }
 
-  private void end(Session session, Frame.Goodbye goodbye) {
+  private void end(Session session, AgentMessage.Goodbye goodbye) {
     if (session.ending) {
       return;
     }
@@ -522,7 +524,7 @@ public final class Intake implements FetchServer.Spools {
 
   private void refuse(AgentLink link, Reason reason, String detail) {
     closed(link);
-    link.send(new Frame.Refused(reason, detail));
+    link.send(new AgentMessage.Refused(reason, detail));
     link.close();
   }
 }

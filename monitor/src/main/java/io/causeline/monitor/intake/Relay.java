@@ -1,9 +1,9 @@
 package io.causeline.monitor.intake;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
@@ -103,7 +103,7 @@ public final class Relay {
   private static final class Unconfirmed {
     final BatchHeader header;
     final byte[] batch;
-    final List<Copy> copies = new ArrayList<>(Standing.COPIES);
+    final List<Copy> copies = new ArrayList<>(MonitorState.COPIES);
     int held;
 
     Unconfirmed(BatchHeader header, byte[] batch) {
@@ -131,7 +131,7 @@ public final class Relay {
     }
 
     int copiesLacking(long now) {
-      int lacking = Standing.COPIES;
+      int lacking = MonitorState.COPIES;
       for (int at = 0; at < copies.size(); at++) {
         lacking -= copies.get(at).isHeldOrOnItsWay(now) ? 1 : 0;
       }
@@ -276,7 +276,7 @@ public final class Relay {
   }
 
   private boolean isSafe(Unconfirmed piece) {
-    return piece.held >= Math.min(Standing.COPIES, around.peers().majority());
+    return piece.held >= Math.min(MonitorState.COPIES, around.peers().majority());
   }
 
   private void finish(Unconfirmed piece) {

@@ -1,7 +1,7 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -46,11 +46,11 @@ public final class OldGaps {
     }
   }
 
-  private CompletableFuture<Long> close(List<Archive.Change<Gap>> page, long now) {
+  private CompletableFuture<Long> close(List<StoredFindings.Change<Gap>> page, long now) {
     long next = page.isEmpty() ? ALL_READ : page.get(page.size() - 1).sequence();
     List<Gap> closed =
         page.stream()
-            .map(Archive.Change::value)
+            .map(StoredFindings.Change::value)
             .filter(OldGaps::isOpenSilence)
             .map(gap -> closed(gap, now))
             .toList();

@@ -2,7 +2,7 @@ package io.causeline.monitor.leader;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,7 @@ public final class Overload {
   /** After waiting for a node, monitors are saturated for a moment by what has piled up. */
   private static final long BRIEF_MICROS = Timing.AGENT_RESENDS;
 
-  private final Pace pace = new Pace();
+  private final LagTrend pace = new LagTrend();
   private long saturatedSince;
   private long saturatedAt;
   private long ledgerWasSlowAt;
@@ -33,15 +33,15 @@ public final class Overload {
    * @param starvedAt when this monitor last lacked processor time
    */
   public void follow(
-      View view, Map<String, Standing> live, long now, long sinceOutage, long starvedAt) {
-    List<Standing> workers =
+      View view, Map<String, MonitorState> live, long now, long sinceOutage, long starvedAt) {
+    List<MonitorState> workers =
         view.workers().stream().map(live::get).filter(Objects::nonNull).toList();
     skipping =
         live.values().stream().anyMatch(it -> now - it.judging().skippedAt() < REMEMBERED_MICROS);
     // A backlog from an outage is late already. But a ledger that overload has brought to a
     // standstill leaves the workers idle, so their saturation is remembered.
     boolean saturated =
-        2 * workers.stream().filter(Standing::isSaturated).count() > view.workers().size();
+        2 * workers.stream().filter(MonitorState::isSaturated).count() > view.workers().size();
     if (saturated && sinceOutage >= Timing.OVERDUE) {
       saturatedSince = now - saturatedAt > Timing.GIVING_WAY ? now : saturatedSince;
       saturatedAt = now;
@@ -53,7 +53,7 @@ public final class Overload {
     } else if (overloaded && now - view.rosterTime() > Timing.RETRY) {
       ledgerWasSlowAt = now;
     }
-    double growth = pace.lagGrowth(now, workers.stream().map(Standing::judging).toList());
+    double growth = pace.lagGrowth(now, workers.stream().map(MonitorState::judging).toList());
     if (!overloaded) {
       lagMax = Long.MAX_VALUE;
     } else if (skipping) {

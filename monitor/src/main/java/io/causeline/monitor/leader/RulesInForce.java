@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toMap;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.ledger.RuleSet;
-import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
 import io.causeline.report.InstalledClause;
 import io.causeline.rules.Clause;
@@ -31,7 +31,7 @@ final class RulesInForce {
   static List<EndedRule> after(long time, View view, RuleEdition compiled) {
     Map<String, InstalledRule> byName =
         compiled.rules().stream().collect(toMap(it -> it.rule().name(), it -> it));
-    List<RuleSet> versions = new ArrayList<>(view.earlierRules());
+    List<StoredRules> versions = new ArrayList<>(view.earlierRules());
     versions.add(view.rules());
     versions.removeIf(version -> version.version() < compiled.version());
     List<EndedRule> inForce = new ArrayList<>();

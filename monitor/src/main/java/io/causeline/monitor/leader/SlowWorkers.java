@@ -1,10 +1,10 @@
 package io.causeline.monitor.leader;
 
-import static io.causeline.monitor.peer.Standing.SATURATED_PERCENT;
+import static io.causeline.monitor.peer.MonitorState.SATURATED_PERCENT;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.leader.Staffing.Strain;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,8 @@ final class SlowWorkers {
   }
 
   /** Takes the slow workers out of {@code fit}. {@code load} is the median worker's. */
-  void remove(List<String> workers, Map<String, Standing> fit, int load, Strain strain, long now) {
+  void remove(
+      List<String> workers, Map<String, MonitorState> fit, int load, Strain strain, long now) {
     rests.values().removeIf(rest -> now - rest.until > Math.max(60_000_000, rest.micros));
     slowSince.keySet().retainAll(workers);
     long count = fit.size();
@@ -66,11 +67,11 @@ final class SlowWorkers {
                         && it.loadPercent() > IDLE_PERCENT
                         && it.loadPercent() < SATURATED_PERCENT)
             .count();
-    loadedAt = loaded >= Standing.COPIES ? now : loadedAt;
+    loadedAt = loaded >= MonitorState.COPIES ? now : loadedAt;
     boolean idle = now - loadedAt > Timing.NODE_SILENT;
     // Workers that wait for a slow one look idle, so two are not trusted to carry all the work.
     boolean othersHaveRoom =
-        count >= (strain == Strain.OVERLOADED ? Standing.COPIES : Standing.COPIES + 1)
+        count >= (strain == Strain.OVERLOADED ? MonitorState.COPIES : MonitorState.COPIES + 1)
             && (load <= WAITING_PERCENT
                 || (strain != Strain.OVERLOADED && load * count <= ROOM_PERCENT * (count - 1)));
     boolean late = strain != Strain.IDLE && strain != Strain.CURRENT;
@@ -107,7 +108,7 @@ final class SlowWorkers {
     return slowSince.containsKey(name);
   }
 
-  private static boolean isSaturated(@Nullable Standing standing) {
+  private static boolean isSaturated(@Nullable MonitorState standing) {
     return standing != null && standing.isSaturated();
   }
 

@@ -3,7 +3,7 @@ package io.causeline.monitor.leader;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Surroundings;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +43,7 @@ public final class Staffing {
   private static final int BUSY_PERCENT = 75;
   private static final int STARVED_PERCENT = 90;
 
-  private final Pace pace = new Pace();
+  private final LagTrend pace = new LagTrend();
   private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
@@ -71,7 +71,7 @@ public final class Staffing {
    * @param now on the monotonic clock
    */
   public void tick(
-      Ledger ledger, Map<String, Standing> live, boolean leads, boolean starved, long now) {
+      Ledger ledger, Map<String, MonitorState> live, boolean leads, boolean starved, long now) {
     View view = ledger.view();
     Strain strain = strain(view, live);
     List<String> workers = choose(view.workers(), live, starved ? Strain.OVERLOADED : strain, now);
@@ -85,7 +85,7 @@ public final class Staffing {
     }
   }
 
-  private String whyOut(String name, @Nullable Standing standing) {
+  private String whyOut(String name, @Nullable MonitorState standing) {
     if (standing == null) {
       return "it is not heard";
     } else if (!standing.able()) {
@@ -98,7 +98,7 @@ public final class Staffing {
         : "it and another monitor do not hear each other";
   }
 
-  private Strain strain(View view, Map<String, Standing> live) {
+  private Strain strain(View view, Map<String, MonitorState> live) {
     long time = view.rosterTime();
     boolean gains =
         pace.gains(
@@ -106,7 +106,7 @@ public final class Staffing {
             view.workers().stream()
                 .map(live::get)
                 .filter(Objects::nonNull)
-                .map(Standing::judging)
+                .map(MonitorState::judging)
                 .toList());
     if (Surroundings.isIdle(view)) {
       return Strain.IDLE;
@@ -121,15 +121,16 @@ public final class Staffing {
     return hasSkippedSince(time - 3 * Timing.PROMISE, live) ? Strain.OVERLOADED : Strain.LATE;
   }
 
-  private static boolean hasSkippedSince(long time, Map<String, Standing> live) {
+  private static boolean hasSkippedSince(long time, Map<String, MonitorState> live) {
     return live.values().stream().anyMatch(it -> it.judging().skippedAt() > time);
   }
 
-  List<String> choose(List<String> workers, Map<String, Standing> live, Strain strain, long now) {
-    Map<String, Standing> fit = new TreeMap<>(live);
+  List<String> choose(
+      List<String> workers, Map<String, MonitorState> live, Strain strain, long now) {
+    Map<String, MonitorState> fit = new TreeMap<>(live);
     fit.values().removeIf(standing -> !standing.able());
-    if (2 * fit.values().stream().filter(Standing::diskFails).count() < fit.size()) {
-      fit.values().removeIf(Standing::diskFails);
+    if (2 * fit.values().stream().filter(MonitorState::diskFails).count() < fit.size()) {
+      fit.values().removeIf(MonitorState::diskFails);
     }
     int load = medianLoad(workers, fit);
     slow.remove(workers, fit, load, strain, now);
@@ -147,14 +148,14 @@ public final class Staffing {
     Set<String> best = new TreeSet<>(enough ? chosen : fit.keySet());
     // Moving a worker's share costs more than a short wait if the others could not carry it.
     boolean patient =
-        best.size() < Standing.COPIES
+        best.size() < MonitorState.COPIES
             || load >= BUSY_PERCENT
             || strain == Strain.OVERLOADED
             || regrouping;
     unfitSince.forEach(
         (name, since) -> {
           // Under overload a monitor that is not heard is most likely starved, and not dead.
-          Standing standing = live.get(name);
+          MonitorState standing = live.get(name);
           boolean alive =
               standing != null || strain == Strain.OVERLOADED || load >= STARVED_PERCENT;
           // One that has restarted is cold, and would hold up those that are under way.
@@ -185,19 +186,19 @@ public final class Staffing {
         || (now - fitSince.getOrDefault(name, now) >= calm && !slow.isResting(name, load, now));
   }
 
-  private static int medianLoad(List<String> workers, Map<String, Standing> fit) {
+  private static int medianLoad(List<String> workers, Map<String, MonitorState> fit) {
     int[] loads =
         workers.stream()
             .map(fit::get)
             .filter(Objects::nonNull)
-            .mapToInt(Standing::loadPercent)
+            .mapToInt(MonitorState::loadPercent)
             .sorted()
             .toArray();
     return loads.length == 0 ? 0 : loads[loads.length / 2];
   }
 
   /** Workers ask each other questions, so each must reach all the others. */
-  private static void removeBadlyLinked(List<String> workers, Map<String, Standing> fit) {
+  private static void removeBadlyLinked(List<String> workers, Map<String, MonitorState> fit) {
     while (true) {
       Map<String, Integer> badLinks = new TreeMap<>();
       fit.forEach(

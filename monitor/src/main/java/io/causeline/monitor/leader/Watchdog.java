@@ -9,7 +9,7 @@ import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.report.Cause;

@@ -4,9 +4,9 @@ import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Absences;
-import io.causeline.monitor.peer.Copies;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.CopyCounts;
+import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.UnreachableMembers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,8 @@ public final class WholeCopies {
   }
 
   /** {@code live} has this monitor too, and {@code now} is on the monotonic clock. */
-  public void follow(View view, Map<String, Standing> live, Absences absences, long now) {
+  public void follow(
+      View view, Map<String, MonitorState> live, UnreachableMembers absences, long now) {
     // One that has left may have had copies though it was dead, or had only just joined.
     boolean oneLeft = !view.members().containsAll(members);
     if (!members.equals(view.members()) || !givenUp.equals(absences.givenUp())) {
@@ -37,11 +38,11 @@ public final class WholeCopies {
       changedAt = now;
     }
     // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
-    Map<String, Standing> able = new HashMap<>(live);
+    Map<String, MonitorState> able = new HashMap<>(live);
     able.values().removeIf(standing -> !standing.able());
     if (now - changedAt >= SETTLED_MICROS
         && !absences.twoAreAwaited()
-        && Copies.areWhole(view, able.values())) {
+        && CopyCounts.areWhole(view, able.values())) {
       ledger.copiesAreWholeOn(Set.copyOf(able.keySet()));
     } else if (oneLeft || absences.twoLackTheirCopies()) {
       ledger.copiesAreWholeOn(Set.of());

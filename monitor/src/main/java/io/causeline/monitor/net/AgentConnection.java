@@ -2,9 +2,9 @@ package io.causeline.monitor.net;
 
 import io.causeline.monitor.intake.AgentLink;
 import io.causeline.monitor.intake.Intake;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frame;
-import io.causeline.wire.protocol.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -12,39 +12,39 @@ import java.net.ProtocolException;
 
 /** Joins one agent's socket to the intake. It is used only on the exchange thread. */
 public final class AgentConnection implements AgentLink, FrameListener {
-  private final Transport transport;
+  private final Sockets transport;
   private final Intake intake;
   private final Channel channel;
   private boolean ended;
 
-  private AgentConnection(Transport transport, Intake intake, Channel channel) {
+  private AgentConnection(Sockets transport, Intake intake, Channel channel) {
     this.transport = transport;
     this.intake = intake;
     this.channel = channel;
-    channel.config().setWriteBufferHighWaterMark(Frames.MAX_BODY_BYTES);
+    channel.config().setWriteBufferHighWaterMark(AgentMessages.MAX_BODY_BYTES);
   }
 
   /** Opens the port for agents. */
-  public static void listen(Transport transport, String host, int port, Intake intake)
+  public static void listen(Sockets transport, String host, int port, Intake intake)
       throws IOException {
     transport.listen(
         host,
         port,
         Access.AGENT,
-        Frames.MAX_BODY_BYTES,
+        AgentMessages.MAX_BODY_BYTES,
         channel -> new AgentConnection(transport, intake, channel));
   }
 
   @Override
-  public void send(Frame... frames) {
+  public void send(AgentMessage... frames) {
     if (ended || !channel.isActive()) {
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
-    if (channel.isWritable() || frames[0] instanceof Frame.Refused) {
+    if (channel.isWritable() || frames[0] instanceof AgentMessage.Refused) {
       ByteBuf bytes = channel.alloc().directBuffer();
-      for (Frame frame : frames) {
-        bytes.writeBytes(Frames.encode(frame));
+      for (AgentMessage frame : frames) {
+        bytes.writeBytes(AgentMessages.encode(frame));
       }
       transport.write(channel, bytes);
 
@@ -73,7 +73,7 @@ public final class AgentConnection implements AgentLink, FrameListener {
       return true;
     }
     try {
-      intake.received(this, Frames.decode(type, body));
+      intake.received(this, AgentMessages.decode(type, body));
     } catch (ProtocolException e) {
       intake.reject(this, String.valueOf(e.getMessage()));
     }

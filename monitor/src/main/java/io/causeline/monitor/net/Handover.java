@@ -18,7 +18,7 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
   /** Roughly what a frame's objects take beside its body. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
-  private final Transport transport;
+  private final Sockets transport;
 
   private final AtomicLong waitingBytes;
   private final FrameListener listener;
@@ -27,7 +27,7 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
 
   private volatile boolean failed;
 
-  Handover(Transport transport, AtomicLong waitingBytes, FrameListener listener) {
+  Handover(Sockets transport, AtomicLong waitingBytes, FrameListener listener) {
     this.transport = transport;
 
     this.waitingBytes = waitingBytes;

@@ -37,7 +37,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   /** Used only on the exchange thread. */
   long answeredAtNanos = System.nanoTime();
 
-  private final Transport transport;
+  private final Sockets transport;
   private final EventLoop thread;
   private final Counters counters;
   private final AtomicLong allBacklogBytes;
@@ -55,7 +55,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private @Nullable Frame beingWritten;
   private int written;
 
-  PeerLink(Transport transport, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
+  PeerLink(Sockets transport, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
     this.transport = transport;
     this.allBacklogBytes = allBacklogBytes;
     this.counters = counters;
@@ -78,12 +78,12 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
         });
   }
 
-  boolean send(Frame frame, Delivery delivery) {
+  boolean send(Frame frame, SendTiming delivery) {
     if (!proven || closed) {
       return false;
     }
     long size = size(frame);
-    if (delivery != Delivery.AHEAD && !hasRoomFor(size)) {
+    if (delivery != SendTiming.AHEAD && !hasRoomFor(size)) {
       counters.add(Count.RELAYS_DROPPED);
       return false;
     }
@@ -91,9 +91,9 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
     if (backlog == size) {
       emptyAtNanos = System.nanoTime();
     }
-    (delivery == Delivery.AHEAD ? ahead : delivery == Delivery.PROMPT ? prompt : ordinary)
+    (delivery == SendTiming.AHEAD ? ahead : delivery == SendTiming.PROMPT ? prompt : ordinary)
         .add(frame);
-    if (delivery == Delivery.GATHERED && backlog < 2 * WRITE_BYTES) {
+    if (delivery == SendTiming.GATHERED && backlog < 2 * WRITE_BYTES) {
       wake(writeDueSoon, GATHER_MILLIS);
     } else {
       wake(writeDueNow, 0);

@@ -1,6 +1,6 @@
 package io.causeline.monitor.net;
 
-import io.causeline.ledger.Loopback;
+import io.causeline.ledger.security.Loopback;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Counters.Count;
@@ -46,7 +46,7 @@ public final class PeerNetwork {
     }
   }
 
-  private final Transport transport;
+  private final Sockets transport;
   private final String self;
   private final int version;
   private final Executor resolver;
@@ -58,7 +58,7 @@ public final class PeerNetwork {
 
   /** {@code resolver} runs host name look-ups, which may block. */
   public PeerNetwork(
-      Transport transport, String self, int version, Executor resolver, Counters counters) {
+      Sockets transport, String self, int version, Executor resolver, Counters counters) {
     this.transport = transport;
     this.self = self;
     this.version = version;
@@ -79,7 +79,7 @@ public final class PeerNetwork {
    * @return false if the frame is dropped, since the peer is down or too far behind. One that is
    *     queued may still be lost with its connection
    */
-  public boolean send(String peer, int type, byte[] body, Delivery delivery) {
+  public boolean send(String peer, int type, byte[] body, SendTiming delivery) {
     if (body.length > BODY_BYTES_MAX) {
       throw new IllegalArgumentException("a frame of " + body.length + " bytes is too large");
     }

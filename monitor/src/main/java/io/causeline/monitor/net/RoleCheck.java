@@ -1,7 +1,7 @@
 package io.causeline.monitor.net;
 
-import io.causeline.ledger.Recheck;
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.Recheck;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.netty.channel.ChannelHandlerContext;

@@ -26,7 +26,7 @@ final class Strangers {
   void admit(Channel channel, SslHandler tls) {
     Channel oldest = add(channel);
     if (oldest != null) {
-      Transport.cut(oldest);
+      Sockets.cut(oldest);
     }
     Allowance allowance = new Allowance();
     channel.pipeline().addFirst(allowance);

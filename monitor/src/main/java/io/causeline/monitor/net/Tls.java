@@ -1,6 +1,6 @@
 package io.causeline.monitor.net;
 
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;

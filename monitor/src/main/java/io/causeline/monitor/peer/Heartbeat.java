@@ -21,7 +21,7 @@ public record Heartbeat(
     long lineage,
     long rosterTime,
     Listening listening,
-    Standing standing,
+    MonitorState standing,
     List<NodeMarks.Mark> marks,
     @Nullable Details details) {
 
@@ -56,7 +56,7 @@ public record Heartbeat(
       long lineage,
       long rosterTime,
       Listening listening,
-      Standing standing,
+      MonitorState standing,
       List<NodeMarks.Mark> marks,
       @Nullable Details details) {
     ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime);
@@ -103,7 +103,7 @@ public record Heartbeat(
         in.int64(),
         in.int64(),
         new Listening(in.int64(), in.int64()),
-        Standing.read(in),
+        MonitorState.read(in),
         in.list(NodeMarks.Mark::read),
         in.remaining() == 0 ? null : readDetails(in));
   }

@@ -41,7 +41,7 @@ public final class Peers {
    */
   public record Peer(
       String name, Heartbeat latest, Heartbeat.Details details, long heardAt, long confirmedAt) {
-    public Standing standing() {
+    public MonitorState standing() {
       return latest.standing();
     }
 

@@ -2,7 +2,7 @@ package io.causeline.monitor.placement;
 
 import io.causeline.engine.host.Owners;
 import io.causeline.ledger.View;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,7 +54,7 @@ public final class Assignment implements Owners {
           Stream.concat(Stream.of(owner), order.stream())
               .distinct()
               .filter(member -> storing.contains(member) && !diskFails.contains(member))
-              .limit(Standing.COPIES)
+              .limit(MonitorState.COPIES)
               .toList());
     }
   }
@@ -66,11 +66,12 @@ public final class Assignment implements Owners {
   }
 
   /** The assignment among these live monitors, which is this object if nothing has changed. */
-  public Assignment next(List<String> members, List<String> assigned, Map<String, Standing> all) {
+  public Assignment next(
+      List<String> members, List<String> assigned, Map<String, MonitorState> all) {
     boolean sameMembers = members.equals(partitions.members());
-    Set<String> nowStoring = names(all, Standing::storing);
-    Set<String> nowFailing = names(all, Standing::diskFails);
-    Set<String> nowSwamped = names(all, Standing::isSaturated);
+    Set<String> nowStoring = names(all, MonitorState::storing);
+    Set<String> nowFailing = names(all, MonitorState::diskFails);
+    Set<String> nowSwamped = names(all, MonitorState::isSaturated);
     assigned.forEach(nowSwamped::remove);
     if (sameMembers
         && assigned.equals(workers)
@@ -132,7 +133,7 @@ public final class Assignment implements Owners {
   @Override
   public List<String> backups(long slice) {
     return holders(slice).stream()
-        .limit(Standing.COPIES)
+        .limit(MonitorState.COPIES)
         .filter(holder -> !holder.equals(self))
         .toList();
   }
@@ -168,7 +169,7 @@ public final class Assignment implements Owners {
     return keepers.get(partition);
   }
 
-  private static Set<String> names(Map<String, Standing> all, Predicate<Standing> test) {
+  private static Set<String> names(Map<String, MonitorState> all, Predicate<MonitorState> test) {
     Set<String> names = new HashSet<>(all.keySet());
     names.removeIf(name -> !test.test(Objects.requireNonNull(all.get(name))));
     return names;

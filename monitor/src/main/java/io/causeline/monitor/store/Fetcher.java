@@ -4,9 +4,9 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.Peers;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
@@ -195,7 +195,7 @@ public final class Fetcher implements PieceSource {
       return;
     }
     others.sort(Comparator.comparing(peer -> hunt.askedAt.getOrDefault(peer, Long.MIN_VALUE)));
-    boolean holdersAsked = hunt.haveNothing.size() >= Standing.COPIES - 1;
+    boolean holdersAsked = hunt.haveNothing.size() >= MonitorState.COPIES - 1;
     byte[] fetch = request(slice, missing, false).encode();
     for (String peer : holdersAsked ? others : others.subList(0, 1)) {
       hunt.askedAt.put(peer, now);

@@ -2,8 +2,8 @@ package io.causeline.monitor.store;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
-import io.causeline.monitor.peer.Standing;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.report.NodeState;
@@ -106,7 +106,7 @@ public final class Refill {
     }
     long oldest = Math.max(first, Slices.of(neededFrom));
     for (; underWay.size() < atOnce && next >= oldest; next--) {
-      if (assignment.get().holders(next).indexOf(self) < Standing.COPIES
+      if (assignment.get().holders(next).indexOf(self) < MonitorState.COPIES
           && !nodesOf(next, view).isEmpty()) {
         underWay.add(next);
       }

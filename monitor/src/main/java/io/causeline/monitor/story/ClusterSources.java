@@ -3,8 +3,8 @@ package io.causeline.monitor.story;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.story.Sources;
-import io.causeline.ledger.Archive;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -23,14 +23,14 @@ final class ClusterSources implements Sources {
   private final Surroundings around;
   private final StoryPost post;
   private final GapTimes gaps;
-  private final Pace pace;
-  private @Nullable Archive proven;
+  private final StoryThrottle pace;
+  private @Nullable StoredFindings proven;
   private long waitsUntil = Long.MAX_VALUE;
 
   /** Any thread may read it. */
   volatile long searchedBackTo = Long.MAX_VALUE;
 
-  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, Pace pace) {
+  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, StoryThrottle pace) {
     this.around = around;
     this.post = post;
     this.gaps = gaps;
@@ -59,14 +59,14 @@ final class ClusterSources implements Sources {
   public Stream<Report> stored(
       boolean suspects, @Nullable String rule, @Nullable String key, long from, long to) {
     var search =
-        new Search(
+        new ReportSearch(
             rule,
             key,
             null,
             null,
             Times.instant(from),
             to > around.clock().now() ? null : Times.instant(to));
-    Function<@Nullable String, Archive.Page> read =
+    Function<@Nullable String, StoredFindings.Page> read =
         page -> {
           pace.awaitTurn();
           return suspects
@@ -76,7 +76,7 @@ final class ClusterSources implements Sources {
     return Stream.iterate(
             Optional.of(read.apply(null)),
             Optional::isPresent,
-            page -> page.map(Archive.Page::next).map(read))
+            page -> page.map(StoredFindings.Page::next).map(read))
         .flatMap(page -> page.orElseThrow().reports().stream());
   }
 
@@ -103,7 +103,7 @@ final class ClusterSources implements Sources {
     return around.ledger().view().storage().deletions().through(rule);
   }
 
-  private Archive ledger() {
+  private StoredFindings ledger() {
     proven = proven != null ? proven : around.ledger().archive().proven();
     return proven;
   }

@@ -1,6 +1,6 @@
 package io.causeline.monitor.story;
 
-import io.causeline.ledger.Archive;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ final class GapTimes {
 
   private final List<Page> pages = new ArrayList<>();
 
-  synchronized List<Gap> overlapping(long from, long to, Archive ledger) {
+  synchronized List<Gap> overlapping(long from, long to, StoredFindings ledger) {
     List<Gap> found = new ArrayList<>();
     Consumer<Gap> offer =
         gap -> {
@@ -43,9 +43,10 @@ final class GapTimes {
   }
 
   /** Null if no gap's latest change is in this part of the list. */
-  private static @Nullable Page read(Archive ledger, long after, long through, Consumer<Gap> each) {
+  private static @Nullable Page read(
+      StoredFindings ledger, long after, long through, Consumer<Gap> each) {
     var page = new Page(after, after, Long.MAX_VALUE, 0);
-    for (Archive.Change<Gap> change : ledger.gapsAfter(after, GAPS_A_PAGE)) {
+    for (StoredFindings.Change<Gap> change : ledger.gapsAfter(after, GAPS_A_PAGE)) {
       Gap gap = change.value();
       if (change.sequence() <= through) {
         each.accept(gap);

@@ -9,7 +9,7 @@ import io.causeline.engine.slice.OldSlices;
 import io.causeline.engine.story.BadQuery;
 import io.causeline.engine.story.Respondent;
 import io.causeline.engine.story.Telling;
-import io.causeline.ledger.Search;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.monitor.check.KeyStage;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Situations;
@@ -135,7 +135,8 @@ public final class Stories implements AutoCloseable {
   }
 
   private long latestReported() {
-    List<Report> latest = around.ledger().archive().proven().search(Search.ALL, null, 1).reports();
+    List<Report> latest =
+        around.ledger().archive().proven().search(ReportSearch.ALL, null, 1).reports();
     return latest.isEmpty() ? 0 : Times.micros(latest.get(0).settledAt());
   }
 
@@ -158,7 +159,7 @@ public final class Stories implements AutoCloseable {
   }
 
   private byte @Nullable [] answer(byte[] message, BooleanSupplier isWanted) {
-    Pace pace = pace(isWanted);
+    StoryThrottle pace = pace(isWanted);
     pace.awaitTurn();
     Situation situation = situation();
     if (situation == null) {
@@ -178,11 +179,11 @@ public final class Stories implements AutoCloseable {
     return situations.now();
   }
 
-  private Pace pace(BooleanSupplier isWanted) {
-    return new Pace(this::checkingIsLate, () -> !closed && isWanted.getAsBoolean());
+  private StoryThrottle pace(BooleanSupplier isWanted) {
+    return new StoryThrottle(this::checkingIsLate, () -> !closed && isWanted.getAsBoolean());
   }
 
-  /** A story gives way before any rule does. Waiting for a silent node takes no processor. */
+  /** A story pauses before any rule gives way. Waiting for a silent node takes no processor. */
   private boolean checkingIsLate() {
     return parts.keys.judging().frontier() != 0
         && parts.keys.workLagMicros() > Timing.WELL_IN_TIME

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.causeline.engine.host.EndedRule;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
-import io.causeline.ledger.RuleSet;
-import io.causeline.ledger.RuleSet.Installed;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.rules.Rule;
@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Test;
 class RulebookTest {
   @Test
   void listsTheRulesThatEndedAfterWhatIsChecked() {
-    List<RuleSet> earlier =
+    List<StoredRules> earlier =
         List.of(
             file(1, on("early", 1), on("kept", 2), on("changed", 3), on("off", 4)),
             file(2, on("kept", 2), on("changed", 3), on("off", 4)),
             file(3, on("kept", 2), on("changed", 5), on("off", 4)));
-    RuleSet latest =
+    StoredRules latest =
         file(
             4,
             on("kept", 2),
@@ -52,7 +52,7 @@ class RulebookTest {
     var rulebook = new Rulebook(compiler::add, new Counters());
     List<Installed> rules = new ArrayList<>();
     IntStream.range(0, 100).forEach(at -> rules.add(on("r" + at, at + 1)));
-    RuleSet latest = file(1, rules.toArray(Installed[]::new));
+    StoredRules latest = file(1, rules.toArray(Installed[]::new));
     rulebook.follow(view(latest, List.of(), 0));
     compiler.remove().run();
     Rule untouched = rulebook.current().rules().rules().get(99).rule();
@@ -60,7 +60,7 @@ class RulebookTest {
     for (int at = 0; at < 99; at++) {
       rules.set(at, new Installed("r" + at, "", at + 1, 1, 0, false, List.of()));
       // The ledger keeps only so many earlier versions.
-      List<RuleSet> earlier = List.of(latest);
+      List<StoredRules> earlier = List.of(latest);
       latest = file(at + 2, rules.toArray(Installed[]::new));
       rulebook.follow(view(latest, earlier, 250));
     }
@@ -78,23 +78,24 @@ class RulebookTest {
     return new Installed(name, "", serial, 1, 0, true, List.of());
   }
 
-  private static RuleSet file(int version, Installed... rules) {
+  private static StoredRules file(int version, Installed... rules) {
     String text =
         Stream.of(rules)
             .map(
                 rule ->
                     "rule " + rule.name() + " { when any sends A must be caused by any sends B }")
             .collect(Collectors.joining("\n"));
-    return new RuleSet(version, version * 100L, text, List.of(rules), 0);
+    return new StoredRules(version, version * 100L, text, List.of(rules), 0);
   }
 
-  private static View view(RuleSet latest, List<RuleSet> earlier, long checkedThrough) {
+  private static View view(StoredRules latest, List<StoredRules> earlier, long checkedThrough) {
     return Samples.view(1, 0, latest, earlier, List.of(), List.of(checkedThrough));
   }
 
   @Test
   void aReplacedFileThatNoLongerCompilesStillEndsItsRules() {
-    var unreadable = new RuleSet(1, 100, "a syntax of another release", List.of(on("old", 1)), 0);
+    var unreadable =
+        new StoredRules(1, 100, "a syntax of another release", List.of(on("old", 1)), 0);
     var rulebook = new Rulebook(Runnable::run, new Counters());
 
     rulebook.follow(view(file(2, on("new", 2)), List.of(unreadable), 150));

@@ -1,6 +1,6 @@
 package io.causeline.monitor.check;
 
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.report.Event;
 import io.causeline.report.Gap;
@@ -47,8 +47,8 @@ final class Samples {
   static View view(
       long cluster,
       long rosterTime,
-      RuleSet rules,
-      List<RuleSet> earlier,
+      StoredRules rules,
+      List<StoredRules> earlier,
       List<NodeState> roster,
       List<Long> checkedThrough) {
     return new View(

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.state.SuspectedTriggers;
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
@@ -62,11 +62,11 @@ class StoredSuspectsTest {
     }
   }
 
-  private Archive.Page page(@Nullable String place, int limit) {
+  private StoredFindings.Page page(@Nullable String place, int limit) {
     int from = place == null ? 0 : Integer.parseInt(place);
     int to = Math.min(STORED, from + limit);
     read += to - from;
-    return new Archive.Page(
+    return new StoredFindings.Page(
         IntStream.range(from, to).mapToObj(StoredSuspectsTest::suspect).toList(),
         to == STORED ? null : Integer.toString(to));
   }
@@ -93,10 +93,10 @@ class StoredSuspectsTest {
   /** It has a silent node, and can only be searched for suspects. */
   private Ledger ledger() {
     var silent = new NodeState(1, "west", 0, NodeState.Status.SILENT, 0);
-    View view = Samples.view(1, 0, RuleSet.NONE, List.of(), List.of(silent), List.of(0L));
-    Archive archive =
+    View view = Samples.view(1, 0, StoredRules.NONE, List.of(), List.of(silent), List.of(0L));
+    StoredFindings archive =
         stub(
-            Archive.class,
+            StoredFindings.class,
             (self, method, given) ->
                 given == null ? self : page((String) given[1], (int) given[2]));
     return stub(

@@ -2,10 +2,10 @@ package io.causeline.monitor.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.SimStore;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.peer.FiveMonitors;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.report.Findings;
@@ -40,7 +40,8 @@ class SilenceTest {
                   store.setNodeStatus((int) given[0], (Status) given[1], (long) given[2], now);
               case "submit" -> store.submit((Findings) given[0], now);
               default -> {
-                return proxy(Archive.class, (it, any, page) -> store.changesAfter((long) page[0]));
+                return proxy(
+                    StoredFindings.class, (it, any, page) -> store.changesAfter((long) page[0]));
               }
             }
             return CompletableFuture.completedFuture(null);

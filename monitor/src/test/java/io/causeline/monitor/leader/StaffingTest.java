@@ -3,7 +3,7 @@ package io.causeline.monitor.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.ChainTip;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,7 @@ class StaffingTest {
   private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
 
   private final Staffing staffing = new Staffing();
-  private final Map<String, Standing> live = new HashMap<>();
+  private final Map<String, MonitorState> live = new HashMap<>();
   private List<String> workers = ALL;
   private Staffing.Strain strain = Staffing.Strain.LATE;
   private long now;
@@ -78,7 +78,7 @@ class StaffingTest {
   void oneOfTheLastThreeWorkersStaysThroughAShortFault() {
     live.remove("d");
     live.remove("e");
-    live.put("b", Standing.STARTING);
+    live.put("b", MonitorState.STARTING);
     assertThat(after(5)).containsExactly("a", "b", "c");
     assertThat(after(1)).containsExactly("a", "c");
   }
@@ -87,7 +87,7 @@ class StaffingTest {
   void nobodyLosesItsShareForAShortFaultWhileAllAreOverloaded() {
     strain = Staffing.Strain.OVERLOADED;
     live.remove("d");
-    live.put("b", Standing.STARTING);
+    live.put("b", MonitorState.STARTING);
     assertThat(after(5)).isEqualTo(ALL);
     assertThat(after(1)).containsExactly("a", "c", "e");
   }
@@ -148,12 +148,13 @@ class StaffingTest {
 
   @Test
   void afterAnOutageTheFirstThreeToReturnDoNotTakeAllTheWork() {
-    ALL.forEach(name -> live.put(name, Standing.STARTING));
+    ALL.forEach(name -> live.put(name, MonitorState.STARTING));
     staffing.choose(workers, live, strain, now);
-    var judging = new Standing.Judging(1, 0, 1, 1, 0, 0);
+    var judging = new MonitorState.Judging(1, 0, 1, 1, 0, 0);
     for (String name : List.of("a", "b", "c")) {
       live.put(
-          name, new Standing(true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
+          name,
+          new MonitorState(true, true, false, true, 0, List.of(), judging, ChainTip.NONE_OF_ANY));
     }
 
     assertThat(after(1)).isEqualTo(ALL);
@@ -172,14 +173,14 @@ class StaffingTest {
   private void stands(String name, int load, String... unheard) {
     live.put(
         name,
-        new Standing(
+        new MonitorState(
             true,
             true,
             false,
             true,
             load,
             List.of(unheard),
-            Standing.Judging.NONE,
+            MonitorState.Judging.NONE,
             ChainTip.NONE_OF_ANY));
   }
 

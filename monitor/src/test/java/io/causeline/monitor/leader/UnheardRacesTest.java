@@ -3,8 +3,8 @@ package io.causeline.monitor.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.gap.LeftPeers;
-import io.causeline.ledger.RuleSet;
-import io.causeline.ledger.SimStore;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.report.Findings;
@@ -92,7 +92,7 @@ class UnheardRacesTest {
     store.found(false, 100 * SECOND);
     store.applyRules(
         rules,
-        List.of(new RuleSet.Definition("race", ""), new RuleSet.Definition("order", "")),
+        List.of(new StoredRules.Definition("race", ""), new StoredRules.Definition("order", "")),
         100 * SECOND);
     rulebook.follow(store.view());
     for (long time = 105; time <= 200; time += 5) {

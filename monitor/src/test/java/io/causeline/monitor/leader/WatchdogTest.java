@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.RuleSet;
-import io.causeline.ledger.SimStore;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.OpenSince;
@@ -51,7 +51,8 @@ class WatchdogTest {
     rulebook.follow(store.view());
     store.flag(List.of(), BORN + 100 * SECOND, BORN + 100 * SECOND);
     var busy =
-        new Standing(true, true, false, true, 100, List.of(), Standing.Judging.NONE, List.of());
+        new MonitorState(
+            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
     long now = BORN + 107 * SECOND;
 
     watchAt(now, now, rulebook.current().rules(), Map.of("a", busy));
@@ -66,7 +67,8 @@ class WatchdogTest {
   void aBusyMomentAfterWaitingForANodeBringsNoEarlierGap() {
     store.found(false, BORN);
     var busy =
-        new Standing(true, true, false, true, 100, List.of(), Standing.Judging.NONE, List.of());
+        new MonitorState(
+            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
     var overload = new Overload();
     List<Long> dueAt = new ArrayList<>();
     for (long now = BORN; now <= BORN + 3 * SECOND; now += SECOND) {
@@ -149,7 +151,7 @@ class WatchdogTest {
         "rule %s { when Dock(d) sends A must be followed by Dock(d) sends B within %s }\n";
     store.applyRules(
         String.join("", names.stream().map(name -> text.formatted(name, window)).toList()),
-        names.stream().map(name -> new RuleSet.Definition(name, name)).toList(),
+        names.stream().map(name -> new StoredRules.Definition(name, name)).toList(),
         time);
   }
 
@@ -158,7 +160,7 @@ class WatchdogTest {
   }
 
   private void watchAt(
-      long now, long ledgersTime, RuleEdition compiled, Map<String, Standing> live) {
+      long now, long ledgersTime, RuleEdition compiled, Map<String, MonitorState> live) {
     store.assign(List.of("a"), ledgersTime);
     var ledger =
         (Ledger)

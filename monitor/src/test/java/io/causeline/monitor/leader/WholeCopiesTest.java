@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
-import io.causeline.ledger.SimStore;
-import io.causeline.monitor.peer.Absences;
+import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.peer.ChainTip;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
+import io.causeline.monitor.peer.UnreachableMembers;
 import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.Keys;
 import java.lang.reflect.Proxy;
@@ -26,9 +26,9 @@ class WholeCopiesTest {
       Collections.nCopies(Keys.PARTITIONS, new ChainTip(1, 1, 1));
 
   private final List<String> members = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
-  private final Map<String, Standing> live = new HashMap<>();
+  private final Map<String, MonitorState> live = new HashMap<>();
   private final Set<Object> whole = new HashSet<>();
-  private final Absences absences = new Absences();
+  private final UnreachableMembers absences = new UnreachableMembers();
   private final WholeCopies copies = new WholeCopies(ledger());
   private boolean oneMayLeave = true;
   private long now;
@@ -93,8 +93,8 @@ class WholeCopiesTest {
   private void stands(String name, boolean hasItsShare, boolean diskFails, List<ChainTip> chains) {
     live.put(
         name,
-        new Standing(
-            true, true, diskFails, hasItsShare, 0, List.of(), Standing.Judging.NONE, chains));
+        new MonitorState(
+            true, true, diskFails, hasItsShare, 0, List.of(), MonitorState.Judging.NONE, chains));
   }
 
   private Set<Object> after(int seconds) {

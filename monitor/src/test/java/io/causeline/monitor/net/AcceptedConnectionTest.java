@@ -2,12 +2,12 @@ package io.causeline.monitor.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
-import io.causeline.wire.protocol.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,8 +34,8 @@ class AcceptedConnectionTest {
 
   private final Counters counters = new Counters();
   private final Queue<Runnable> keyWork = new ArrayDeque<>();
-  private final Transport transport =
-      new Transport(new RenewedCredentials(folder.resolve("monitor")), 1, keyWork::add, counters);
+  private final Sockets transport =
+      new Sockets(new RenewedCredentials(folder.resolve("monitor")), 1, keyWork::add, counters);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<Integer> frameSizes = new ArrayList<>();
   private final Socket socket = new Socket();
@@ -88,13 +88,13 @@ class AcceptedConnectionTest {
   @Test
   void theLargestFrameMayTakeMinutesWhileBytesFlow() throws IOException {
     connect();
-    ByteBuf frame = frame(Frames.MAX_BODY_BYTES);
+    ByteBuf frame = frame(AgentMessages.MAX_BODY_BYTES);
     while (frame.isReadable()) {
       pass(15);
       send(frame.readRetainedSlice(Math.min(frame.readableBytes(), 256 << 10)));
     }
 
-    assertThat(frameSizes).containsExactly(Frames.MAX_BODY_BYTES);
+    assertThat(frameSizes).containsExactly(AgentMessages.MAX_BODY_BYTES);
     assertBadConnections(0);
   }
 
@@ -173,7 +173,7 @@ class AcceptedConnectionTest {
     transport.accept(
         channel,
         Access.AGENT,
-        Frames.MAX_BODY_BYTES,
+        AgentMessages.MAX_BODY_BYTES,
         new SimpleChannelInboundHandler<FrameReader.Frame>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, FrameReader.Frame frame) {
@@ -241,7 +241,8 @@ class AcceptedConnectionTest {
   }
 
   private static ByteBuf frame(int bodyBytes) {
-    return Unpooled.wrappedBuffer(new byte[Frames.LENGTH_BYTES + bodyBytes]).setInt(0, bodyBytes);
+    return Unpooled.wrappedBuffer(new byte[AgentMessages.LENGTH_BYTES + bodyBytes])
+        .setInt(0, bodyBytes);
   }
 
   private static Credentials load(Access role) throws IOException {

@@ -3,7 +3,7 @@ package io.causeline.monitor.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;
 import java.lang.management.ManagementFactory;
@@ -32,13 +32,13 @@ class PeerBench {
     TestCredentials.issue(folder);
     var tls = new RenewedCredentials(folder.resolve("monitor"));
     var counters = new Counters();
-    try (var transport = new Transport(tls, 1, Runnable::run, counters)) {
+    try (var transport = new Sockets(tls, 1, Runnable::run, counters)) {
       var far = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
       far.follow(List.of(SENDER), peer -> true);
       far.listen("127.0.0.1", PORT, (peer, type, body) -> received.addAndGet(body.length));
       var near = new PeerNetwork(transport, SENDER, 2, Runnable::run, counters);
       near.follow(List.of(RECEIVER), peer -> true);
-      await().until(() -> near.send(RECEIVER, 1, new byte[0], Delivery.AHEAD));
+      await().until(() -> near.send(RECEIVER, 1, new byte[0], SendTiming.AHEAD));
       transport.readInRounds(true, 0);
       for (int megabytes : new int[] {200, 20, 200, 400, 800}) {
         run(near, megabytes);
@@ -56,7 +56,7 @@ class PeerBench {
     long waitingMax = 0;
     for (long millis = 0; millis < MILLIS; millis = (System.nanoTime() - began) / 1_000_000) {
       while (sent < millis * megabytes * 1_000
-          && near.send(RECEIVER, 1, batch, Delivery.GATHERED)) {
+          && near.send(RECEIVER, 1, batch, SendTiming.GATHERED)) {
         sent += batch.length;
       }
       waitingMax = Math.max(waitingMax, sent - received.get());

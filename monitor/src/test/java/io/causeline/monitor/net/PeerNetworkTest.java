@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.causeline.ledger.RenewedCredentials;
+import io.causeline.ledger.security.RenewedCredentials;
 import io.causeline.monitor.TestCredentials;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.wire.ByteWriter;
@@ -39,7 +39,7 @@ class PeerNetworkTest {
   @TempDir Path folder;
 
   private final Counters counters = new Counters();
-  private final List<Transport> transports = new ArrayList<>();
+  private final List<Sockets> transports = new ArrayList<>();
   private final BlockingQueue<FrameReader.Frame> received = new LinkedBlockingQueue<>();
   private final Semaphore receiverRuns = new Semaphore(1);
   private String receiver = "";
@@ -47,7 +47,7 @@ class PeerNetworkTest {
   @AfterEach
   void stop() {
     receiverRuns.release();
-    transports.forEach(Transport::close);
+    transports.forEach(Sockets::close);
   }
 
   @Test
@@ -60,7 +60,7 @@ class PeerNetworkTest {
             type -> {
               for (int i = 0; i < 2_000; i++) {
                 byte[] body = ByteBuffer.allocate(4 + i).putInt(i).array();
-                sender.send(receiver, type, body, Delivery.values()[i % 2]);
+                sender.send(receiver, type, body, SendTiming.values()[i % 2]);
               }
             });
     int[] next = new int[4];
@@ -71,7 +71,7 @@ class PeerNetworkTest {
     }
     byte[] largest = new byte[PeerNetwork.BODY_BYTES_MAX];
     new Random(1).nextBytes(largest);
-    sender.send(receiver, 255, largest, Delivery.GATHERED);
+    sender.send(receiver, 255, largest, SendTiming.GATHERED);
     assertThat(ByteBuffer.wrap(received.take().body())).isEqualTo(ByteBuffer.wrap(largest));
   }
 
@@ -83,18 +83,18 @@ class PeerNetworkTest {
     int queued = 0;
     // Every refusal is tried again, so a receiver that never paused would take them all.
     for (int i = 0; i < 400; i++) {
-      queued += sender.send(receiver, 1, megabyte, Delivery.AT_ONCE) ? 1 : 0;
+      queued += sender.send(receiver, 1, megabyte, SendTiming.AT_ONCE) ? 1 : 0;
       Thread.sleep(2);
     }
     assertThat(queued).isBetween(32, 200);
-    assertThat(sender.send(receiver, 2, new byte[0], Delivery.AHEAD)).isTrue();
+    assertThat(sender.send(receiver, 2, new byte[0], SendTiming.AHEAD)).isTrue();
     receiverRuns.release();
     List<Integer> types = new ArrayList<>();
     while (types.size() <= queued) {
       types.add(received.take().type());
     }
     assertThat(types.indexOf(2)).isBetween(0, queued - 1);
-    assertThat(sender.send(receiver, 1, megabyte, Delivery.AT_ONCE)).isTrue();
+    assertThat(sender.send(receiver, 1, megabyte, SendTiming.AT_ONCE)).isTrue();
   }
 
   @Test
@@ -137,13 +137,13 @@ class PeerNetworkTest {
         });
     PeerNetwork near = network(SENDER, tls);
     near.follow(List.of(receiver), peer -> true);
-    await().atMost(EVENTUALLY).until(() -> near.send(receiver, 9, new byte[0], Delivery.AHEAD));
+    await().atMost(EVENTUALLY).until(() -> near.send(receiver, 9, new byte[0], SendTiming.AHEAD));
     assertThat(received.take().type()).isEqualTo(9);
     return near;
   }
 
   private PeerNetwork network(String self, @Nullable RenewedCredentials tls) throws IOException {
-    transports.add(new Transport(tls, 2, Runnable::run, counters));
+    transports.add(new Sockets(tls, 2, Runnable::run, counters));
     return new PeerNetwork(transports.get(transports.size() - 1), self, 2, Runnable::run, counters);
   }
 }

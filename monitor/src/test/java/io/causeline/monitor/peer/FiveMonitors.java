@@ -14,9 +14,9 @@ import java.util.Set;
 public final class FiveMonitors implements PeerLinks {
   public static final List<String> MEMBERS = List.of("a", "b", "c", "d", "e");
 
-  private static final Standing STORING =
-      new Standing(
-          true, true, false, true, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
+  private static final MonitorState STORING =
+      new MonitorState(
+          true, true, false, true, 0, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   public final List<Sent> sent = new ArrayList<>();
   public final Set<String> backedUp = new HashSet<>();
@@ -50,7 +50,7 @@ public final class FiveMonitors implements PeerLinks {
   }
 
   public Assignment assignment() {
-    Map<String, Standing> live = new HashMap<>();
+    Map<String, MonitorState> live = new HashMap<>();
     MEMBERS.forEach(name -> live.put(name, STORING));
     live.keySet().removeAll(unheard);
     return Assignment.initial("a", MEMBERS).next(MEMBERS, MEMBERS, live);

@@ -56,6 +56,6 @@ class PeersTest {
   private void hear(String name, long wallClock) {
     var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
     peers.heard(
-        name, new Heartbeat(times, 0, 0, Listening.NEVER, Standing.STARTING, List.of(), null));
+        name, new Heartbeat(times, 0, 0, Listening.NEVER, MonitorState.STARTING, List.of(), null));
   }
 }

@@ -3,7 +3,7 @@ package io.causeline.monitor.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.ChainTip;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,9 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AssignmentTest {
-  private static final Standing STORING =
-      new Standing(
-          true, true, false, true, 0, List.of(), Standing.Judging.NONE, ChainTip.NONE_OF_ANY);
+  private static final MonitorState STORING =
+      new MonitorState(
+          true, true, false, true, 0, List.of(), MonitorState.Judging.NONE, ChainTip.NONE_OF_ANY);
 
   @Test
   void anyTwoOfFiveLeaveTheirPartitionsAndSlicesEvenlyToTheRest() {
@@ -45,7 +45,7 @@ class AssignmentTest {
   void otherSizesShareJudgingAndKeepingNearlyEvenly(int size) {
     Assignment assignment = healthy(size);
     long share = Keys.PARTITIONS / size;
-    long kept = Math.min(size, Standing.COPIES) * share;
+    long kept = Math.min(size, MonitorState.COPIES) * share;
 
     assertThat(loads(at -> Stream.of(assignment.ofPartition(at))))
         .hasSize(size)
@@ -85,7 +85,7 @@ class AssignmentTest {
   }
 
   private static Assignment assign(List<String> members, List<String> workers, List<String> live) {
-    Map<String, Standing> standings = new HashMap<>();
+    Map<String, MonitorState> standings = new HashMap<>();
     live.forEach(name -> standings.put(name, STORING));
     return Assignment.initial(live.get(0), members).next(members, workers, standings);
   }

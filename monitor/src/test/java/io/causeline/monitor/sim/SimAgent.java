@@ -8,7 +8,7 @@ import io.causeline.recorder.Recorder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.SimBatches;
-import io.causeline.wire.protocol.Frame;
+import io.causeline.wire.protocol.AgentMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -116,7 +116,8 @@ final class SimAgent {
     connection = process == null ? null : new Connection(process);
     if (connection != null) {
       connection.toMonitor(
-          new Frame.Hello(name, token, node == 0 ? 0 : 1, node, oldest, 0, unheardMicros, 0, 0));
+          new AgentMessage.Hello(
+              name, token, node == 0 ? 0 : 1, node, oldest, 0, unheardMicros, 0, 0));
     }
   }
 
@@ -136,7 +137,7 @@ final class SimAgent {
     }
 
     @Override
-    public void send(Frame... frames) {
+    public void send(AgentMessage... frames) {
       down(() -> List.of(frames).forEach(this::received));
     }
 
@@ -155,16 +156,16 @@ final class SimAgent {
       for (cursor = cursor < 0 ? -1 : Math.max(cursor, oldest);
           cursor >= 0 && cursor < spool.size();
           cursor++) {
-        toMonitor(new Frame.Batch(spool.get((int) cursor)));
+        toMonitor(new AgentMessage.Batch(spool.get((int) cursor)));
       }
       if (exiting && cursor >= 0 && acked == spool.size() - 1) {
         long watermark = BatchHeader.read(spool.get((int) acked)).watermark();
-        toMonitor(new Frame.Goodbye(acked, true, watermark));
+        toMonitor(new AgentMessage.Goodbye(acked, true, watermark));
         dead = true;
       }
     }
 
-    void toMonitor(Frame frame) {
+    void toMonitor(AgentMessage frame) {
       up(() -> process.stages.intake().received(this, frame));
     }
 
@@ -173,27 +174,27 @@ final class SimAgent {
       broken = true;
     }
 
-    private void received(Frame frame) {
-      if (frame instanceof Frame.Welcome welcome) {
+    private void received(AgentMessage frame) {
+      if (frame instanceof AgentMessage.Welcome welcome) {
         node = welcome.node();
         joinedAt = welcome.joinedAt();
         cursor = Math.min(welcome.nextBatch(), spool.size());
         heardAt = timeline.now();
-      } else if (frame instanceof Frame.Plan planned && memory == null) {
+      } else if (frame instanceof AgentMessage.Plan planned && memory == null) {
         plan = planned.plan();
-        toMonitor(new Frame.Ping(0));
-      } else if (frame instanceof Frame.Pong pong && memory == null && plan != null) {
+        toMonitor(new AgentMessage.Ping(0));
+      } else if (frame instanceof AgentMessage.Pong pong && memory == null && plan != null) {
         skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
         memory =
             new MemoryNode(
                 node, CapturePlan.decode(plan), 1 << 12, this::nanos, SimAgent.this::store);
-      } else if (frame instanceof Frame.Ack ack) {
+      } else if (frame instanceof AgentMessage.Ack ack) {
         acked = Math.max(acked, Math.min(ack.batch(), spool.size() - 1));
         heardAt = timeline.now();
-      } else if (frame instanceof Frame.Resend resend) {
+      } else if (frame instanceof AgentMessage.Resend resend) {
         cursor = Math.min(cursor, resend.fromBatch());
-      } else if (frame instanceof Frame.Refused refused) {
-        if (refused.reason() == Frame.Reason.REJECTED) {
+      } else if (frame instanceof AgentMessage.Refused refused) {
+        if (refused.reason() == AgentMessage.Reason.REJECTED) {
           throw new AssertionError(name + " was rejected: " + refused.detail());
         }
         if (exiting
@@ -201,7 +202,7 @@ final class SimAgent {
             && world.ledger.hasExited(node)) {
           throw new AssertionError(name + " was disowned as it exited");
         }
-        dead |= refused.reason() == Frame.Reason.UNKNOWN_NODE;
+        dead |= refused.reason() == AgentMessage.Reason.UNKNOWN_NODE;
       }
     }
 

@@ -3,13 +3,13 @@ package io.causeline.monitor.sim;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Series;
-import io.causeline.ledger.SimStore;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
+import io.causeline.ledger.store.SimStore;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -183,9 +183,9 @@ final class SimLedger implements AutoCloseable {
     changes++;
     List<Report> changed = new ArrayList<>();
     while (sequenceRead < stored.sequence()) {
-      List<Archive.Change<Record>> page = store.changesAfter(sequenceRead);
+      List<StoredFindings.Change<Record>> page = store.changesAfter(sequenceRead);
       sequenceRead = page.isEmpty() ? stored.sequence() : page.get(page.size() - 1).sequence();
-      for (Archive.Change<Record> change : page) {
+      for (StoredFindings.Change<Record> change : page) {
         if (change.value() instanceof Report report) {
           reports.put(report.id(), report);
           changed.add(report);
@@ -220,7 +220,7 @@ final class SimLedger implements AutoCloseable {
     }
 
     @Override
-    public Archive archive() {
+    public StoredFindings archive() {
       if (timeline.now() < unreadableUntil) {
         throw new UnavailableException("this monitor is behind");
       }

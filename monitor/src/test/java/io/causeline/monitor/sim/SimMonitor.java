@@ -206,7 +206,7 @@ final class SimMonitor {
 
     /** Here the exchange takes no time, so it cannot be starved. */
     @Override
-    public void giveWay(boolean giving) {}
+    public void lowerPriority(boolean lower) {}
 
     @Override
     public long linkingMicros() {

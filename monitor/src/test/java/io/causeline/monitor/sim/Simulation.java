@@ -5,7 +5,7 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import static io.causeline.monitor.sim.Timeline.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
@@ -274,26 +274,26 @@ final class Simulation {
   }
 
   private boolean allHoldTheirShare() {
-    List<Standing> standings = world.monitors.stream().map(Simulation::standing).toList();
+    List<MonitorState> standings = world.monitors.stream().map(Simulation::standing).toList();
     long recent = Slices.of(timeline.now() - 8 * SECOND);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       int copies = 0;
-      for (Standing standing : standings) {
+      for (MonitorState standing : standings) {
         copies += standing.chains().get(partition).nextSlice() > recent ? 1 : 0;
       }
-      if (copies < Standing.COPIES) {
+      if (copies < MonitorState.COPIES) {
         return false;
       }
     }
     return standings.stream()
-        .map(Standing::judging)
+        .map(MonitorState::judging)
         .allMatch(
             judging ->
                 Long.bitCount(judging.held()) == Keys.PARTITIONS / standings.size()
                     && judging.frontier() > timeline.now() - 2 * SECOND);
   }
 
-  private static Standing standing(SimMonitor monitor) {
+  private static MonitorState standing(SimMonitor monitor) {
     return Objects.requireNonNull(monitor.process).stages.standing();
   }
 
@@ -312,8 +312,8 @@ final class Simulation {
     timeline.after(500 * MILLI, this::trace);
   }
 
-  private static String show(Standing standing) {
-    Standing.Judging judging = standing.judging();
+  private static String show(MonitorState standing) {
+    MonitorState.Judging judging = standing.judging();
     return "%.1f holds %d awaits %d load %d%s"
         .formatted(
             (Math.max(START, judging.frontier()) - START) / 1e6,

@@ -4,8 +4,8 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.monitor.peer.Copies;
-import io.causeline.monitor.peer.Standing;
+import io.causeline.monitor.peer.CopyCounts;
+import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
@@ -378,12 +378,12 @@ class SingleFaultsTest {
   }
 
   private @Nullable String shortage() {
-    List<Standing> standings =
+    List<MonitorState> standings =
         world.ledger.view().members().stream()
             .map(member -> world.monitors.get(world.names().indexOf(member.name())))
             .map(it -> Objects.requireNonNull(it.process).stages.standing())
             .toList();
-    return Copies.shortage(world.ledger.view(), standings, standings.size());
+    return CopyCounts.shortage(world.ledger.view(), standings, standings.size());
   }
 
   private void pass(long micros) {

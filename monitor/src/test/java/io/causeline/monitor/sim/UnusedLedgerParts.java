@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.ledger.Archive;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
@@ -8,8 +7,9 @@ import io.causeline.ledger.Known;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.Retention;
-import io.causeline.ledger.RuleSet;
 import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
@@ -30,12 +30,12 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public Archive archiveFromNow() {
+  public StoredFindings archiveFromNow() {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public Archive archive() {
+  public StoredFindings archive() {
     throw new UnsupportedOperationException();
   }
 
@@ -56,12 +56,12 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<RuleSet> editSet(SetEdit edit) {
+  public CompletableFuture<StoredRules> editSet(SetEdit edit) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public CompletableFuture<RuleSet> switchRule(String rule, boolean on) {
+  public CompletableFuture<StoredRules> switchRule(String rule, boolean on) {
     throw new UnsupportedOperationException();
   }
 
@@ -136,7 +136,7 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
-  public CompletableFuture<Void> nameClauses(String text, List<RuleSet.Definition> rules) {
+  public CompletableFuture<Void> nameClauses(String text, List<StoredRules.Definition> rules) {
     throw new UnsupportedOperationException();
   }
 

@@ -3,7 +3,7 @@ package io.causeline.monitor.sim;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
-import io.causeline.ledger.RuleSet;
+import io.causeline.ledger.StoredRules;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Context;
 import io.causeline.wire.Stamp;
@@ -180,8 +180,8 @@ final class Workload {
     timeline = world.timeline;
   }
 
-  static List<RuleSet.Definition> definitions() {
-    return RULE_NAMES.stream().map(name -> new RuleSet.Definition(name, "")).toList();
+  static List<StoredRules.Definition> definitions() {
+    return RULE_NAMES.stream().map(name -> new StoredRules.Definition(name, "")).toList();
   }
 
   void book() {

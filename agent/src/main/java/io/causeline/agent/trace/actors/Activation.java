@@ -1,0 +1,541 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.ring.Hold;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Stamp;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An actor's turn on a thread, and what has been recorded of it so far.
+ *
+ * <p>A step may yet turn out to be none: its message may be stashed, or be a timer's that is stale.
+ * It is certain at its first send or its end. {@link Opening} has its record until then.
+ */
+public final class Activation {
+  /** The thread that a root names when the framework made the message. */
+  public static final String FRAMEWORK_THREAD = "(framework)";
+
+  private enum Owed {
+    NOTHING,
+    START,
+    STEP,
+    /** A step, if the framework goes on to hand the actor a message. */
+    STEP_IF_DELIVERED,
+    /** How far the actor has recovered, if it sends before it has recovered all. */
+    RECOVERY
+  }
+
+  private final Frame frame;
+  private final Opening opening;
+  private Owed owed = Owed.NOTHING;
+  private boolean inStep;
+  private boolean failed;
+
+  /** Whether persistence has a command that it has yet to hand to the handler. */
+  private boolean awaitsHandler;
+
+  /** The object that the handler was given, which an adapter may have made from the payload. */
+  private @Nullable Object delivered;
+
+  /** The latest message that an interceptor has made from that one. It may make several. */
+  private @Nullable Object intercepted;
+
+  /** Where the current message waits, if it has been stashed. */
+  private @Nullable Carrier stashed;
+
+  /** What waits there in its place, if an interceptor made it. */
+  private @Nullable Object stashedAs;
+
+  public Activation(Frame frame) {
+    this.frame = frame;
+    opening = new Opening(frame);
+  }
+
+  /** Notes the message that the handler is about to get. */
+  public void deliver(Object message) {
+    if (message != delivered) {
+      deliverOther(message);
+    }
+  }
+
+  @DontInline
+  private void deliverOther(Object message) {
+    Kind kind = MessageClasses.kindOf(message);
+    if (kind == Kind.INTERNAL && (mayBeNoStep() || owed == Owed.STEP_IF_DELIVERED)) {
+      // A durable state's store replies through an adapter.
+      enterForMessage();
+    } else if (owed != Owed.STEP_IF_DELIVERED) {
+      delivered = message;
+    } else if (kind != Kind.TIMER) {
+      beginStep(MessageClasses.unwrap(message), message);
+    }
+  }
+
+  /** Notes what a behavior gets, which an interceptor may have made from the message in hand. */
+  public void interpret(Object message) {
+    if (message != delivered && inStep) {
+      intercepted = message;
+    }
+  }
+
+  /** Notes that persistence has taken the message as a command, or has now handed it on. */
+  public void awaitHandler(boolean awaits) {
+    awaitsHandler = awaits;
+    if (owed == Owed.STEP && stashed == null) {
+      opening.presumeHandled(!awaits);
+    }
+  }
+
+  /** Notes that the handler puts a message in a stash, where {@code place} will hold it. */
+  public void stash(Object message, Carrier place) {
+    Object content = MessageClasses.unwrap(message);
+    Kind kind = MessageClasses.kindOf(content);
+    if (kind == Kind.INTERNAL) {
+      place.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
+    } else if (standsForCurrent(content)) {
+      stashCurrent(place);
+      stashedAs = stashed == null ? null : content;
+    } else if (!(awaitsHandler && inStep)
+        && !isCurrent(content)
+        && (kind == Kind.APPLICATION || !inStep)) {
+      frame.send(content, place);
+    } else {
+      stashCurrent(place);
+    }
+  }
+
+  private boolean standsForCurrent(Object content) {
+    return intercepted != null
+        && content == MessageClasses.unwrap(intercepted)
+        && !isCurrent(content)
+        && owed == Owed.STEP
+        && stashed == null;
+  }
+
+  /** Notes that the handler puts the message that it was given in a stash. */
+  public void stashCurrent(Carrier place) {
+    if (owed != Owed.STEP || stashed != null) {
+      if (inStep) {
+        frame.send(Objects.requireNonNull(frame.payload), place);
+      }
+    } else {
+      opening.presumeHandled(false);
+      cell().stashedLast = true;
+      Stamps.copy(frame, place);
+      stashed = place;
+      stashedAs = null;
+    }
+  }
+
+  /** Withdraws the step if its message is dropped unhandled, and says whether it did. */
+  public boolean drop(Object message) {
+    Object content = MessageClasses.unwrap(message);
+    boolean dropped = mayBeNoStep() && (isCurrent(content) || standsForCurrent(content));
+    if (dropped) {
+      enterBetweenSteps();
+    }
+    return dropped;
+  }
+
+  private boolean mayBeNoStep() {
+    return owed == Owed.STEP && cell().mayStash;
+  }
+
+  /** Puts a stamp on {@code place} that names what the actor is doing, to come back to later. */
+  public void mark(Carrier place) {
+    open();
+    Node.recorder().mark(frame.context);
+    place.causelineCarry(frame.context.stampId(), frame.context.stampBits(), null);
+  }
+
+  public boolean isInStep() {
+    return inStep;
+  }
+
+  /** Whether the step in hand is stashed, and so has left nothing to come back to. */
+  public boolean isPutAside() {
+    return stashed != null;
+  }
+
+  /** Comes back to what {@link #mark} named: it causes whatever is sent from here on. */
+  public void returnTo(Carrier mark, BuiltIn why) {
+    settle();
+    inStep = false;
+    goOnFrom(mark, why);
+  }
+
+  /** The same within the step that left the mark. */
+  void goOnFrom(Carrier mark, BuiltIn why) {
+    Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
+  }
+
+  /** Puts the actor after a send, which is no cause of what it goes on to do. */
+  void follow(long sent, long tick) {
+    if (!Stamps.hasNoPast(sent, tick)) {
+      if (owed == Owed.START || owed == Owed.STEP) {
+        open();
+      }
+      Context context = frame.context;
+      long record = sent == Stamp.NONE ? Stamp.UNKNOWN : sent;
+      context.push();
+      try {
+        Node.recorder().enter(context, cell(), BuiltIn.SIGNAL, record, tick);
+        Node.recorder().mark(context);
+      } finally {
+        context.pop();
+      }
+    }
+  }
+
+  /** Makes the actor an incarnation of the persistent actor with this identity. */
+  void becomePersistent(long identity) {
+    cell().makePersistent(identity);
+    if (cell().started) {
+      Node.recorder().startAgain(frame.context, cell());
+    }
+  }
+
+  /** Records where the actor is in its journal, if it has one. */
+  void markJournal(Mark mark) {
+    JournalPlace journal = cell().journal;
+    if (journal != null) {
+      open();
+      journal.mark(frame, mark);
+    }
+  }
+
+  /** Comes back to the step that asked for a delivery, if the framework is now repeating it. */
+  public void returnToDelivery(Carrier delivery) {
+    if (frame.payload != null && MessageClasses.isRedelivery(frame.payload)) {
+      returnTo(delivery, BuiltIn.TIMER);
+    }
+  }
+
+  /** Notes that a typed persistent actor begins a write. It has one at a time. */
+  public void beginWrite() {
+    mark(cell().placeOfWrite());
+  }
+
+  /** Comes back to the step that began that write, unless the message is a step of its own. */
+  public void returnToWrite() {
+    OwnCarrier write = cell().write;
+    if (write != null && !inStep) {
+      returnTo(write, BuiltIn.PERSISTED);
+    }
+  }
+
+  /** Records a failure, once however many supervisors see it. */
+  public void fail(Throwable failure) {
+    cell().setUpFailed = cell().isTypePending();
+    if (!failed) {
+      open();
+      failed = true;
+      Node.recorder().fail(frame.context, cell(), failure);
+      if (!inStep) {
+        // The restart that follows belongs to this, as to a failure that it has escalated.
+        reached();
+      }
+    }
+  }
+
+  /** Says whether a throw would be one that is recorded already, and returns whether it would. */
+  public boolean setFailed(boolean recorded) {
+    boolean before = failed;
+    failed = recorded;
+    return before;
+  }
+
+  /** Notes that a typed actor will not hear the end of its write, if it has one. */
+  public void leaveWrite() {
+    LateWrites.leaveTyped(cell());
+  }
+
+  /** Records the actor's end. */
+  public void stop() {
+    if (!cell().stopped) {
+      open();
+      leaveWrite();
+      cell().stopped = true;
+      markJournal(Mark.LEAVING);
+      Node.recorder().stop(frame.context, cell());
+      Journals.end(cell());
+    }
+  }
+
+  /** Ends the actor's turn. It may have run its set-up, which decides its kind. */
+  public void end() {
+    if (cell().isTypePending() && !waitsForSetUp()) {
+      cell().endSetUp();
+    }
+    settle();
+    if (cell().isTypePending()) {
+      Node.recorder().releaseEarly(cell());
+    }
+  }
+
+  /** Ends the handling of the current message: records its step, or leaves it to its stash. */
+  @DontInline
+  public void settle() {
+    if (stashed != null || owed == Owed.STEP_IF_DELIVERED) {
+      enterBetweenSteps();
+    } else if (owed == Owed.STEP || (owed == Owed.START && !waitsForSetUp())) {
+      open();
+    }
+  }
+
+  /** Records whatever is owed, because something is about to be sent. */
+  public void open() {
+    if (owed != Owed.NOTHING) {
+      recordOwed();
+    }
+  }
+
+  @DontInline
+  private void recordOwed() {
+    if (owed == Owed.START) {
+      start();
+    } else if (owed == Owed.RECOVERY) {
+      owed = Owed.NOTHING;
+      markJournal(Mark.RECOVERED);
+    } else if (owed == Owed.STEP && awaitsHandler && stashed == null) {
+      // Persistence has discarded the command, which causes its reply or failure.
+      enterForMessage();
+    } else if (owed == Owed.STEP) {
+      recordStep();
+    } else {
+      // An adapter has failed or sends by itself, before the actor has been handed anything.
+      enterForMessage();
+      owed = Owed.STEP_IF_DELIVERED;
+    }
+  }
+
+  public void resume(Parcel node) {
+    settle();
+    Stamps.copy(node, frame);
+    Object message = node.causelineMessage();
+    if (frame.payload == null || MessageClasses.kindOf(frame.payload) == Kind.INTERNAL) {
+      enterBetweenSteps();
+    } else {
+      beginStep(frame.payload, message);
+    }
+  }
+
+  public void clear() {
+    opening.forget();
+    oweNothing();
+    inStep = false;
+    failed = false;
+    awaitsHandler = false;
+    delivered = null;
+    intercepted = null;
+    stashed = null;
+    stashedAs = null;
+  }
+
+  void begin(Object actorCell, Object message) {
+    Kind kind = MessageClasses.kindOf(message);
+    if (kind == Kind.APPLICATION) {
+      beginStep(message, message);
+    } else {
+      beginOther(actorCell, message, kind);
+    }
+  }
+
+  @DontInline
+  private void beginOther(Object actorCell, Object message, Kind kind) {
+    Object payload = frame.payload;
+    if (kind == Kind.INTERNAL) {
+      beginInternal(actorCell, message);
+    } else if (kind == Kind.SELECTION) {
+      frame.push(Mode.FRAMEWORK, Relays.ANY);
+    } else if (kind == Kind.TERMINATED) {
+      beginTerminated(actorCell, message);
+    } else if (kind == Kind.TIMER
+        || (kind == Kind.ADAPTER && payload == null)
+        || (kind == Kind.RECEIVE_TIMEOUT && cell().typed)) {
+      owed = Owed.STEP_IF_DELIVERED;
+    } else {
+      Omissions.note(frame, EventKind.RECEIVE, message);
+      beginStep(payload == null ? MessageClasses.unwrap(message) : payload, message);
+    }
+  }
+
+  /** A classic actor forgets a failed write's callback before it tells the application. */
+  @DontInline
+  private void beginInternal(Object actorCell, Object message) {
+    enterForMessage();
+    Omissions.told(message);
+    LateWrites.arrive(message);
+    JournalPlace journal = cell().journal;
+    if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
+      owed = Owed.RECOVERY;
+      if (!journal.readsOn()) {
+        open();
+      }
+    } else if (!cell().typed && MessageClasses.isFailedWrite(message)) {
+      Object actor = Reflect.call(actorCell, "actor");
+      if (Framework.isA(actor.getClass(), "persistence.Eventsourced")
+          && ((Queue<?>) Reflect.call(actor, "pendingInvocations")).peek()
+              instanceof Carrier callback) {
+        returnTo(callback, BuiltIn.PERSISTED);
+      }
+    }
+  }
+
+  /** The watcher may have asked for a message of its own instead, or have stopped watching. */
+  @DontInline
+  private void beginTerminated(Object actorCell, Object terminated) {
+    Object expected = Reflect.call(actorCell, "terminatedQueued");
+    Object watch = Reflect.orNull(Reflect.lookUp(expected, Reflect.call(terminated, "actor")));
+    if (watch == null) {
+      enterBetweenSteps();
+    } else {
+      Object message = Objects.requireNonNullElse(Reflect.orNull(watch), terminated);
+      beginStep(MessageClasses.unwrap(message), message);
+    }
+  }
+
+  private void beginStep(Object payload, Object message) {
+    TracedActor cell = cell();
+    if (!cell.started) {
+      start();
+    }
+    if (frame.payload != payload) {
+      frame.payload = payload;
+    }
+    delivered = message;
+    intercepted = null;
+    inStep = true;
+    failed = false;
+    awaitsHandler = false;
+    if (cell.mayStash || cell.typed) {
+      owed = Owed.STEP;
+      opening.beginStep();
+    } else {
+      recordStep();
+    }
+  }
+
+  /** Goes on with a step that the {@link Lane} has begun. Returns the hold for that to fill. */
+  Hold adoptStep(Object message, boolean tentative, boolean awaits) {
+    awaitsHandler = awaits;
+    delivered = message;
+    inStep = true;
+    if (tentative) {
+      owed = Owed.STEP;
+    }
+    return opening.adopt(tentative);
+  }
+
+  private void recordStep() {
+    Object payload = Objects.requireNonNull(frame.payload);
+    opening.confirmStep();
+    cell().noteHandled();
+    owed = Owed.NOTHING;
+    reached();
+    Carrier place = stashed;
+    if (place != null) {
+      // The handler both stashes and sends: an ordinary step, which sends the message to itself.
+      stashed = null;
+      frame.send(Objects.requireNonNullElse(stashedAs, payload), place);
+    }
+  }
+
+  @DontInline
+  private void start() {
+    opening.confirmStart();
+    owed = Owed.NOTHING;
+    reached();
+  }
+
+  boolean owesStart() {
+    return owed == Owed.START;
+  }
+
+  /** Whether it owes a step whose message is with the handler. */
+  boolean owesStep() {
+    return owed == Owed.STEP && stashed == null && !awaitsHandler;
+  }
+
+  /** Takes back a step that is owed. */
+  private void withdraw() {
+    if (owed == Owed.STEP) {
+      opening.withdrawStep();
+      owed = Owed.NOTHING;
+    }
+  }
+
+  /**
+   * Notes the step that the actor has reached, to which whatever it sends between steps belongs.
+   */
+  public void reached() {
+    Node.recorder().mark(frame.context);
+    cell().noteReached(frame.context.stampId(), frame.context.stampBits());
+  }
+
+  boolean waitsForSetUp() {
+    return frame.payload == null && cell().startsLate();
+  }
+
+  /** Enters the actor for a message that is no step, and that orders only if an actor sent it. */
+  @DontInline
+  void enterForMessage() {
+    enter(Stamps.hasNoPast(frame.record, frame.tick) ? cell() : frame);
+  }
+
+  void enterBetweenSteps() {
+    enter(cell());
+  }
+
+  private void enter(Carrier cause) {
+    withdraw();
+    stashed = null;
+    inStep = false;
+    if (cell().started) {
+      oweNothing();
+      long record = cause.causelineRecord() == Stamp.NONE ? Stamp.UNKNOWN : cause.causelineRecord();
+      Node.recorder().enter(frame.context, cell(), BuiltIn.SIGNAL, record, cause.causelineTick());
+    } else {
+      oweStart();
+    }
+  }
+
+  void oweStart() {
+    if (owed != Owed.START) {
+      owed = Owed.START;
+      opening.beginStart(!waitsForSetUp());
+    }
+  }
+
+  private void oweNothing() {
+    if (owed != Owed.NOTHING) {
+      owed = Owed.NOTHING;
+    }
+  }
+
+  private boolean isCurrent(Object content) {
+    return inStep && delivered != null && content == MessageClasses.unwrap(delivered);
+  }
+
+  private TracedActor cell() {
+    return Objects.requireNonNull(frame.cell);
+  }
+}

@@ -1,0 +1,174 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a past to what the framework's own actors send, besides the messages that they pass on.
+ *
+ * <p>A relay's answer comes from a strand that receives the request, so two requests stay
+ * unordered. A service is recorded as an actor, from the first message that has a past. Until then,
+ * nothing of the application's has reached it, and its gossip and its ticks leave no record.
+ */
+public final class Answers {
+  private Answers() {}
+
+  /** Notes that the frame's actor has been handed a message. A service may need it much later. */
+  static void receive(Frame frame, TracedActor cell, Object envelope) {
+    if (cell.frameworkRole == FrameworkRole.SILENT || !hasPast(frame)) {
+      return;
+    }
+    if (cell.doesIo && isFromStream(envelope)) {
+      // A stream's connection is the edge of the process: what comes in over it is a root.
+      frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, frame.payload);
+    } else if (cell.frameworkRole.keepsState()) {
+      open(frame, cell);
+    }
+  }
+
+  /** Notes that the frame's actor is being set up. */
+  static void setUp(Frame frame, TracedActor cell) {
+    if (cell.frameworkRole == FrameworkRole.ERRAND && hasPast(frame)) {
+      open(frame, cell);
+    }
+  }
+
+  /** Begins anew on a relay's answers to what the frame holds, which also come after these. */
+  static void answerAfter(Frame frame, TracedActor relay, @Nullable Completion sends) {
+    frame.answering = false;
+    if (sends == null) {
+      return;
+    }
+    Context context = frame.context;
+    frame.saveContext();
+    if (!hasPast(frame)) {
+      Node.recorder().root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
+      frame.causelineCarry(context.stampId(), context.stampBits(), frame.payload);
+    }
+    open(frame, relay);
+    new Gone.Children(sends).record(context, true);
+  }
+
+  /** Stamps a message that the framework has made. */
+  @DontInline
+  public static void send(Frame frame, Object message, OwnCarrier out) {
+    TracedActor cell = frame.cell;
+    if (cell == null && endsRelaying(frame, message)) {
+      out.causelineCarry(frame.record, frame.tick, message);
+    } else if (cell == null || !answers(frame, cell, message)) {
+      sendWithNoPast(frame, message, out);
+    } else if (!cell.frameworkRole.keepsState() && !Stamp.isRecord(frame.record)) {
+      out.causelineCarry(Stamp.NONE, 0, message);
+    } else {
+      open(frame, cell);
+      Node.recorder().send(frame.context, message);
+      out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
+    }
+  }
+
+  /**
+   * Such a send becomes a root when it is received. But sharding also runs the application's own
+   * code, such as an entity's factory, and a killed container's ring must have that code's sends.
+   */
+  private static void sendWithNoPast(Frame frame, Object message, OwnCarrier out) {
+    if (frame.cell != null
+        && frame.cell.doesSharding
+        && MessageClasses.isApplications(message)
+        && Node.recorder().watchesFrameworksSend(message)) {
+      Node.recorder().root(frame.context, Activation.FRAMEWORK_THREAD, message);
+      out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
+    } else {
+      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
+    }
+  }
+
+  /** A router that waits for its routees answers later, as when they have taken too long. */
+  private static boolean endsRelaying(Frame frame, Object message) {
+    return frame.continuation.servesRelayed()
+        && (message == BuiltIn.COMPLETION || MessageClasses.isFailedStatus(message));
+  }
+
+  private static boolean answers(Frame frame, TracedActor cell, Object message) {
+    if (cell.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
+      return false;
+    } else if (message == BuiltIn.TIMER && cell.role != Role.BACKOFF) {
+      // A timer that is armed again at each tick would keep one request's past alive for ever.
+      return false;
+    } else if (cell.frameworkRole.keepsState()) {
+      return cell.started;
+    }
+    Object request = frame.payload;
+    return hasPast(frame)
+        && request != BuiltIn.SPAWN
+        && !(cell.doesSharding
+            && request != null
+            && MessageClasses.kindOf(request) == Kind.APPLICATION);
+  }
+
+  /** Records the receive from which the frame's answers come, unless that is done. */
+  @DontInline
+  private static void open(Frame frame, TracedActor cell) {
+    if (frame.answering) {
+      return;
+    }
+    frame.answering = true;
+    frame.saveContext();
+    cell.describeAsFrameworks();
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    if (!cell.frameworkRole.keepsState()) {
+      recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+      // All that a backoff supervisor says depends on whether its child has ended.
+      if (cell.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
+        new Gone.Children(Ending.children(cell)).record(context, true);
+      }
+      return;
+    }
+    cell.started = true;
+    Object request = frame.payload == null ? BuiltIn.REQUEST : frame.payload;
+    if (request == BuiltIn.SPAWN || FrameworkRole.answersOnly(cell.frameworkClass, request)) {
+      // An task's time-out belongs to the request for which it was spawned.
+      Carrier cause = hasPast(frame) || cell.frameworkRole != FrameworkRole.ERRAND ? frame : cell;
+      long record = Stamps.isBlank(cause) ? Stamp.UNKNOWN : cause.causelineRecord();
+      recorder.enter(context, cell, BuiltIn.REQUEST, record, cause.causelineTick());
+      recorder.mark(context);
+    } else if (hasPast(frame)) {
+      recorder.step(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+    } else {
+      recorder.root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
+      recorder.step(context, cell, BuiltIn.REQUEST, context.stampId(), context.stampBits());
+    }
+  }
+
+  private static boolean hasPast(Frame frame) {
+    return !Stamps.hasNoPast(frame.record, frame.tick);
+  }
+
+  /** Whether this tells a connection that it will talk to a stream from now on. */
+  static boolean registersStream(Parcel envelope) {
+    return Framework.nameOf(envelope.causelineMessage().getClass()).equals("io.Tcp$Register")
+        && isFromStream(envelope);
+  }
+
+  private static boolean isFromStream(Object message) {
+    return message instanceof Parcel envelope
+        && Framework.nameOf(Reflect.call(envelope, "sender").getClass())
+            .equals("actor.FunctionRef");
+  }
+}

@@ -1,0 +1,146 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frame.Relays;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.TracedActor.Role;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.Stamp;
+import java.util.Objects;
+
+/** Opens the frame in which an actor, the application's or the framework's, takes a message. */
+public final class Arrivals {
+  private Arrivals() {}
+
+  /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
+  @DontInline
+  public static Frame receive(ActorHolder actorCell, Parcel envelope) {
+    TracedActor cell = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+    Frames stack = Frames.current();
+    Frame outer = stack.top();
+    Frame frame = stack.next();
+    Object message = envelope.causelineMessage();
+    frame.cell = cell;
+    frame.causelineCarry(
+        envelope.causelineRecord(), envelope.causelineTick(), envelope.causelinePayload());
+    if (frame.payload == null && outer.cell == cell) {
+      // A selection's last hop calls the actor again, with a new envelope.
+      Stamps.copy(outer, frame);
+    }
+    if (!cell.recorded) {
+      relay(frame, cell, envelope);
+      if (cell.quiet) {
+        actorCell.causelineQuiet(true);
+      }
+      return frame;
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    frame.activation.begin(actorCell, message);
+    return frame;
+  }
+
+  /** Enters an actor to handle a system message. */
+  @DontInline
+  public static Frame signal(Object actorCell, TracedActor cell, Object message) {
+    Frame frame = Frames.current().next();
+    frame.cell = cell;
+    frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
+    if (message instanceof Carrier stamped && stamped.causelinePayload() != cell) {
+      Stamps.copy(stamped, frame);
+    }
+    if (cell.role == Role.UNIDENTIFIED) {
+      frame.push(Mode.LOST, Relays.NOTHING);
+      cell.expect((Class<?>) Reflect.call(actorCell, "props", "actorClass"));
+      if (cell.recorded) {
+        identified(frame, cell);
+      }
+      return frame;
+    } else if (!cell.recorded) {
+      if (frame.payload == BuiltIn.DEATH_NOTICE) {
+        Ending.noteDeath(frame, cell, message);
+      } else if (MessageClasses.isStopRequest(message)) {
+        Carrier request = (Carrier) message;
+        frame.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SIGNAL);
+        Ending.noteRequest(cell, request);
+      }
+      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
+      return frame;
+    }
+    frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+    if (frame.payload == BuiltIn.DEATH_NOTICE) {
+      // The notice is received later, as the message that this frame makes of it.
+      frame.activation.enterBetweenSteps();
+      if (!(Boolean) Reflect.call(actorCell, "childrenRefs", "isNormal")) {
+        // A parent that is stopping or restarting goes on only when its children have ended.
+        frame.activation.follow(frame.record, frame.tick);
+      } else {
+        Ending.noteDeath(frame, cell, message);
+      }
+    } else if (MessageClasses.isSupervision(message)) {
+      frame.activation.enterBetweenSteps();
+      frame.activation.follow(frame.record, frame.tick);
+    } else {
+      frame.activation.enterForMessage();
+    }
+    return frame;
+  }
+
+  /** Makes a child's failure the cause of what its parent, the running actor, does about it. */
+  public static void supervise(Carrier failure) {
+    Frame frame = Frames.current().top();
+    if (frame.mode == Mode.ACTOR) {
+      Stamps.copy(failure, frame);
+      frame.activation.enterForMessage();
+    }
+  }
+
+  /** Enters an actor whose {@code Props} have thrown, if nothing has shown its class yet. */
+  public static void failedToBeMade(Frame frame) {
+    TracedActor cell = frame.cell;
+    if (cell != null && cell.role == Role.UNIDENTIFIED) {
+      cell.expectAny();
+      if (cell.recorded) {
+        identified(frame, cell);
+      }
+    }
+  }
+
+  /** Goes on with an actor's creation, now that its class is known. */
+  @DontInline
+  public static void identified(Frame frame, TracedActor cell) {
+    if (!cell.recorded) {
+      // A router's or a supervisor's children were spawned by whoever spawned it. A restart
+      // keeps the signal that asked for it.
+      if (frame.mode != Mode.FRAMEWORK || frame.payload == null) {
+        Stamps.copy(cell, frame);
+        Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
+      }
+    } else if (!cell.started) {
+      frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
+      frame.activation.oweStart();
+    }
+  }
+
+  static void relay(Frame frame, TracedActor cell, Parcel envelope) {
+    frame.wrapped = envelope.causelineMessage();
+    if (frame.payload == null) {
+      frame.payload = MessageClasses.unwrap(frame.wrapped);
+    }
+    // A shard hands on what the application's own extractor takes out of the message.
+    boolean extracts =
+        cell.role == Role.SHARD && MessageClasses.kindOf(frame.payload) == Kind.APPLICATION;
+    frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
+    if (cell.doesIo && !cell.started && Answers.registersStream(envelope)) {
+      cell.quiet = true;
+    }
+    Answers.receive(frame, cell, envelope);
+  }
+}

@@ -1,0 +1,238 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Framework;
+import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.fields.StoredField;
+import io.causeline.recorder.jit.DontInline;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the class that wrote a behavior or a callback. The framework wraps both in layers of its
+ * own, so the search looks through those for the first function or behavior that is not one.
+ */
+public final class Authors {
+  private static final int DEPTH_MAX = 24;
+
+  private static final List<String> WRAPPING =
+      List.of(
+          "actor.typed.Behavior",
+          "actor.typed.SuperviseBehavior",
+          "actor.typed.javadsl.",
+          "actor.typed.scaladsl.",
+          "actor.typed.internal.",
+          "persistence.typed.",
+          "dispatch.",
+          "pattern.",
+          "japi.",
+          "util.");
+
+  /** Actors and callbacks of the framework's own that share those packages. */
+  private static final List<String> NOT_WRAPPING =
+      List.of(
+          "pattern.PromiseActorRef",
+          "actor.typed.internal.routing.",
+          "actor.typed.internal.pubsub.",
+          "actor.typed.internal.receptionist.",
+          "actor.typed.internal.EventStreamExtension",
+          "actor.typed.internal.adapter.EventStreamAdapter");
+
+  /**
+   * @param author the class to credit unless it wraps another, or null if it only ever wraps
+   * @param inner where a wrapper may keep what it wraps, behaviors first
+   */
+  private record Layer(@Nullable Class<?> author, List<StoredField> inner) {
+    static Layer of(@Nullable Class<?> author, Stream<Field> inner) {
+      return new Layer(author, inner.map(StoredField::new).toList());
+    }
+  }
+
+  private static final Layer DATA = new Layer(null, List.of());
+
+  private static final ClassFacts<Layer> LAYERS = ClassFacts.from(Authors::layerOf);
+
+  // What a class alone shows of who wrote its objects.
+  private static final int NOBODYS = 0;
+  private static final int APPLICATIONS = 1;
+  private static final int FRAMEWORKS = 2;
+  private static final int DEPENDS_ON_CONTENT = 3;
+  private static final ClassBits AUTHORSHIP = ClassFacts.bits(Authors::authorshipOf);
+
+  private static final ClassFacts<Class<?>> NAMED = ClassFacts.from(Authors::findNamed);
+
+  private Authors() {}
+
+  /** Null if there is nothing inside but the framework's and the platform's wrappers. */
+  public static @Nullable Class<?> of(Object code) {
+    Object found = innermost(code);
+    return found == null ? null : LAYERS.get(found.getClass()).author();
+  }
+
+  /** The function or behavior that {@link #of} credits. */
+  static @Nullable Object innermost(Object code) {
+    return search(code, DEPTH_MAX);
+  }
+
+  /** Whether running this function runs any of the application's code. */
+  public static boolean isApplication(Object function) {
+    int known = AUTHORSHIP.of(function);
+    return known == DEPENDS_ON_CONTENT ? holdsApplications(function) : known == APPLICATIONS;
+  }
+
+  private static boolean holdsApplications(Object wrapper) {
+    Object found = innermost(wrapper);
+    return found != null && AUTHORSHIP.of(found) == APPLICATIONS;
+  }
+
+  private static int authorshipOf(Class<?> type) {
+    Layer layer = LAYERS.get(type);
+    if (!layer.inner().isEmpty()) {
+      return DEPENDS_ON_CONTENT;
+    }
+    return layer.author() == null
+        ? NOBODYS
+        : Framework.owns(layer.author()) ? FRAMEWORKS : APPLICATIONS;
+  }
+
+  @DontInline
+  private static @Nullable Object search(@Nullable Object code, int depthLeft) {
+    if (code == null || depthLeft == 0 || AUTHORSHIP.of(code) == NOBODYS) {
+      return null;
+    }
+    Layer layer = LAYERS.get(code.getClass());
+    Object found = null;
+    for (int i = 0; found == null && i < layer.inner().size(); i++) {
+      found = search(layer.inner().get(i).in(code), depthLeft - 1);
+    }
+    return found != null || layer.author() == null ? found : code;
+  }
+
+  /** Behaviors, functions, and the lists in which the Java builders keep their handlers. */
+  private static boolean isCode(Class<?> type) {
+    String name = type.getName();
+    if (name.startsWith("scala.concurrent.impl.")
+        || name.startsWith("scala.concurrent.java8.FuturesConvertersImpl$CF$")
+        || name.startsWith("scala.collection.")) {
+      // Promises and collections are functions in name only. A converted stage's callback for
+      // `exceptionally` hands a value on, and never shows it to the function that it holds.
+      return name.equals("scala.collection.immutable.$colon$colon");
+    }
+    return isFunction(type)
+        || Framework.isA(type, "actor.typed.Behavior")
+        || Framework.nameOf(type).endsWith("Builder$Case");
+  }
+
+  private static boolean isFunction(Class<?> type) {
+    String name = type.getName();
+    if (type == Runnable.class
+        || name.startsWith("scala.Function")
+        || name.startsWith("java.util.function.")
+        || (type.isInterface() && Framework.nameOf(type).startsWith("japi."))) {
+      return true;
+    }
+    for (Class<?> implemented : type.getInterfaces()) {
+      if (isFunction(implemented)) {
+        return true;
+      }
+    }
+    return type.getSuperclass() != null && isFunction(type.getSuperclass());
+  }
+
+  private static List<Field> innerFields(Class<?> type) {
+    if (type == CompletableFuture.class) {
+      // A future that is also a function, as a converter is, did not write its own callbacks.
+      return List.of();
+    }
+    Class<?> base = type.getSuperclass();
+    List<Field> fields = new ArrayList<>(base == null ? List.of() : innerFields(base));
+    for (Field field : type.getDeclaredFields()) {
+      Class<?> held = field.getType();
+      if (!held.isPrimitive()
+          && !Modifier.isStatic(field.getModifiers())
+          && field.trySetAccessible()) {
+        fields.add(holdsBehavior(field) ? 0 : fields.size(), field);
+      }
+    }
+    return List.copyOf(fields);
+  }
+
+  private static boolean holdsBehavior(Field field) {
+    return Framework.isA(field.getType(), "actor.typed.Behavior");
+  }
+
+  /** The class itself, or the one that stands for it if it has no name in any source. */
+  static Class<?> named(Class<?> type) {
+    return NAMED.get(type);
+  }
+
+  private static Class<?> findNamed(Class<?> type) {
+    Class<?> base = type.getSuperclass();
+    if (!type.isAnonymousClass() && !isGenerated(type)) {
+      return type;
+    }
+    boolean foreign = Framework.isPlatform(base.getName()) || Framework.owns(base);
+    return foreign ? host(type) : findNamed(base);
+  }
+
+  /**
+   * Whether a tool such as Guice or Spring has made this subclass. They mark it as synthetic, or
+   * name it like a class inside its superclass, which it is not.
+   */
+  static boolean isGenerated(Class<?> type) {
+    Class<?> base = type.getSuperclass();
+    return base != null
+        && (type.isSynthetic()
+            || type.isHidden()
+            || (type.getName().matches(Pattern.quote(base.getName()) + "_?\\$.+")
+                && type.getEnclosingClass() == null));
+  }
+
+  /** The named class in whose source a lambda or an anonymous class stands. */
+  private static Class<?> host(Class<?> type) {
+    String name = type.getName().replaceFirst("\\$(\\$Lambda|\\$anon|\\d).*", "");
+    for (int end = name.length(); end > 0; end = name.lastIndexOf('$', end - 1)) {
+      Class<?> found = load(name.substring(0, end), type);
+      // A nested Scala object has only the class whose name ends in a dollar sign.
+      found = found != null ? found : load(name.substring(0, end) + "$", type);
+      if (found != null) {
+        return found;
+      }
+    }
+    return type;
+  }
+
+  private static @Nullable Class<?> load(String name, Class<?> beside) {
+    try {
+      return Class.forName(name, false, beside.getClassLoader());
+    } catch (ClassNotFoundException e) {
+      return null;
+    }
+  }
+
+  private static Layer layerOf(Class<?> type) {
+    String name = Framework.nameOf(type);
+    boolean wraps =
+        Framework.isPlatform(type.getName())
+            || (Framework.startsWithAny(name, WRAPPING)
+                && !Framework.startsWithAny(name, NOT_WRAPPING));
+    if (!isCode(type)) {
+      return DATA;
+    }
+    if (wraps) {
+      return Layer.of(null, innerFields(type).stream());
+    }
+    // Scala inlines a wrapper's lambda into its callers, such as sharding and singletons.
+    boolean inlined =
+        type.isHidden() && !name.isEmpty() && !Framework.startsWithAny(name, NOT_WRAPPING);
+    List<Field> inner = inlined ? innerFields(type) : List.of();
+    Class<?> author = isGenerated(type) || type.isLocalClass() ? findNamed(type) : host(type);
+    return Layer.of(author, inner.stream().filter(Authors::holdsBehavior));
+  }
+}

@@ -1,0 +1,119 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.recorder.Context;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Stamp;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Records the application's messages that end in dead letters. */
+public final class DeadLetters {
+  /** The application sends these, and may hear that they are lost, but no rule sees them. */
+  private static final Set<String> REQUESTS =
+      Set.of("actor.Identify", "actor.PoisonPill$", "actor.Kill$");
+
+  private DeadLetters() {}
+
+  /**
+   * Notes a message's arrival at dead letters or a missing actor, and starts on its transport to
+   * whoever listens for those.
+   */
+  public static @Nullable Frame arrive(Object message, @Nullable Object reference) {
+    boolean notice = MessageClasses.kindOf(message) == Kind.UNDELIVERED;
+    Object lost = notice ? MessageClasses.contentOf(message) : message;
+    if (lost == null) {
+      return null;
+    }
+    Frame sending = Frames.current().top();
+    Frame frame = notice ? noticed(message, lost) : Frame.sendAndRelay(lost);
+    Object payload = frame.payload;
+    Omissions.note(frame, EventKind.DEAD_LETTER, lost);
+    LateWrites.arrive(lost);
+    Object recipient = isDeadLetter(message) ? Reflect.call(message, "recipient") : reference;
+    if (payload != null && isApplications(payload, frame)) {
+      if (Stamps.hasNoPast(frame.record, frame.tick)) {
+        Node.recorder().root(frame.context, Thread.currentThread().getName(), payload);
+        frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
+      }
+      // A notice that the application has made names a recipient that nobody tried.
+      Gone missed =
+          recipient == null || (notice && sending.isRecorded())
+              ? null
+              : Misses.of(sending, lost, recipient);
+      record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
+    } else if (recipient != null
+        && REQUESTS.contains(Framework.nameOf(MessageClasses.unwrap(lost).getClass()))) {
+      Gone gone = Misses.of(sending, lost, recipient);
+      if (gone != null) {
+        Refusals.putAfter(gone, frame);
+      }
+    }
+    return frame;
+  }
+
+  /** Listeners then receive the dead letter, and so come after all that it does. */
+  private static void record(Frame letter, Object payload, @Nullable Gone missed) {
+    Context context = letter.context;
+    Runnable findGone = missed == null ? () -> {} : () -> missed.record(context, true);
+    Node.recorder().deadLetter(context, payload, letter.record, letter.tick, findGone);
+    letter.causelineCarry(context.stampId(), context.stampBits(), letter.payload);
+  }
+
+  /** A typed group router says only on the event stream that it has dropped a message. */
+  public static void dropped(Object notice) {
+    Frame frame = Frames.current().top();
+    if (frame.isFrameworks()
+        && frame.cell != null
+        && Framework.nameOf(frame.cell.frameworkClass)
+            .startsWith("actor.typed.internal.routing.")) {
+      Frame.leave(arrive(notice, null));
+    }
+  }
+
+  /** A {@code Done} with no past is the framework's own. */
+  private static boolean isApplications(Object payload, Frame letter) {
+    return MessageClasses.kindOf(payload) == Kind.APPLICATION
+        || (MessageClasses.isCommon(payload) && !Stamps.hasNoPast(letter.record, letter.tick));
+  }
+
+  /**
+   * The message was sent earlier. Its stamp is known only if that is what the thread is handling.
+   */
+  private static Frame noticed(Object notice, Object lost) {
+    Frame outer = Frames.current().top();
+    Activation activation = outer.activation();
+    Object content = MessageClasses.unwrap(lost);
+    Frame frame = outer.stack.next();
+    boolean dropped = activation != null && activation.drop(lost);
+    if (dropped || outer.passesOn(content)) {
+      frame.causelineCarry(
+          outer.record, outer.tick, outer.payload == null ? content : outer.payload);
+    } else {
+      frame.causelineCarry(Stamp.NONE, 0, content);
+    }
+    Gone owner = dropped && isLeftInStash(notice, outer) ? Gone.Stopping.in(outer.context) : null;
+    frame.push(Frame.Mode.FRAMEWORK, Frame.Relays.ANY);
+    frame.via = owner;
+    return frame;
+  }
+
+  /** A typed actor that stops while it unstashes names itself as the recipient of the rest. */
+  private static boolean isLeftInStash(Object notice, Frame actor) {
+    return actor.cell != null
+        && actor.cell.typed
+        && isDeadLetter(notice)
+        && actor.cell.equals(Deaths.cellOf(Reflect.call(notice, "recipient")));
+  }
+
+  private static boolean isDeadLetter(Object message) {
+    return Framework.nameOf(message.getClass()).equals("actor.DeadLetter");
+  }
+}

@@ -1,0 +1,94 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/** An actor's end, and the notices of it. */
+public final class Deaths {
+  private Deaths() {}
+
+  /**
+   * Records the end of the running actor, before its mailbox closes. A watch that finds it closed
+   * is answered with the stamp that this leaves on the cell.
+   */
+  public static void die(TracedActor cell) {
+    Frame frame = Frames.current().top();
+    if (frame.cell == cell) {
+      stop(frame);
+      frame.send(BuiltIn.DEATH_NOTICE, cell);
+      noteStopped(cell, cell.path(), cell);
+    }
+  }
+
+  /** Records the running actor's stop, before its message adapters end with it. */
+  public static void endAdapters(TracedActor cell) {
+    Frame frame = Frames.current().top();
+    if (frame.cell == cell) {
+      stop(frame);
+    }
+  }
+
+  /** Stamps a reference with no actor behind it as it ends, for all who watch it or come to. */
+  public static void endReference(Carrier reference) {
+    if (reference.causelinePayload() == null) {
+      Frame frame = Frames.current().top();
+      frame.send(BuiltIn.DEATH_NOTICE, reference);
+      if (frame.cell != null) {
+        noteStopped(frame.cell, Reflect.call(reference, "path"), reference);
+      }
+    }
+  }
+
+  private static void noteStopped(TracedActor owner, Object path, Carrier end) {
+    // Nobody looks for a stream by its path.
+    if (Stamp.isRecord(end.causelineRecord()) && owner.role != TracedActor.Role.OPAQUE) {
+      StoppedActors.add(Address.of(path), end, owner.isEntity());
+    }
+  }
+
+  /**
+   * Stamps a notice that {@code dead} has ended.
+   *
+   * @param late whether another gives it in its stead: the watch came late, or its node is gone
+   */
+  public static void notice(Carrier notice, Object dead, boolean late) {
+    Frame frame = Frames.current().top();
+    if (frame.cell != null && frame.cell.is(dead)) {
+      stop(frame);
+      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    } else if (!late || (frame.isFrameworks() && frame.payload == BuiltIn.DEATH_NOTICE)) {
+      frame.send(BuiltIn.DEATH_NOTICE, notice);
+    } else if (cellOf(dead) instanceof TracedActor cell
+        && cell.causelinePayload() == BuiltIn.DEATH_NOTICE) {
+      Stamps.copy(cell, notice);
+    } else if (Gone.of(dead) instanceof Gone.End end) {
+      notice.causelineCarry(end.stamp(), end.tick(), BuiltIn.DEATH_NOTICE);
+    } else {
+      notice.causelineCarry(Stamp.NONE, 0, BuiltIn.DEATH_NOTICE);
+    }
+  }
+
+  private static void stop(Frame frame) {
+    Activation activation = frame.activation();
+    if (activation != null) {
+      activation.stop();
+    }
+  }
+
+  /** A reference that was resolved from a path after the end has no cell. */
+  static @Nullable Object cellOf(Object reference) {
+    Object holder =
+        Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef")
+            ? Reflect.call(reference, "underlying")
+            : reference;
+    return holder instanceof Holder held ? held.causelineHeld() : null;
+  }
+}

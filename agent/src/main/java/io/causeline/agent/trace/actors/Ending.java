@@ -1,0 +1,123 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frame.Mode;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.tasks.Folds;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an actor's end comes after, though nothing else that it does need: the ends of its children,
+ * and for a relay, which keeps no other past, the request to stop. Only its own thread changes
+ * this.
+ */
+public final class Ending {
+  /**
+   * Each list that is folded goes into the next, as a counter carries. One chain of folds would
+   * lead a search from a child's end through all the later ones.
+   */
+  private @Nullable Completion[] ends = new Completion[0];
+
+  private long requestRecord = Stamp.NONE;
+  private long requestTick = Stamps.NO_PAST;
+
+  private Ending() {}
+
+  /** Keeps the death notice that the frame has in hand, if it is a child's. */
+  static void noteDeath(Frame frame, TracedActor cell, Object notice) {
+    if (needsPast(cell)
+        && !Stamps.hasNoPast(frame.record, frame.tick)
+        && cell.isParentOf(Reflect.call(notice, "actor"))) {
+      of(cell).add(0, frame.record, frame.tick);
+    }
+  }
+
+  /** Keeps the first request to stop a relay. Its end may have to wait for its children's. */
+  static void noteRequest(TracedActor relay, Carrier request) {
+    if (relay.frameworkRole == FrameworkRole.RELAY && !of(relay).isRequested()) {
+      of(relay).requestRecord = request.causelineRecord();
+      of(relay).requestTick = request.causelineTick();
+    }
+  }
+
+  /** Puts the running actor, whose last child has gone, after all that was kept. */
+  public static void begin() {
+    Frame frame = Frames.current().top();
+    TracedActor cell = frame.cell;
+    Ending ending = cell == null ? null : cell.ending;
+    if (cell == null || ending == null) {
+      return;
+    }
+    if (frame.mode == Mode.ACTOR) {
+      for (Completion all = takeChildren(cell); all != null; all = all.also) {
+        frame.activation.follow(all.record, all.tick);
+      }
+    } else if (frame.mode == Mode.FRAMEWORK && cell.frameworkRole == FrameworkRole.RELAY) {
+      frame.causelineCarry(ending.requestRecord, ending.requestTick, BuiltIn.REQUEST);
+      // A pool keeps them, for the messages that it can no longer route.
+      Answers.answerAfter(frame, cell, children(cell));
+    }
+  }
+
+  /** The ends of the children, for an actor that comes after them from now on. */
+  static @Nullable Completion takeChildren(TracedActor cell) {
+    Completion all = children(cell);
+    cell.ending = null;
+    return all;
+  }
+
+  static @Nullable Completion children(TracedActor cell) {
+    Completion all = null;
+    if (cell.ending != null) {
+      for (Completion list : cell.ending.ends) {
+        all = Completion.both(all, list);
+      }
+    }
+    return all;
+  }
+
+  /** The end of the child that ended last, or a send that stands for it and earlier ones. */
+  static @Nullable Completion lastChild(TracedActor cell) {
+    for (int level = 0; cell.ending != null && level < cell.ending.ends.length; level++) {
+      Completion list = cell.ending.ends[level];
+      if (list != null) {
+        return list.before(null);
+      }
+    }
+    return null;
+  }
+
+  private static boolean needsPast(TracedActor cell) {
+    return cell.recorded || cell.frameworkRole == FrameworkRole.RELAY;
+  }
+
+  private static Ending of(TracedActor cell) {
+    if (cell.ending == null) {
+      cell.ending = new Ending();
+    }
+    return cell.ending;
+  }
+
+  private boolean isRequested() {
+    return !Stamps.hasNoPast(requestRecord, requestTick);
+  }
+
+  private void add(int level, long record, long tick) {
+    if (level == ends.length) {
+      ends = Arrays.copyOf(ends, level + 1);
+    }
+    Completion list = new Completion(record, tick, 0, null, "", ends[level]);
+    Completion folded = Folds.shorten(list, null);
+    ends[level] = folded == list ? list : null;
+    if (folded != null && folded != list) {
+      add(level + 1, folded.record, folded.tick);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An actor that has been found gone. What the finder does next comes after that actor's end, and is
+ * not caused by it. Every way to find one gone comes here: {@link Absences} has the application's
+ * own looks, {@link Refusals} the framework's answers, and {@link DeadLetters} the lost messages.
+ */
+sealed interface Gone {
+  /**
+   * Puts what the context has entered after the end.
+   *
+   * @param byRelay whether that is the framework's own strand
+   */
+  void record(Context context, boolean byRelay);
+
+  /** An end by the stamp of its death notice, and the number that tells it from its namesakes. */
+  record End(long stamp, long tick, int uid) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundGone(context, stamp, tick, byRelay);
+    }
+  }
+
+  /** An actor whose stop is still to come, by a send that follows its last step. */
+  record Stopping(long stamp, long tick) implements Gone {
+    /** The actor that the context has entered. */
+    static Stopping in(Context context) {
+      Node.recorder().send(context, BuiltIn.COMPLETIONS);
+      return new Stopping(context.stampId(), context.stampBits());
+    }
+
+    /** A found-gone link needs a stop. Every {@code through} passes this wait as well. */
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().waited(context, BuiltIn.COMPLETIONS, stamp, tick);
+    }
+  }
+
+  /** The children whose death notices an actor has had. */
+  record Children(@Nullable Completion notices) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      for (Completion notice = notices; notice != null; notice = notice.also) {
+        Node.recorder().gone().foundGone(context, notice.record, notice.tick, byRelay);
+      }
+    }
+  }
+
+  /** Whoever had ended at an address by a time, if anybody had. Only the monitors can tell. */
+  record Forgotten(Address address, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundFree(context, address.key(), address.uid(), until, byRelay);
+    }
+  }
+
+  /** The same for a parent's children that fit a wildcard. */
+  record Fitting(long parent, String pattern, long until) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().gone().foundNone(context, parent, pattern, until, byRelay);
+    }
+  }
+
+  /** An actor that a look-up sought, and the ancestor at which it failed. */
+  record Both(Gone first, Gone second) implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      first.record(context, byRelay);
+      second.record(context, byRelay);
+    }
+  }
+
+  /** Null unless this is a local reference whose actor has ended, and had a past. */
+  static @Nullable Gone of(Object reference) {
+    // A reference with no cell, such as a message adapter, is stamped itself when it ends.
+    Object ended = Deaths.cellOf(reference) instanceof TracedActor cell ? cell : reference;
+    Carrier end =
+        ended instanceof Carrier it && it.causelinePayload() == BuiltIn.DEATH_NOTICE ? it : null;
+    if (end != null && Stamp.isRecord(end.causelineRecord())) {
+      return new End(end.causelineRecord(), end.causelineTick(), 0);
+    }
+    boolean byPath = end == null ? isEmpty(reference) : end.causelineRecord() == Stamp.UNKNOWN;
+    return byPath ? StoppedActors.find(Address.of(Reflect.call(reference, "path"))) : null;
+  }
+
+  /** Whether the framework made this reference for a path at which it found no actor. */
+  static boolean isEmpty(Object reference) {
+    return Framework.nameOf(reference.getClass()).equals("actor.EmptyLocalActorRef");
+  }
+}

@@ -1,0 +1,130 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.WriteOutcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Records what an actor has persisted, and what it has left unhandled. */
+public final class HandlerEvents {
+  private HandlerEvents() {}
+
+  /**
+   * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
+   */
+  public static void writing(@Nullable Object value, boolean several) {
+    TracedActor cell = Lane.runningActor();
+    if (cell != null) {
+      cell.writing = value;
+      cell.writingSeveral = several;
+      cell.writeBegun = false;
+    }
+  }
+
+  /** Notes that the running actor hands that to its journal or its store. */
+  public static void writeBegun() {
+    TracedActor cell = Lane.runningActor();
+    if (cell != null) {
+      cell.writeBegun = true;
+    }
+  }
+
+  /** Notes a message to a typed actor that waits for a write. All of a write succeeds or fails. */
+  public static void duringWrite(Object message) {
+    TracedActor cell = Lane.runningActor();
+    Object written = cell == null ? null : cell.writing;
+    if (cell == null || written == null) {
+      return;
+    }
+    if (MessageClasses.isJournalResponse(message)) {
+      Object reply = Reflect.call(message, "msg");
+      if (!MessageClasses.isConfirmation(reply)) {
+        cell.writing = MessageClasses.isFailedWrite(reply) ? null : written;
+        return;
+      }
+    } else if (!MessageClasses.isUpserted(message)) {
+      return;
+    }
+    cell.writing = null;
+    List<Object> events = cell.writingSeveral ? Reflect.elements(written) : List.of(written);
+    long number = cell.journal == null ? 0 : cell.journal.lastNumber() - events.size();
+    for (Object event : events) {
+      if (cell.journal != null && leavesNoRecord(cell, cell.journal, event)) {
+        cell.journal.confirm();
+      } else {
+        persisted(Frames.current().top(), event, number + 1);
+      }
+      number++;
+    }
+  }
+
+  private static boolean leavesNoRecord(TracedActor cell, JournalPlace journal, Object event) {
+    return PersistenceLane.isBackAtWrite()
+        && !journal.awaitsWrites()
+        && MessageClasses.isApplications(event)
+        && !Node.recorder().watchesWrite(cell, event);
+  }
+
+  /** Whether a rule names any of what a typed actor is writing. */
+  static boolean isWritingNamed(TracedActor cell) {
+    Object written = cell.writing;
+    if (written == null) {
+      return false;
+    }
+    return cell.writingSeveral
+        ? Reflect.elements(written).stream().anyMatch(it -> Node.recorder().watchesWrite(cell, it))
+        : Node.recorder().watchesWrite(cell, written);
+  }
+
+  /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
+  public static void callingBack() {
+    Frame frame = Frames.current().top();
+    if (frame.payload != null && MessageClasses.isConfirmation(frame.payload)) {
+      Object event = Reflect.call(frame.payload, "persistent");
+      persisted(frame, Reflect.call(event, "payload"), JournalPlace.numberOf(event));
+    }
+  }
+
+  /** Notes that the framework says so of the message in hand, which is named as it was sent. */
+  public static void unhandled(@Nullable Object message) {
+    Frame frame = Frames.current().top();
+    Activation activation = frame.activation();
+    if (activation != null && message != null) {
+      Omissions.note(frame, EventKind.UNHANDLED, message);
+    }
+    if (activation != null
+        && activation.isInStep()
+        && frame.payload != null
+        && message != null
+        && MessageClasses.kindOf(MessageClasses.unwrap(message)) != MessageClasses.Kind.INTERNAL) {
+      note(frame, EventKind.UNHANDLED, frame.payload);
+    }
+  }
+
+  private static void persisted(Frame frame, Object event, long number) {
+    note(frame, EventKind.PERSIST, event);
+    if (frame.cell != null && frame.cell.journal != null) {
+      frame.cell.journal.confirm();
+      frame.cell.journal.settleThrough(frame, number, WriteOutcome.ONCE);
+    }
+  }
+
+  private static void note(Frame frame, EventKind event, Object message) {
+    Omissions.note(frame, event, message);
+    frame.open();
+    Node.recorder().note(frame.context, event, untagged(message));
+  }
+
+  static Object untagged(Object event) {
+    boolean tagged =
+        !MessageClasses.isApplications(event)
+            && Framework.nameOf(event.getClass()).equals("persistence.journal.Tagged");
+    return tagged ? Reflect.call(event, "payload") : event;
+  }
+}

@@ -1,0 +1,177 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Mark;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.WriteOutcome;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the actors that are spawned under one persistence id and journal alike, and follows each
+ * persistent actor's reads and writes.
+ */
+public final class Journals {
+  private static final long THIS_JVM = ThreadLocalRandom.current().nextLong();
+
+  /** The persistent actors that are running, by identity and home. */
+  private static final Map<Long, TracedActor> LIVING = new ConcurrentHashMap<>();
+
+  /** By a hash, the identities under which two actors have run at once. A clash costs a gap. */
+  private static final boolean[] DOUBLED = new boolean[1 << 16];
+
+  /** A request to save a snapshot, with the stamp of the step that made it. */
+  private record Save(TracedActor cell, JournalPlace place, OwnCarrier asked) {}
+
+  private Journals() {}
+
+  /** Notes that the running actor is about to recover from this journal, which is an actor. */
+  public static void recoverEvents(Object system, Object journal, String persistenceId) {
+    Class<?> type = (Class<?>) Reflect.call(journal, "props", "actorClass");
+    recover(system, Reflect.call(journal, "path", "name"), type, journal, persistenceId, false);
+  }
+
+  /** Notes that the running actor is about to recover from this store of durable state. */
+  public static void recoverState(Object system, Object plugin, Object store, String id) {
+    recover(system, plugin, store.getClass(), store, id, true);
+  }
+
+  /** Notes that the running actor is about to write these events, a Scala sequence. */
+  public static void writing(Object events) {
+    TracedActor cell = Lane.runningActor();
+    JournalPlace place = cell == null ? null : cell.journal;
+    if (place != null && cell != null) {
+      boolean anyNamed = HandlerEvents.isWritingNamed(cell);
+      for (Object event : Reflect.elements(events)) {
+        place.write(event, cell.typed ? anyNamed : isNamed(cell, event));
+      }
+    }
+  }
+
+  private static boolean isNamed(TracedActor cell, Object event) {
+    return Node.recorder()
+        .watchesWrite(cell, HandlerEvents.untagged(Reflect.call(event, "payload")));
+  }
+
+  /** Notes that the running actor hears that the journal has rejected this event, or has failed. */
+  public static void notWritten(Object event, WriteOutcome outcome) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.isWriterOf(event)) {
+      place.settleThrough(frame, JournalPlace.numberOf(event), outcome);
+    }
+  }
+
+  /** Notes that the running actor makes this request to save a snapshot. */
+  public static void askToSave(Holder request) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && frame.cell != null) {
+      OwnCarrier asked = new OwnCarrier();
+      frame.sendBuiltIn(BuiltIn.CALLBACK, asked);
+      request.causelineHold(new Save(frame.cell, place, asked));
+    }
+  }
+
+  /**
+   * Takes a snapshot's new metadata. If a store has made it for a request, it has the time by which
+   * a recovery will know that snapshot. The actor may have gone on, so a continuation marks it.
+   */
+  public static void dated(Object metadata) {
+    if (Frames.current().top().wrapped instanceof Holder request
+        && request.causelineHeld() instanceof Save save) {
+      request.causelineHold(null);
+      Context context = new Context();
+      Recorder recorder = Node.recorder();
+      recorder.strand(context, save.cell, BuiltIn.CALLBACK, save.asked.record, save.asked.tick);
+      recorder.journal(context, Mark.WRITING, save.place.save(metadata));
+    }
+  }
+
+  /** Notes that the running actor has read this revision of its durable state. */
+  public static void readRevision(long revision) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.moveTo(revision, 0)) {
+      frame.activation.markJournal(Mark.RECOVERED);
+    }
+  }
+
+  /** Notes that it has made a state of this revision, which it will write if that is a new one. */
+  public static void writingRevision(long revision) {
+    Frame frame = Frames.current().top();
+    JournalPlace place = placeOf(frame);
+    if (place != null && place.reviseTo(revision)) {
+      frame.activation.markJournal(Mark.WRITING);
+    }
+  }
+
+  private static @Nullable JournalPlace placeOf(Frame frame) {
+    return frame.activation() == null || frame.cell == null ? null : frame.cell.journal;
+  }
+
+  /** Notes that an actor has stopped. */
+  static void end(TracedActor cell) {
+    if (cell.identity != 0) {
+      LIVING.remove(cell.identity ^ cell.home(), cell);
+    }
+  }
+
+  private static void recover(
+      Object system,
+      Object plugin,
+      Class<?> type,
+      Object store,
+      String persistenceId,
+      boolean ofState) {
+    Frame frame = Frames.current().top();
+    Activation activation = frame.activation();
+    TracedActor cell = frame.cell;
+    if (activation == null || cell == null || cell.role != TracedActor.Role.APPLICATION) {
+      return;
+    }
+    long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
+    if (isInMemory(type)) {
+      journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
+    }
+    if (cell.journal != null) {
+      cell.journal.leaveWrites(frame);
+    }
+    cell.journal = new JournalPlace(persistenceId, ofState, journal);
+    if (cell.isEntity()) {
+      return;
+    }
+    cell.findHome();
+    long identity = Keys.combine(journal, Keys.code(persistenceId)) | 1;
+    int slot = (int) (identity >>> 48);
+    // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
+    if (cell.identity == 0 && !cell.hasStepped()) {
+      if (LIVING.putIfAbsent(identity ^ cell.home(), cell) == null) {
+        activation.becomePersistent(identity);
+      } else {
+        DOUBLED[slot] = true;
+      }
+    }
+    if (cell.identity != identity || DOUBLED[slot]) {
+      // It may recover what some actor wrote that the monitors do not take for the same one.
+      activation.follow(Stamp.NONE, 0);
+    }
+  }
+
+  private static boolean isInMemory(Class<?> store) {
+    String name = store.getName().toLowerCase(Locale.ROOT);
+    return name.contains("inmem") || name.contains("testkit");
+  }
+}

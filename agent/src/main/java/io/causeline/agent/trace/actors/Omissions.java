@@ -1,0 +1,111 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.MessageClasses.Kind;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.Privileged;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Unrecorded;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the recorder each event that may be {@link Unrecorded}, in case a rule names it. */
+public final class Omissions {
+  /** Wrappers that programs spell by another class's name. */
+  private static final Map<String, String> SPELLINGS =
+      Map.of(
+          "pattern.StatusReply", "pattern.StatusReply$Success$",
+          "actor.typed.internal.pubsub.TopicImpl$Publish", "actor.typed.pubsub.Topic$Publish$");
+
+  private static final ClassFacts<Optional<Class<?>>> SPELLED =
+      ClassFacts.from(Omissions::spelling);
+
+  private Omissions() {}
+
+  /** Notes an event of the frame's actor, for the message and each wrapper around its content. */
+  @DontInline
+  public static void note(Frame frame, EventKind event, Object message) {
+    for (Object layer = message; layer != null; layer = inside(layer)) {
+      if (MessageClasses.kindOf(layer) == Kind.APPLICATION) {
+        return;
+      }
+      noteLayer(frame, event, layer);
+      Class<?> spelled =
+          MessageClasses.hasOtherSpelling(layer)
+              ? SPELLED.get(layer.getClass()).orElse(null)
+              : null;
+      if (spelled != null) {
+        Object content = MessageClasses.contentOf(layer);
+        Class<?> type =
+            content != null && MessageClasses.isFailure(content)
+                ? Reflect.call(content, "exception").getClass()
+                : spelled;
+        Node.recorder().omit(frame.context, frame.owner(), event, type);
+      }
+    }
+  }
+
+  /** The same for that one object, by its own class's name. */
+  @DontInline
+  public static void noteLayer(Frame frame, EventKind event, Object layer) {
+    if (Node.recorder().mayWatchOmitted(layer)) {
+      Node.recorder().omit(frame.context, frame.owner(), event, layer.getClass());
+    }
+  }
+
+  public static boolean hasOtherSpelling(Class<?> type) {
+    return SPELLINGS.containsKey(Framework.nameOf(type));
+  }
+
+  private static Optional<Class<?>> spelling(Class<?> type) {
+    String name = Framework.nameOf(type);
+    String other = SPELLINGS.get(name);
+    if (other == null) {
+      return Optional.empty();
+    }
+    return Privileged.get(
+        () -> {
+          try {
+            return Optional.of(
+                Class.forName(type.getName().replace(name, other), false, type.getClassLoader()));
+          } catch (ClassNotFoundException notInThisVersion) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  /**
+   * Notes what the framework publishes for the running code: a log line, or that it has left a
+   * message unhandled.
+   */
+  @DontInline
+  public static void published(Object notice) {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded()) {
+      note(frame, EventKind.SEND, notice);
+    }
+  }
+
+  /** Notes that the running actor is told something that is no step, and that no actor has sent. */
+  public static void told(Object message) {
+    Frame frame = Frames.current().top();
+    if (frame.activation() != null && Node.recorder().mayWatchOmitted(message)) {
+      Class<?> type = message.getClass();
+      Node.recorder().omit(frame.context, null, EventKind.SEND, type);
+      Node.recorder().omit(frame.context, frame.cell, EventKind.RECEIVE, type);
+    }
+  }
+
+  private static @Nullable Object inside(Object message) {
+    return MessageClasses.kindOf(message) == Kind.WRAPPER
+        ? MessageClasses.contentOf(message)
+        : null;
+  }
+}

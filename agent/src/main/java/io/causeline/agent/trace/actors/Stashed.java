@@ -1,0 +1,11 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Parcel;
+
+/** A message's place in a typed actor's stash. */
+public interface Stashed extends Parcel {
+  /** Whether the actor comes after the message's send already. */
+  boolean causelineSeen();
+
+  void causelineSeen(boolean seen);
+}

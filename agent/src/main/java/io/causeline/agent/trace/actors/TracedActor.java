@@ -1,0 +1,384 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.jit.DontInline;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the agent knows about one of the framework's actors. As a carrier, it holds the spawn, and
+ * once the actor has started, the step that it has reached.
+ */
+public final class TracedActor extends ActorState implements Carrier, Supplier<String> {
+  /** What an actor is, as far as recording goes. */
+  public enum Role {
+    /** Its class is not known yet. */
+    UNIDENTIFIED,
+    APPLICATION,
+    /** The framework's, but it holds messages back and mixes them: ordered, with unknown causes. */
+    OPAQUE,
+    /** The framework's. It passes stamps on, and records only its {@linkplain Answers answers}. */
+    RELAY,
+    /** A relay whose children are entities. */
+    SHARD,
+    /** A relay that stands in for its one child. */
+    BACKOFF
+  }
+
+  private static final List<String> OPAQUE =
+      List.of("stream.impl.", "actor.typed.delivery.", "cluster.sharding.typed.delivery.");
+
+  private static final List<String> STREAM_KEEPERS =
+      List.of("stream.impl.StreamSupervisor", "stream.impl.MaterializerGuardian");
+
+  private static final List<String> PERSISTENT =
+      List.of(
+          "persistence.Eventsourced",
+          "persistence.typed.javadsl.EventSourcedBehavior",
+          "persistence.typed.state.javadsl.DurableStateBehavior");
+
+  private record Traits(Role role, boolean stashes, boolean persists) {}
+
+  private static final ClassFacts<Traits> TRAITS = ClassFacts.from(TracedActor::traitsOf);
+
+  private final Object self;
+
+  /** The shard's child that this actor is, or is supervised by. */
+  private final @Nullable Object entity;
+
+  /** The name of the thread that spawned it, for a spawn that has no past. */
+  final String spawner = Thread.currentThread().getName();
+
+  public Role role = Role.UNIDENTIFIED;
+
+  FrameworkRole frameworkRole = FrameworkRole.SILENT;
+
+  /** The class of an actor that is the framework's own. */
+  Class<?> frameworkClass = Object.class;
+
+  boolean doesIo;
+  boolean doesSharding;
+  private boolean described;
+  public long record;
+  public long tick;
+  private @Nullable Object payload;
+
+  /** Whether it only moves the framework's bytes; see {@link ActorHolder#causelineQuiet}. */
+  boolean quiet;
+
+  /** Whether it is a relay for which nothing is noted as a message arrives. */
+  boolean onlyRelays;
+
+  boolean recorded;
+  boolean started;
+  boolean stopped;
+  boolean typed;
+
+  /** A typed actor's first behavior, for as long as its kind is pending. */
+  private @Nullable Object firstBehavior;
+
+  /** The class that it has unless its set-up or its {@code Props} make another. */
+  private Class<?> defaultType = Object.class;
+
+  /** Whether its latest set-up has thrown, so that the next one decides its kind. */
+  boolean setUpFailed;
+
+  /** Whether a step must wait to be recorded until it is known not to be stashed. */
+  boolean mayStash;
+
+  /** Whether it has stashed a message, or made a stash, since it last handled one. */
+  boolean stashedLast;
+
+  /** Null unless it is persistent. */
+  @Nullable JournalPlace journal;
+
+  /** The step that began a typed persistent actor's latest write. */
+  @Nullable OwnCarrier write;
+
+  /** What it is writing; see {@link HandlerEvents#writing}. */
+  @Nullable Object writing;
+
+  boolean writingSeveral;
+
+  /** False while the application's own code may still throw, and so keep that from the journal. */
+  boolean writeBegun;
+
+  /** Null until something is known that its end will come after. */
+  @Nullable Ending ending;
+
+  /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
+  public TracedActor(Object self, Frame spawning) {
+    this.self = self;
+    TracedActor parent = spawning.cell;
+    Object candidate = parent == null ? null : parent.entityOfChild(self);
+    // A pool makes its routees on the thread of whoever spawns the pool.
+    entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;
+    Absences.spawn(spawning, self);
+    spawning.send(BuiltIn.SPAWN, this);
+  }
+
+  /** Reliable delivery's controller stands in for an entity as a backoff supervisor does. */
+  private @Nullable Object entityOfChild(Object child) {
+    return role == Role.SHARD ? child : role == Role.BACKOFF || role == Role.OPAQUE ? entity : null;
+  }
+
+  boolean isParentOf(Object child) {
+    return Reflect.call(child, "path", "parent").equals(path());
+  }
+
+  Object path() {
+    return Reflect.call(self, "path");
+  }
+
+  @Override
+  public long causelineRecord() {
+    return record;
+  }
+
+  @Override
+  public long causelineTick() {
+    return tick;
+  }
+
+  @Override
+  public @Nullable Object causelinePayload() {
+    return payload;
+  }
+
+  @Override
+  public void causelineCarry(long record, long tick, @Nullable Object payload) {
+    this.record = record;
+    this.tick = tick;
+    this.payload = payload;
+  }
+
+  /** Notes the step that the actor has reached. */
+  void noteReached(long step, long bits) {
+    record = step;
+    tick = bits;
+  }
+
+  public boolean is(Object reference) {
+    return self == reference;
+  }
+
+  void findHome() {
+    setHome(Systems.homeOf(self));
+  }
+
+  boolean isEntity() {
+    return entity != null;
+  }
+
+  public void noteStash() {
+    mayStash = true;
+    stashedLast = true;
+  }
+
+  void noteHandled() {
+    stashedLast = false;
+  }
+
+  /** A guess that decides only how the next step is recorded; see {@link Opening}. */
+  boolean isLikelyToStash() {
+    return stashedLast || writing != null;
+  }
+
+  OwnCarrier placeOfWrite() {
+    if (write == null) {
+      write = new OwnCarrier();
+    }
+    return write;
+  }
+
+  /** Learns the class that a classic actor's {@code Props} promise, before their code runs. */
+  void expect(Class<?> type) {
+    if (TRAITS.get(type).role() == Role.APPLICATION && !Framework.isPlatform(type.getName())) {
+      awaitType();
+      become(Role.APPLICATION, Authors.named(type));
+    }
+  }
+
+  /** For an actor that has failed before anything showed its class. */
+  void expectAny() {
+    if (isUsers()) {
+      awaitType();
+      become(Role.APPLICATION, Object.class);
+    }
+  }
+
+  /** Learns a classic actor's class. */
+  public synchronized void identify(Class<?> type) {
+    Traits traits = TRAITS.get(type);
+    if (role == Role.UNIDENTIFIED) {
+      learn(traits);
+      become(traits.role(), Authors.named(type));
+    } else if (isTypePending() && !typed) {
+      learn(traits);
+      Node.recorder().retype(this, Authors.named(type));
+    }
+  }
+
+  /** Learns a typed actor's first behavior. */
+  public void identifyTyped(Object behavior) {
+    beginSetUp();
+    if (typed || (role != Role.UNIDENTIFIED && !isTypePending())) {
+      return;
+    }
+    typed = true;
+    firstBehavior = behavior;
+    awaitType();
+    Class<?> author = Authors.of(behavior);
+    if (author != null) {
+      become(TRAITS.get(author).role(), author);
+    } else {
+      become(isUsers() ? Role.APPLICATION : Role.RELAY, behavior.getClass());
+    }
+    if (role != Role.APPLICATION) {
+      firstBehavior = null;
+      keepType();
+    }
+  }
+
+  private boolean isUsers() {
+    return entity != null || get().startsWith("/user");
+  }
+
+  /** Call it before the first record, which the sender may take before the set-up has ended. */
+  void forecast() {
+    Object setUp = firstBehavior == null ? null : Authors.innermost(firstBehavior);
+    Set<Class<?>> made = setUp == null ? Set.of() : Forecast.of(setUp, defaultType);
+    if (!made.isEmpty()) {
+      // With a choice of several it has no kind, which can cost a gap but gives no false report.
+      presume(made.size() == 1 ? made.iterator().next() : Object.class);
+    }
+  }
+
+  /** Learns the class of a behavior object that a typed actor's set-up has made. */
+  public void refine(Class<?> type) {
+    if (isTypePending()) {
+      refinePending(type);
+    }
+  }
+
+  @DontInline
+  private synchronized void refinePending(Class<?> type) {
+    if (isTypePending() && !Framework.owns(type)) {
+      firstBehavior = null;
+      learn(TRAITS.get(type));
+      Node.recorder().retype(this, Authors.named(type));
+    }
+  }
+
+  private void learn(Traits traits) {
+    mayStash |= traits.stashes();
+    if (!traits.persists()) {
+      ruleOutPersistence();
+    }
+  }
+
+  public void beginSetUp() {
+    setUpFailed = false;
+  }
+
+  /** Its kind is final once a set-up has succeeded. */
+  void endSetUp() {
+    if (isTypePending() && !setUpFailed) {
+      firstBehavior = null;
+      Node.recorder().retype(this, defaultType);
+    }
+  }
+
+  /** A typed system's guardian is set up only when the system has started. */
+  boolean startsLate() {
+    return typed && name(self).equals("user") && get().equals("/user");
+  }
+
+  /** The actor's path. */
+  @Override
+  public String get() {
+    return (String) Reflect.call(self, "path", "toStringWithoutAddress");
+  }
+
+  /** Prepares one of the framework's actors for its first record, which most never have. */
+  void describeAsFrameworks() {
+    if (!described) {
+      described = true;
+      describe(null, name(self), frameworkClass, this);
+      makeOpaque();
+    }
+  }
+
+  private void become(Role found, Class<?> type) {
+    // Artery's streams are remoting, which is transport.
+    boolean artery = found == Role.OPAQUE && name(self).matches("remote(Control)?-\\d+-.*");
+    role = artery ? Role.RELAY : found;
+    quiet = artery;
+    defaultType = type;
+    if (role == Role.APPLICATION && entity != null) {
+      Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
+      describe(decode(entityType), decode(name(entity)), type, this);
+      findHome();
+    } else if (role == Role.APPLICATION) {
+      describe(null, name(self), type, this);
+    } else if (role == Role.OPAQUE) {
+      describe(null, name(self), type, this);
+      makeOpaque();
+    } else {
+      frameworkClass = type;
+      doesIo = Framework.nameOf(type).startsWith("io.");
+      doesSharding = Framework.nameOf(type).startsWith("cluster.sharding.");
+      frameworkRole = artery ? FrameworkRole.SILENT : FrameworkRole.of(type);
+      if (frameworkRole.keepsState() && get().startsWith("/system/sharding/")) {
+        // Sharding is transport, with whatever services it starts for itself.
+        frameworkRole = FrameworkRole.SILENT;
+      }
+      onlyRelays = !quiet && !doesIo && !frameworkRole.keepsState() && !recorded;
+      return;
+    }
+    recorded = true;
+    onlyRelays = false;
+  }
+
+  private static String name(Object reference) {
+    return (String) Reflect.call(Reflect.call(reference, "path"), "name");
+  }
+
+  private static String decode(Object pathElement) {
+    return URLDecoder.decode((String) pathElement, StandardCharsets.UTF_8);
+  }
+
+  private static Traits traitsOf(Class<?> type) {
+    boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
+    return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists);
+  }
+
+  private static Role roleOf(Class<?> type) {
+    String name = Framework.nameOf(type);
+    if (name.isEmpty()) {
+      boolean plugin =
+          Framework.isA(type, "persistence.journal.WriteJournalBase")
+              || Framework.isA(type, "persistence.snapshot.SnapshotStore");
+      return plugin ? Role.RELAY : Role.APPLICATION;
+    } else if (name.equals("cluster.sharding.Shard")) {
+      return Role.SHARD;
+    } else if (name.startsWith("pattern.") && name.contains("Backoff")) {
+      return Role.BACKOFF;
+    }
+    return Framework.startsWithAny(name, OPAQUE) && !Framework.startsWithAny(name, STREAM_KEEPERS)
+        ? Role.OPAQUE
+        : Role.RELAY;
+  }
+}

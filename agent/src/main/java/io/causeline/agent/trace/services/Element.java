@@ -1,0 +1,135 @@
+package io.causeline.agent.trace.services;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamStage;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.recorder.ElementCauses;
+import io.causeline.recorder.Read;
+import io.causeline.wire.Stamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a Kafka record or of a journal's event that has been fetched. Its record or
+ * envelope holds it, so that the read is recorded only when that one is handed over.
+ */
+public final class Element {
+  /** A store that gives an earlier timestamp does not count milliseconds since 1970. */
+  private static final long DATES_BEGIN = 1_000_000_000_000L;
+
+  private final Read read;
+
+  /** By a wall clock; 0 if that is unknown. */
+  private final long writtenAt;
+
+  /** The commit that the reader had to wait for, if any. All records of a batch share it. */
+  private final @Nullable Element commit;
+
+  /** The stream or the turn that has read it last. A race only repeats a read. */
+  private @Nullable TracedActor stream;
+
+  private long turn;
+
+  /** The clock of its first read, or 0 before that. */
+  long firstReadAt;
+
+  Element(Read read, long writtenAt, @Nullable Element commit) {
+    this.read = read;
+    this.writtenAt = writtenAt;
+    this.commit = commit;
+  }
+
+  /** Notes that the application or its stream is handed this, which may be anything. */
+  public static void handOver(@Nullable Object thing) {
+    if (thing instanceof Holder holder && holder.causelineHeld() instanceof Element element) {
+      element.readIn(Frames.current().top(), false);
+    }
+  }
+
+  /** Notes that the Kafka connector's source is about to push this record. */
+  public static void emit(Object record) {
+    ElementCauses causes = push(record, null);
+    StreamStage source = StreamStage.running();
+    if (source != null) {
+      source.take(causes);
+    }
+  }
+
+  /**
+   * Notes that a stage pushes this with these causes, and returns those that it goes on with. Only
+   * the first read is among them: a later one would leave out whoever has passed the element on.
+   */
+  public static @Nullable ElementCauses push(Object thing, @Nullable ElementCauses causes) {
+    if (!(thing instanceof Holder holder && holder.causelineHeld() instanceof Element element)) {
+      return causes;
+    }
+    Frame frame = Frames.current().top();
+    StreamActor actor = StreamActor.running();
+    if (actor == null) {
+      element.readIn(frame, false);
+      return ElementCauses.UNKNOWN;
+    }
+    ElementCauses before = actor.inHand();
+    boolean first = element.firstReadAt == 0;
+    actor.take(!first ? null : causes != null && causes.isComplete() ? causes : ElementCauses.NONE);
+    boolean read = element.readIn(frame, actor.inHand() != null);
+    ElementCauses after = !first ? causes : read ? actor.inHandOrUnknown() : ElementCauses.UNKNOWN;
+    actor.take(before);
+    return after;
+  }
+
+  /**
+   * Notes that the running code looks inside a record. That is a read too, if the record may have
+   * come to it unseen, as by the application's own queue between two threads.
+   */
+  public static void lookAt(Holder holder) {
+    if (holder.causelineHeld() instanceof Element element) {
+      Frame frame = Frames.current().top();
+      if (element.turn == 0 || element.mayHaveComeUnseenTo(frame)) {
+        element.readIn(frame, false);
+      }
+    }
+  }
+
+  /** Milliseconds since a store's timestamp, or 0 if it is none. */
+  public static long ageOf(long timestamp) {
+    return timestamp > DATES_BEGIN ? Math.max(1, System.currentTimeMillis() - timestamp) : 0;
+  }
+
+  Read read() {
+    return read;
+  }
+
+  private boolean mayHaveComeUnseenTo(Frame frame) {
+    Continuation run = frame.continuation;
+    return frame.mode == Frame.Mode.THREAD
+        || (frame.mode == Frame.Mode.STRAND
+            && (run.hasRunLong() || run.isTaskSetUpBefore(firstReadAt)));
+  }
+
+  /**
+   * Returns whether it has recorded a read.
+   *
+   * @param traced whether that is known to cause what the frame goes on to do
+   */
+  private boolean readIn(Frame frame, boolean traced) {
+    if (!frame.isRecorded()
+        || (!traced && (turn == frame.turn() || (stream != null && stream == frame.cell)))
+        || frame.context.isReadingFields()) {
+      return false;
+    }
+    turn = frame.turn();
+    stream = frame.cell != null && frame.cell.role == TracedActor.Role.OPAQUE ? frame.cell : null;
+    if (commit != null) {
+      commit.readIn(frame, traced);
+    }
+    Crossings.read(frame, read.withAge(ageOf(writtenAt)), traced);
+    if (firstReadAt == 0) {
+      firstReadAt = Stamp.clock(frame.context.stampBits());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,75 @@
+package io.causeline.agent.trace.services;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.services.KafkaWrite.Placement;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.wire.WriteOutcome;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's answer to one batch, while the producer's I/O thread handles it. */
+public final class KafkaAnswer {
+  private static final ThreadLocal<@Nullable KafkaAnswer> CURRENT = new ThreadLocal<>();
+
+  private final long cluster;
+  private final Object batch;
+  private boolean retried = true;
+
+  private KafkaAnswer(long cluster, Object batch) {
+    this.cluster = cluster;
+    this.batch = batch;
+  }
+
+  public static void begin(Object metadata, Object batch) {
+    if (Library.KAFKA.isUnderstood()) {
+      CURRENT.set(new KafkaAnswer(KafkaCodes.cluster(metadata), batch));
+    }
+  }
+
+  public static void end() {
+    CURRENT.set(null);
+  }
+
+  /** An earlier attempt may have left a copy, and a repeated one is told another timestamp. */
+  public static void noteRetries(int retries) {
+    KafkaAnswer answer = CURRENT.get();
+    if (answer != null) {
+      answer.retried = retries > 0;
+    }
+  }
+
+  /**
+   * Records where a record went, and enters the application's callback if it has one.
+   *
+   * @param metadata null if the send has failed, which may be after the broker has stored it
+   */
+  public static @Nullable Frame complete(Holder callback, @Nullable Object metadata) {
+    if (!(callback.causelineHeld() instanceof KafkaWrite write)) {
+      return null;
+    }
+    callback.causelineHold(null);
+    KafkaAnswer answer = CURRENT.get();
+    if (answer == null || metadata == null) {
+      write.complete(Placement.UNKNOWN, null);
+    } else {
+      write.complete(answer.placement(write.topic, metadata), answer.batch);
+    }
+    return write.callback == null ? null : Continuation.begin(write.callback);
+  }
+
+  private Placement placement(String topic, Object metadata) {
+    int partition = (Integer) Reflect.call(metadata, "partition");
+    long position =
+        KafkaCodes.position(cluster, topic, partition, (Long) Reflect.call(metadata, "offset"));
+    if (position == 0) {
+      return Placement.UNKNOWN;
+    }
+    long proof =
+        KafkaCodes.proof(
+            (Long) Reflect.call(metadata, "timestamp"),
+            (Integer) Reflect.call(metadata, "serializedKeySize"),
+            (Integer) Reflect.call(metadata, "serializedValueSize"));
+    return new Placement(position, proof, retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);
+  }
+}

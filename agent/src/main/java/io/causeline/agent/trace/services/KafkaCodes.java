@@ -1,0 +1,41 @@
+package io.causeline.agent.trace.services;
+
+import io.causeline.agent.trace.Reflect;
+import io.causeline.wire.Keys;
+
+/** The codes on which a producer and a consumer agree, though no stamp passes between them. */
+final class KafkaCodes {
+  private KafkaCodes() {}
+
+  /** A code of the cluster that a client's metadata describes, or 0 if it has no id. */
+  static long cluster(Object metadata) {
+    Object id =
+        Reflect.callNullable(Reflect.call(metadata, "fetch", "clusterResource"), "clusterId");
+    return id == null ? 0 : Keys.code(id) | 1;
+  }
+
+  /** 0 if the cluster or the offset is unknown. */
+  static long position(long cluster, String topic, int partition, long offset) {
+    if (cluster == 0 || offset < 0) {
+      return 0;
+    }
+    long log = Keys.combine(Keys.combine(cluster, Keys.code(topic)), Keys.code(partition));
+    return Keys.combine(log, Keys.code(offset)) | 1;
+  }
+
+  /** Tells apart two records at one position, as after their topic was made anew. */
+  static long proof(long timestamp, int keyBytes, int valueBytes) {
+    long sizes = Keys.combine(Keys.code(keyBytes), Keys.code(valueBytes));
+    return Keys.combine(sizes, Keys.code(timestamp)) | 1;
+  }
+
+  /** The position of a transaction's commit, for the batch that begins at this one. */
+  static long commitPosition(long first) {
+    return first == 0 ? 0 : Keys.code(first) | 1;
+  }
+
+  /** The proof of that commit. A producer's batch has the same method as a consumer's. */
+  static long commitProof(Object batch) {
+    return Keys.code(Reflect.call(batch, "producerId")) | 1;
+  }
+}

@@ -1,0 +1,67 @@
+package io.causeline.agent.trace.services;
+
+import io.causeline.agent.trace.Node;
+import java.util.regex.Pattern;
+
+/**
+ * A library that carries order between services. Its hooks rest on private code that the start-up
+ * probe cannot run, so its version is checked, and so is that they fire when it is used.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // There is one state for each library and JVM.
+public enum Library {
+  KAFKA("kafka-clients", "(2\\.[78]|3\\.\\d|4\\.[0-4])\\..*", true),
+  FRAMEWORK_HTTP("the framework's HTTP"),
+  JDK_HTTP("the JDK's HTTP"),
+  GRPC("grpc-java"),
+  PLAY("Play or AsyncHttpClient");
+
+  private final String artifact;
+  private final String knownVersions;
+  private final boolean hasPublicHooks;
+  private volatile boolean understood = true;
+
+  /**
+   * @param hasPublicHooks whether hooks on its public methods still record its crossings, as exits
+   *     and entrances, when it is not understood. Otherwise the node is then unchecked
+   */
+  Library(String artifact, String knownVersions, boolean hasPublicHooks) {
+    this.artifact = artifact;
+    this.knownVersions = knownVersions;
+    this.hasPublicHooks = hasPublicHooks;
+  }
+
+  /** A library of calls. Without its hooks, what it brings in comes from outside. */
+  Library(String name) {
+    this(name, ".*", true);
+  }
+
+  /** False once the hooks on its private code must not be believed. */
+  public boolean isUnderstood() {
+    return understood;
+  }
+
+  /** Call it when the application first uses the library. */
+  public void checkVersion(String version) {
+    if (!Pattern.matches(knownVersions, version)) {
+      distrust(version + " is not a version that the agent knows");
+    }
+  }
+
+  /** Says that the library has done something for which this hook should have fired. */
+  public void hookIsSilent(String hook) {
+    distrust("the hook " + hook + " does not fire");
+  }
+
+  /** From now on no verdict rests on the hooks on the library's private code. */
+  public void distrust(String reason) {
+    if (!understood) {
+      return;
+    }
+    understood = false;
+    if (hasPublicHooks) {
+      Node.warn("order through " + artifact + " is unknown: " + reason);
+    } else {
+      Node.blind(artifact + ": " + reason);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.causeline.agent.trace.streams;
+
+import static io.causeline.recorder.ElementCauses.UNKNOWN;
+
+import io.causeline.agent.trace.Carrier;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.tasks.HandOvers;
+import io.causeline.recorder.ElementCauses;
+import io.causeline.recorder.ElementRecorder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The actor that runs a stream and its substreams. Its stages run one at a time, and each has at
+ * most one element in hand, which causes whatever the actor does meanwhile.
+ */
+public final class StreamActor extends ElementRecorder {
+  private final TracedActor cell;
+
+  /** Null while no stage can run. */
+  private @Nullable Frame frame;
+
+  /** Null too while a stage runs whose elements are not followed. */
+  @Nullable StreamStage stage;
+
+  /** What has caused the callback, or the start of a substream, that comes next. */
+  private ElementCauses arriving = UNKNOWN;
+
+  /** Each element has a {@linkplain Frame#turn turn} of its own, and so has the rest of a step. */
+  private long stepsTurn;
+
+  private @Nullable ElementCauses latest;
+  private long latestsTurn;
+
+  private StreamActor(TracedActor cell) {
+    super(Node.recorder());
+    this.cell = cell;
+  }
+
+  /** Null unless the thread runs a recorded stream. Artery's are not. */
+  public static @Nullable StreamActor running() {
+    Frame top = Frames.current().top();
+    TracedActor cell = top.cell;
+    if (top.mode != Frame.Mode.ACTOR || cell == null || cell.role != TracedActor.Role.OPAQUE) {
+      return null;
+    } else if (cell.elements == null) {
+      cell.elements = new StreamActor(cell);
+    }
+    return (StreamActor) cell.elements;
+  }
+
+  /** The stage that runs in a frame, if its elements are followed. */
+  public static @Nullable StreamStage stageIn(Frame frame) {
+    return frame.mode == Frame.Mode.ACTOR
+            && frame.cell != null
+            && frame.cell.elements instanceof StreamActor actor
+        ? actor.stage
+        : null;
+  }
+
+  /** Whether a frame is a stream's, and it is unknown which element its next send is for. */
+  public static boolean mixesElements(Frame frame) {
+    TracedActor cell = frame.cell;
+    return cell != null
+        && cell.role == TracedActor.Role.OPAQUE
+        && (cell.elements == null || cell.elements.inHand() == null);
+  }
+
+  /** Notes that stages are about to run. */
+  public void beginStages() {
+    Frame top = Frames.current().top();
+    if (frame == null && top.mode == Frame.Mode.ACTOR && top.cell == cell) {
+      top.open();
+      begin(top.context, cell.record, cell.tick);
+      frame = top;
+    }
+  }
+
+  public void endStages() {
+    leaveStage();
+    end();
+    frame = null;
+    latest = null;
+  }
+
+  /** Says whether the stage can follow its elements. */
+  boolean enter(StreamStage next) {
+    take(null);
+    stage = frame == null ? null : next;
+    return stage != null;
+  }
+
+  public void leaveStage() {
+    if (stage != null) {
+      stage.leave(inHand());
+    }
+    take(null);
+    stage = null;
+  }
+
+  /** Takes an element in hand, or with null, none. */
+  public void take(@Nullable ElementCauses causes) {
+    ElementCauses before = inHand();
+    if (frame == null || causes == before) {
+      return;
+    }
+    long turn = frame.swapTurn(causes == null ? stepsTurn : causes == latest ? latestsTurn : 0);
+    if (before == null) {
+      stepsTurn = turn;
+    } else if (before != UNKNOWN) {
+      latest = before;
+      latestsTurn = turn;
+    }
+    actFor(causes);
+  }
+
+  /** Takes in hand an element that was {@linkplain HandOvers handed over}. */
+  public static void takeGiven(Carrier given) {
+    StreamActor actor = running();
+    if (actor != null) {
+      actor.take(causesOf(given));
+    }
+  }
+
+  public ElementCauses inHandOrUnknown() {
+    return Objects.requireNonNullElse(inHand(), UNKNOWN);
+  }
+
+  /** Notes that a callback or a new substream is queued for this very thread, with no message. */
+  public static void queue(StreamPart event) {
+    StreamActor actor = running();
+    event.causelineFollowed(
+        actor != null
+            ? actor.inHandOrUnknown()
+            : event instanceof Carrier given ? causesOf(given) : UNKNOWN);
+  }
+
+  /**
+   * Notes that a callback or a stream's start comes next. If it was not queued, a step brings it.
+   */
+  public static void expect(StreamPart event) {
+    StreamActor actor = running();
+    if (actor != null) {
+      actor.arriving =
+          event.causelineFollowed() instanceof ElementCauses queued ? queued : actor.ofStep();
+    }
+  }
+
+  ElementCauses takeArriving() {
+    ElementCauses taken = arriving;
+    arriving = UNKNOWN;
+    return taken;
+  }
+
+  /** The causes of what the running step's message, or the actor's start, has brought. */
+  ElementCauses ofStep() {
+    Frame top = Frames.current().top();
+    top.open();
+    boolean begun = top.cell == cell && (top.activation.isInStep() || !cell.hasStepped());
+    return begun ? causesOf(cell) : UNKNOWN;
+  }
+
+  static ElementCauses causesOf(Carrier stamp) {
+    return ElementCauses.of(stamp.causelineRecord(), stamp.causelineTick());
+  }
+
+  /** Takes out the causes that were left on a part of the stream. */
+  static ElementCauses takeFrom(StreamPart part) {
+    Object left = part.causelineFollowed();
+    part.causelineFollowed(null);
+    return left instanceof ElementCauses causes ? causes : UNKNOWN;
+  }
+}

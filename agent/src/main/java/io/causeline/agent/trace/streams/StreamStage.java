@@ -1,0 +1,166 @@
+package io.causeline.agent.trace.streams;
+
+import static io.causeline.recorder.ElementCauses.UNKNOWN;
+
+import io.causeline.agent.trace.Frames;
+import io.causeline.recorder.ElementCauses;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the elements through one running stage of a known {@link StageKind}. */
+public final class StreamStage {
+  final StreamActor actor;
+  private final StageKind kind;
+
+  /** The causes of its latest element, or for a source, of its stream's start. */
+  private ElementCauses held;
+
+  private final @Nullable ElementGroup group;
+  private final @Nullable ArrayDeque<ElementCauses> boundary;
+  public final @Nullable AwaitedResult result;
+
+  private StreamStage(StreamActor actor, Object logic, StageKind kind, ElementCauses start) {
+    this.actor = actor;
+    this.kind = kind;
+    held = kind == StageKind.FIXED || kind == StageKind.FUTURE ? start : UNKNOWN;
+    boolean groups = kind == StageKind.GROUPS || kind == StageKind.FOLDS;
+    group = groups ? new ElementGroup(actor, logic) : null;
+    boundary = kind == StageKind.BOUNDARY ? new ArrayDeque<>() : null;
+    result = kind.readsFutures() ? new AwaitedResult(actor) : null;
+  }
+
+  /** Begins to follow the known stages of a stream that starts. */
+  public static void follow(StreamPart interpreter, Object[] logics) {
+    StreamActor actor = StreamActor.running();
+    if (actor == null) {
+      return;
+    }
+    interpreter.causelineFollowed(actor);
+    ElementCauses start = actor.takeArriving();
+    for (Object logic : logics) {
+      StageKind kind = StageKind.of(logic);
+      if (kind != StageKind.UNKNOWN) {
+        ((StreamPart) logic).causelineFollowed(new StreamStage(actor, logic, kind, start));
+      }
+    }
+  }
+
+  /** The stage that the thread is running, if its elements are followed. */
+  public static @Nullable StreamStage running() {
+    return StreamActor.stageIn(Frames.current().top());
+  }
+
+  /** Notes that one of its handlers is about to run. */
+  public void enter() {
+    if (actor.enter(this) && result != null) {
+      result.forget();
+    }
+  }
+
+  /** The same where it is asked for an element. */
+  public void enterOnDemand() {
+    enter();
+    if (kind == StageKind.HOLDS || kind == StageKind.FIXED || kind == StageKind.FUTURE) {
+      take(held);
+    }
+  }
+
+  /** The same for a callback or a timer. */
+  public void enterOnCallback() {
+    if (kind.getsElementsByCallback()) {
+      enter();
+      take(actor.takeArriving());
+    } else {
+      enterOnDemand();
+    }
+  }
+
+  /** Notes that the running step's message has brought an element over the boundary. */
+  public void enterOnMessage() {
+    actor.beginStages();
+    enter();
+    Objects.requireNonNull(boundary).add(isRunning() ? actor.ofStep() : UNKNOWN);
+  }
+
+  public void leaveMessage() {
+    actor.endStages();
+  }
+
+  /** Notes that the running callback leaves an element at a substream's inlet. */
+  public void arriveAt(StreamPart inlet) {
+    inlet.causelineFollowed(actor.takeArriving());
+  }
+
+  /** Notes that it takes the element of a connection, or of a substream's inlet. */
+  public void grab(StreamPart from) {
+    ElementCauses causes = StreamActor.takeFrom(from);
+    if (!isRunning()) {
+      causes = UNKNOWN;
+    } else if (kind == StageKind.KEEPS_STATE) {
+      causes = actor.both(causes, UNKNOWN);
+    } else if (kind == StageKind.ZIPS && actor.inHand() != null) {
+      causes = actor.both(actor.inHandOrUnknown(), causes);
+    }
+    if (group != null) {
+      group.add(causes);
+    }
+    held = causes;
+    take(causes);
+  }
+
+  /** Notes that it gives out an element, and returns that one's causes. */
+  public ElementCauses push(@Nullable Object element) {
+    if (boundary != null) {
+      return Objects.requireNonNullElse(boundary.poll(), UNKNOWN);
+    } else if (group != null) {
+      take(null);
+      return group.close(kind == StageKind.GROUPS);
+    }
+    return causesOf(element);
+  }
+
+  /** The causes of an element that it has made for the one in hand. */
+  ElementCauses causesOf(@Nullable Object element) {
+    if (!isRunning()) {
+      return UNKNOWN;
+    }
+    return result == null ? actor.inHandOrUnknown() : result.causesOf(element);
+  }
+
+  /** Notes that it makes a handler or a substream, which will give out this element later. */
+  public void leaveWith(StreamPart later, @Nullable Object element) {
+    later.causelineFollowed(group == null ? causesOf(element) : UNKNOWN);
+  }
+
+  /** Notes that this now does so. */
+  public void resume(StreamPart later) {
+    take(StreamActor.takeFrom(later));
+  }
+
+  /** Notes that it gives an element to a substream. */
+  public void pushTo(StreamPart substream) {
+    boolean first = substream.causelineFollowed() != null;
+    ElementCauses causes = first ? StreamActor.takeFrom(substream) : held;
+    if (kind == StageKind.SPLITS && actor.inHand() == null) {
+      take(causes);
+    }
+  }
+
+  /** Notes what its handler ends with. Its function may have waited for more causes. */
+  void leave(@Nullable ElementCauses inHand) {
+    if (kind == StageKind.HOLDS && inHand != null) {
+      held = inHand;
+    }
+  }
+
+  public void take(@Nullable ElementCauses causes) {
+    if (isRunning()) {
+      actor.take(causes);
+    }
+  }
+
+  private boolean isRunning() {
+    return actor.stage == this;
+  }
+}

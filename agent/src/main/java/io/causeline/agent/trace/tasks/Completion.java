@@ -1,0 +1,140 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.wire.Stamp;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The send that completed a future. A list of them, where a future waited for several. */
+public final class Completion {
+  /** For a future that two threads raced to complete, or whose sources cannot be told. */
+  public static final Completion UNKNOWN = new Completion(Stamp.NONE, 0, 0, null, "", null);
+
+  public final long record;
+  public final long tick;
+
+  /** The turn whose own record the send names, or 0. */
+  final long turn;
+
+  /** Null unless the send is an ask's reply. */
+  final @Nullable AskReply reply;
+
+  /** The thread to name, if the send has no past. */
+  public final String thread;
+
+  public final @Nullable Completion also;
+
+  /** Whether no send in the list has a past. */
+  final boolean pastless;
+
+  /** How many sends the list has. */
+  final int count;
+
+  /** Whether a send in the list has a {@link #value}. */
+  private final boolean hasValue;
+
+  public Completion(
+      long record,
+      long tick,
+      long turn,
+      @Nullable AskReply reply,
+      String thread,
+      @Nullable Completion also) {
+    this.record = record;
+    this.tick = tick;
+    this.turn = turn;
+    this.reply = reply;
+    this.thread = thread;
+    this.also = also;
+    pastless = Stamps.hasNoPast(record, tick) && (also == null || also.pastless);
+    count = also == null ? 1 : also.count + 1;
+    hasValue = (reply != null && !reply.isPart) || (also != null && also.hasValue);
+  }
+
+  /** Sends the completion of a future from whatever the frame is doing. */
+  public static Completion send(Frame frame, @Nullable Object result) {
+    SetUp same = SetUp.unchangedIn(frame);
+    return same != null && same.plain ? same.completion() : sendAnew(frame, result);
+  }
+
+  private static Completion sendAnew(Frame frame, @Nullable Object result) {
+    String thread = Thread.currentThread().getName();
+    if (frame.replying && frame.payload != null) {
+      return new Completion(frame.record, frame.tick, 0, new AskReply(frame.payload), thread, null);
+    }
+    Completion passed = frame.continuation.passOn(result);
+    if (passed != null) {
+      return passed;
+    } else if (!frame.hasPast()) {
+      return frame.stack.pastlessCompletion(thread);
+    }
+    OwnCarrier sent = frame.stack.scratch;
+    frame.sendBuiltIn(BuiltIn.COMPLETION, sent);
+    return new Completion(sent.record, sent.tick, frame.turn(), null, thread, null);
+  }
+
+  /** Both lists as one. It takes as long as {@code first} is. */
+  public static @Nullable Completion both(@Nullable Completion first, @Nullable Completion rest) {
+    if (rest == null || first == rest) {
+      return first;
+    }
+    Completion result = rest;
+    for (Completion c = first; c != null; c = c.also) {
+      result = c.before(result);
+    }
+    return result;
+  }
+
+  /** Both lists as one, for a future whose value is that of neither. */
+  static @Nullable Completion parts(@Nullable Completion one, @Nullable Completion other) {
+    return one == other ? asParts(one) : both(asParts(one), asParts(other));
+  }
+
+  private static @Nullable Completion asParts(@Nullable Completion sends) {
+    if (sends == null || !sends.hasValue) {
+      return sends;
+    }
+    Completion result = null;
+    for (Completion c = sends; c != null; c = c.also) {
+      AskReply part = c.reply == null ? null : c.reply.asPart();
+      result = new Completion(c.record, c.tick, c.turn, part, c.thread, result);
+    }
+    return result;
+  }
+
+  /** This one send, at the head of another list. */
+  public Completion before(@Nullable Completion rest) {
+    if (rest != null && rest.record == record && rest.tick == tick && rest.reply == reply) {
+      return rest;
+    }
+    return rest == also ? this : new Completion(record, tick, turn, reply, thread, rest);
+  }
+
+  /** The ask's reply that this send is, if that is also the future's value. */
+  @Nullable Object value() {
+    return reply == null || reply.isPart ? null : reply.message();
+  }
+
+  /** What a callback receives. */
+  Object messageForCallback() {
+    return Objects.requireNonNullElse(reply == null ? null : reply.receive(), BuiltIn.COMPLETION);
+  }
+
+  /** What a read receives. A cached future is read again and again, but its reply came once. */
+  Object messageForRead() {
+    boolean first = awaitsReceiver();
+    Object message = messageForCallback();
+    return first ? message : BuiltIn.COMPLETION;
+  }
+
+  boolean awaitsReceiver() {
+    return reply != null && !reply.isReceived();
+  }
+
+  boolean hasPast() {
+    return !Stamps.hasNoPast(record, tick);
+  }
+}

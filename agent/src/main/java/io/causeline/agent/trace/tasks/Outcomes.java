@@ -1,0 +1,110 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.IdentityTable;
+import io.causeline.recorder.jit.ForceInline;
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent has noted about each future: its {@link Completion}, or where to find that. */
+public final class Outcomes {
+  public static final String FIELD = "causelineOutcome";
+
+  /** Some tens of microseconds. A rival needs a few instructions, unless it has lost its core. */
+  private static final int SPINS_MAX = 1000;
+
+  /** For the JDK's futures, when their class was loaded too early to be given the fields. */
+  private static final IdentityTable<Beside> TABLE = new IdentityTable<>();
+
+  /** The fields that such a future lacks. */
+  private static final class Beside implements Noted {
+    private final AtomicReference<@Nullable Object> outcome = new AtomicReference<>();
+    private long maker;
+
+    @Override
+    public @Nullable Object causelineOutcome() {
+      return outcome.get();
+    }
+
+    @Override
+    public boolean causelineSwap(@Nullable Object expected, @Nullable Object note) {
+      return outcome.compareAndSet(expected, note);
+    }
+
+    @Override
+    public void causelineNote(@Nullable Object note) {
+      outcome.set(note);
+    }
+
+    @Override
+    public long causelineMaker() {
+      return maker;
+    }
+
+    @Override
+    public void causelineMadeBy(long turn) {
+      maker = turn;
+    }
+  }
+
+  private Outcomes() {}
+
+  /** Links a woven class's access to its field. The call's name is that of the access mode. */
+  public static CallSite link(MethodHandles.Lookup woven, String mode, MethodType type)
+      throws ReflectiveOperationException {
+    VarHandle field = woven.findVarHandle(woven.lookupClass(), FIELD, Object.class);
+    return new ConstantCallSite(
+        field.toMethodHandle(VarHandle.AccessMode.valueFromMethodName(mode)).asType(type));
+  }
+
+  @ForceInline
+  static @Nullable Object get(Object future) {
+    return future instanceof Noted own ? own.causelineOutcome() : getBeside(future);
+  }
+
+  static Noted noted(Object future) {
+    return future instanceof Noted own ? own : beside(future);
+  }
+
+  /** Lets a thread that is about to complete the future go first, and says whether it has. */
+  static boolean awaitRival(Object future, Predicate<Object> isComplete) {
+    for (int left = SPINS_MAX; left > 0 && !isComplete.test(future); left--) {
+      Thread.onSpinWait();
+    }
+    return isComplete.test(future);
+  }
+
+  /** What to note of a future for which two threads race, when no hook can see which will win. */
+  static Completion against(@Nullable Object rival, Object own) {
+    return rival instanceof Completion one
+            && own instanceof Completion other
+            && (one == other || (one.pastless && other.pastless))
+        ? one
+        : Completion.UNKNOWN;
+  }
+
+  /** Null if the future, which is complete, was born so. */
+  public static @Nullable Completion of(Object future) {
+    return future instanceof CompletableFuture
+        ? JdkFutures.completionOf(future)
+        : future instanceof AtomicReference
+            ? Promises.completionOf(future)
+            : get(future) instanceof Completion completion ? completion : null;
+  }
+
+  private static @Nullable Object getBeside(Object future) {
+    Noted noted = TABLE.isEmpty() ? null : TABLE.get(future);
+    return noted == null ? null : noted.causelineOutcome();
+  }
+
+  private static Noted beside(Object future) {
+    return Objects.requireNonNull(TABLE.update(future, old -> old == null ? new Beside() : old));
+  }
+}

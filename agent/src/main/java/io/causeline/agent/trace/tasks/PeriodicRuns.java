@@ -1,0 +1,48 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.IdentityTable;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs of one periodic task whose scheduler waits for each to end. A run comes after the one
+ * before, and is not caused by it. A run that sends nothing leaves no record, and is passed over.
+ */
+public final class PeriodicRuns {
+  private static final IdentityTable<PeriodicRuns> BY_TASK = new IdentityTable<>();
+
+  /** The end of the latest run that has a record. The scheduler orders its readers and writers. */
+  private @Nullable Completion latest;
+
+  /** For a task that cannot be wrapped. */
+  public static PeriodicRuns of(Object task) {
+    PeriodicRuns known = BY_TASK.get(task);
+    return known != null
+        ? known
+        : Objects.requireNonNull(BY_TASK.update(task, none -> new PeriodicRuns()));
+  }
+
+  /** Notes that a run begins in what the thread is doing. */
+  public PeriodicRuns begin() {
+    if (latest != null) {
+      Frame frame = Frames.current().top();
+      frame.followRun(latest);
+      // What this run sets up can no longer share an older stamp.
+      frame.shareSetUp(null);
+      frame.continuation.bare = false;
+    }
+    return this;
+  }
+
+  /** Call it before the scheduler can start the next run. */
+  public void end() {
+    Frame frame = Frames.current().top();
+    if (frame.earlierRun() != null) {
+      frame.followRun(null);
+    } else if (frame.mode != Frame.Mode.STRAND || frame.continuation.pastUnlessOpen() == null) {
+      latest = frame.mode == Frame.Mode.LOST ? Completion.UNKNOWN : frame.pastSoFar();
+    }
+  }
+}

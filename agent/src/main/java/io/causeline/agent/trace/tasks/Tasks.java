@@ -1,0 +1,263 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.actors.Authors;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.jit.DontInline;
+import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tasks that the application gives to an executor. The JDK's pools show their tasks to their users,
+ * so these are never wrapped: the set-up waits in the task, or else in a table.
+ */
+public final class Tasks {
+  /** Tasks that are a library's own, or that run a continuation which is set up already. */
+  private static final List<String> LIBRARIES =
+      List.of(
+          "java.util.concurrent.CompletableFuture$",
+          "java.util.concurrent.ThreadPerTaskExecutor$TaskRunner",
+          "java.lang.",
+          "jdk.",
+          "sun.",
+          "scala.concurrent.",
+          "org.apache.pekko.dispatch.",
+          "akka.dispatch.",
+          "io.causeline.agent.",
+          "io.aeron.",
+          "io.grpc.internal.",
+          "io.grpc.netty.",
+          "io.grpc.okhttp.",
+          "io.netty.",
+          "play.shaded.ahc.",
+          "org.agrona.",
+          "org.apache.kafka.",
+          "org.eclipse.jetty.");
+
+  /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
+  private static final long BY_A_LIBRARY = -1;
+
+  private enum Origin {
+    LIBRARY,
+    APPLICATION,
+    /** It is whose the task inside it is. */
+    ADAPTER,
+    /** It is the application's if it holds a function of the application's. */
+    FRAMEWORK
+  }
+
+  private static final Origin[] ORIGINS = Origin.values();
+
+  @SuppressWarnings("EnumOrdinal")
+  private static final ClassBits ORIGIN_NUMBERS = ClassFacts.bits(type -> originOf(type).ordinal());
+
+  private Tasks() {}
+
+  /** For an executor that hides its tasks, which can therefore be wrapped. */
+  public static Runnable wrap(Runnable task) {
+    SetUp setUp = setUp(task);
+    return setUp == null ? task : Firing.of(setUp, task);
+  }
+
+  /** Notes that a task is given to a thread pool. */
+  public static void give(Object pool, Object task) {
+    SetUp setUp = setUp(task);
+    if (setUp == null) {
+      // Noted too, to tell it from a task that reaches the pool's queue unseen.
+      if (isApplications(task) && !(task instanceof ScheduledFuture)) {
+        QueuedRuns.add(pool, task, null);
+      }
+    } else if (task instanceof FutureTask<?> future) {
+      Outcomes.noted(future).causelineSwap(null, setUp);
+    } else {
+      QueuedRuns.add(pool, task, setUp);
+    }
+  }
+
+  /** Notes that a thread pool has refused a task. */
+  public static void refuse(Object pool, Object task) {
+    // A future keeps its own giver.
+    if (isApplications(task) && !(Outcomes.get(task) instanceof SetUp)) {
+      QueuedRuns.refuse(pool, task);
+    }
+  }
+
+  /** Notes that a task has left a pool's queue, and may come back from anyone. */
+  public static void discard(Object pool, Object task) {
+    if (task instanceof FutureTask<?> future && Outcomes.get(future) instanceof SetUp setUp) {
+      if (!future.isDone()) {
+        Outcomes.noted(future).causelineSwap(setUp, QueuedRuns.unknown());
+      }
+    } else if (isApplications(task)) {
+      QueuedRuns.discard(pool, task);
+    }
+  }
+
+  /** Takes a task's set-up, because a pool runs it or will never run it. */
+  public static @Nullable SetUp takeBack(Object pool, Object task) {
+    if (task instanceof FutureTask<?> future) {
+      Object note = Outcomes.get(future);
+      if (note instanceof SetUp setUp) {
+        return setUp;
+      } else if (note != null || future.isDone() || task instanceof ScheduledFuture) {
+        // It may be a root's that was cancelled.
+        RootTasks.take(pool, task);
+        return null;
+      }
+    }
+    return isApplications(task) ? QueuedRuns.take(pool, task) : null;
+  }
+
+  /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
+  public static void beginPooled(Object pool, Object task) {
+    SetUp setUp = takeBack(pool, task);
+    if (setUp != null) {
+      Continuation.begin(setUp);
+    }
+  }
+
+  /** Ends whatever the pool's thread was running. */
+  public static void endPooled() {
+    Frames.current().startAfresh();
+  }
+
+  /** Notes that a task is given to a fork-join pool. */
+  public static void fork(Object task) {
+    if (!(task instanceof Noted noted && noted.causelineMaker() == BY_A_LIBRARY)) {
+      forkAnew(task);
+    }
+  }
+
+  @DontInline
+  private static void forkAnew(Object task) {
+    Origin origin = originOfTask(task);
+    if (origin == Origin.LIBRARY && task instanceof Noted noted) {
+      noted.causelineMadeBy(BY_A_LIBRARY);
+    } else if (isApplications(
+        origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
+      Waits.made(task);
+      SetUp setUp = SetUp.unlessPastless(BuiltIn.TASK);
+      if (setUp != null) {
+        Outcomes.noted(task).causelineNote(setUp);
+      }
+    }
+  }
+
+  /**
+   * Begins a fork-join task. One that was not set up goes on in whatever its thread is doing, which
+   * may be another task that waits for it.
+   */
+  @DontInline
+  public static @Nullable Object beginForked(ForkJoinTask<?> task) {
+    Frames stack = Frames.listed();
+    return stack != null
+            && stack.ofWorker
+            && Outcomes.get(task) == null
+            && stack.beginOutermostTask()
+        ? stack
+        : beginAnyForked(task);
+  }
+
+  @DontInline
+  private static @Nullable Object beginAnyForked(Object task) {
+    if (Outcomes.get(task) instanceof SetUp setUp) {
+      if (!(task instanceof ScheduledFuture)) {
+        Outcomes.noted(task).causelineSwap(setUp, null);
+      }
+      return Continuation.begin(setUp);
+    }
+    Frames stack = Thread.currentThread() instanceof ForkJoinWorkerThread ? Frames.current() : null;
+    return stack != null && stack.beginOutermostTask() ? stack : null;
+  }
+
+  /** Takes what {@link #beginForked} gave: the task's frame, or the stack of a bare thread. */
+  @DontInline
+  public static void endForked(@Nullable Object begun) {
+    if (begun instanceof Frames stack) {
+      stack.startAfresh();
+    } else {
+      Continuation.end((Frame) begun);
+    }
+  }
+
+  /** Notes that the running code completes a task, or one of the parts that it waits for. */
+  @DontInline
+  public static void complete(Object task, @Nullable Object result) {
+    if (Frames.isThreadIdle()) {
+      return;
+    }
+    Frame frame = Frames.current().top();
+    // A task that was cancelled may still run to its end, which nobody then waits for.
+    if (frame.hasPast() && !(task instanceof Future<?> future && future.isDone())) {
+      add(Outcomes.noted(task), Completion.send(frame, result));
+    }
+  }
+
+  /** Notes that the running code offers a result, of which only the first counts. */
+  public static void completeFirst(Object holder) {
+    Completion own = Completion.send(Frames.current().top(), null);
+    Noted noted = Outcomes.noted(holder);
+    if (!noted.causelineSwap(null, own)) {
+      noted.causelineNote(Outcomes.against(noted.causelineOutcome(), own));
+    }
+  }
+
+  /** Notes one more send that a task's result comes after. */
+  @DontInline
+  private static void add(Noted task, Completion completion) {
+    while (true) {
+      Object old = task.causelineOutcome();
+      Completion earlier = old instanceof Completion sends ? sends : null;
+      if ((earlier != null && earlier.hasPast() && earlier.record == completion.record)
+          || task.causelineSwap(old, Completion.both(completion, earlier))) {
+        return;
+      }
+    }
+  }
+
+  private static @Nullable SetUp setUp(Object task) {
+    return !Frames.isThreadIdle() && isApplications(task)
+        ? SetUp.unlessPastless(BuiltIn.TASK)
+        : null;
+  }
+
+  /** Whether the task is of a class that the application may look for, and no wrapper. */
+  static boolean isApplicationsOwn(Object task) {
+    return originOfTask(task) == Origin.APPLICATION && !Firing.isDisguised(task);
+  }
+
+  /** Whether this class is neither the platform's, the framework's, nor a known library's. */
+  static boolean isApplicationsCode(Class<?> type) {
+    return originOf(type) == Origin.APPLICATION && !Framework.isPlatform(type.getName());
+  }
+
+  private static boolean isApplications(Object task) {
+    Origin origin = originOfTask(task);
+    return origin == Origin.APPLICATION
+        || origin == Origin.ADAPTER
+        || (origin == Origin.FRAMEWORK && Authors.isApplication(task));
+  }
+
+  private static Origin originOfTask(Object task) {
+    return ORIGINS[ORIGIN_NUMBERS.of(task)];
+  }
+
+  private static Origin originOf(Class<?> type) {
+    // A thread that is given as a task is the application's way to hold one.
+    if (type != Thread.class && Framework.startsWithAny(type.getName(), LIBRARIES)) {
+      return Origin.LIBRARY;
+    } else if (Adapter.class.isAssignableFrom(type)) {
+      return Origin.ADAPTER;
+    }
+    return Framework.owns(type) ? Origin.FRAMEWORK : Origin.APPLICATION;
+  }
+}

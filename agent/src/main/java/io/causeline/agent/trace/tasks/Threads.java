@@ -1,0 +1,83 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Privileged;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Set;
+
+/** A thread that the application starts is a task, and joining a thread is a wait. */
+public final class Threads {
+  /** A method reference, as in {@code threads.forEach(Thread::start)}, has only a hidden frame. */
+  private static final StackWalker CALLERS =
+      Privileged.get(
+          () ->
+              StackWalker.getInstance(
+                  Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES)));
+
+  /** Libraries that start their workers themselves, when somebody first needs one. */
+  private static final List<String> OWN_WORKERS =
+      List.of("kotlinx.coroutines.", "cats.effect.", "zio.");
+
+  /** A thread begins its task only when it first needs a frame, but its time runs from here. */
+  private record Started(SetUp setUp, int tick) {}
+
+  private Threads() {}
+
+  /** Notes that the running code is about to start a thread. */
+  public static void start(Thread thread) {
+    Frame frame = Frames.current().top();
+    if (frame.isRecorded() && thread.getState() == Thread.State.NEW && isByApplication()) {
+      SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TASK);
+      Waits.made(thread);
+      if (setUp != null) {
+        Outcomes.noted(thread).causelineNote(new Started(setUp, Ticks.now()));
+      }
+    }
+  }
+
+  /** Enters the running thread's task, if it has one. That lasts for as long as the thread. */
+  public static void begin() {
+    Thread thread = Thread.currentThread();
+    if (Outcomes.get(thread) instanceof Started started) {
+      Outcomes.noted(thread).causelineNote(null);
+      Continuation.begin(started.setUp).continuation.beganIn(started.tick);
+    }
+  }
+
+  /** Notes the end of the running thread, for whoever joins it. */
+  public static void end() {
+    try {
+      Tasks.complete(Thread.currentThread(), null);
+    } finally {
+      Frames.unlist();
+    }
+  }
+
+  /** A pool's thread is no task of whoever happened to need it first, whatever its class is. */
+  private static boolean isByApplication() {
+    return CALLERS.walk(
+        frames ->
+            frames
+                .filter(frame -> !isPartOfStarting(frame))
+                .findFirst()
+                .map(
+                    frame ->
+                        Tasks.isApplicationsCode(frame.getDeclaringClass())
+                            && !Framework.startsWithAny(frame.getClassName(), OWN_WORKERS))
+                .orElse(false));
+  }
+
+  private static boolean isPartOfStarting(StackFrame frame) {
+    String name = frame.getClassName();
+    return name.startsWith("java.lang.Thread")
+        || frame.getDeclaringClass() == Threads.class
+        || name.startsWith("io.causeline.agent.hooks.")
+        || (Thread.class.isAssignableFrom(frame.getDeclaringClass())
+            && frame.getMethodName().equals("start"));
+  }
+}

@@ -1,0 +1,101 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.streams.StreamStage;
+import io.causeline.recorder.Context;
+import io.causeline.recorder.Recorder;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.Stamp;
+
+/**
+ * Reads of a future's result by code that set no callback: {@code join}, {@code Await} and more.
+ */
+public final class Waits {
+  private Waits() {}
+
+  /** Notes that the running code has made a future, whose completion may then cause its sends. */
+  public static void made(Object future) {
+    Outcomes.noted(future).causelineMadeBy(Lane.currentTurn());
+  }
+
+  /** Notes that the running code has read the result of a complete future. */
+  public static void read(Object future) {
+    Object note = Outcomes.get(future);
+    if (note != null && !isOutside(future, note)) {
+      readNoted(future);
+    }
+  }
+
+  /** Whether threads with no past made the future and completed it, so that it orders nothing. */
+  private static boolean isOutside(Object future, Object note) {
+    return note instanceof Completion completion
+        && completion.pastless
+        && Frames.isThreads(Outcomes.noted(future).causelineMaker());
+  }
+
+  @DontInline
+  private static void readNoted(Object future) {
+    Frame frame = Frames.current().top();
+    if (frame.resultFrom() == future || !frame.isRecorded()) {
+      return;
+    }
+    boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
+    for (Completion send = Outcomes.of(future); send != null; send = send.also) {
+      if ((send.hasPast() ? !follows(frame, send) : made && frame.mode != Frame.Mode.THREAD)
+          && (isNews(frame, send.record, send.tick, made) || send.awaitsReceiver())) {
+        receive(frame, send.messageForRead(), send.record, send.tick, send.thread, made);
+      }
+    }
+    StreamStage stage = StreamActor.stageIn(frame);
+    if (stage != null && stage.result != null) {
+      stage.result.read(future, made);
+    }
+  }
+
+  /** Whether a send is among the causes of what is done now, so that reading it adds nothing. */
+  private static boolean follows(Frame frame, Completion send) {
+    return send.turn == frame.turn() || frame.continuation.follows(send);
+  }
+
+  /** False if this turn is known to have taken the send already, or one that orders as much. */
+  public static boolean isNews(Frame frame, long record, long tick, boolean causes) {
+    return frame.stack.isNews(
+        frame.turn(), record, causes ? ~tick : Stamp.isRecord(record) ? 0 : tick);
+  }
+
+  /**
+   * Puts what the frame does from now on after a send, with no new step.
+   *
+   * @param thread the thread to name, if the send has no past
+   * @param causes whether the send also causes what follows
+   */
+  public static void receive(
+      Frame frame, Object message, long record, long tick, String thread, boolean causes) {
+    frame.untouchedRequest = false;
+    frame.open();
+    receiveOpenly(frame, message, record, tick, thread, causes);
+  }
+
+  /** The same in a frame that owes no record. */
+  public static void receiveOpenly(
+      Frame frame, Object message, long record, long tick, String thread, boolean causes) {
+    Recorder recorder = Node.recorder();
+    Context context = frame.context;
+    boolean root = Stamps.hasNoPast(record, tick);
+    if (root) {
+      recorder.root(context, thread, message);
+    }
+    long id = root ? context.stampId() : record;
+    long bits = root ? context.stampBits() : tick;
+    if (causes && !StreamActor.mixesElements(frame)) {
+      recorder.join(context, message, id, bits);
+    } else {
+      recorder.waited(context, message, id, bits);
+    }
+  }
+}

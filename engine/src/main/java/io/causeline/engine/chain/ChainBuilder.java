@@ -1,0 +1,574 @@
+package io.causeline.engine.chain;
+
+import io.causeline.engine.order.Causes;
+import io.causeline.engine.order.Effects;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.NotYet;
+import io.causeline.engine.order.ReadSource;
+import io.causeline.engine.order.StepNumber;
+import io.causeline.engine.plan.RecordType;
+import io.causeline.engine.protocol.CrossingRecord;
+import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Event;
+import io.causeline.report.Link;
+import io.causeline.report.Standing;
+import io.causeline.report.Times;
+import io.causeline.report.Trace;
+import io.causeline.wire.Elements;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.RecordKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import io.causeline.wire.Stamp;
+import io.causeline.wire.TraceFields;
+import io.causeline.wire.Values;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns records into a report's events and links. Records and events differ in two ways: an aside
+ * is a record but no event, and a send that no rule names is an event but no record.
+ */
+public final class ChainBuilder {
+  /** The most causes that are shown for one event. */
+  public static final int EVENTS_MAX = 1_000;
+
+  /** The agent means a millisecond, but goes by a clock that lags when its cores are busy. */
+  private static final long SHARED_MICROS_MAX = 1_000_000;
+
+  /** A record whose causes are to be added, and those whose waits led to it. */
+  private record Cause(long record, Set<ShownWaits.Waiter> waiters) {}
+
+  private final Graph graph;
+  private final long clock;
+  private final Flow flow;
+  private final Map<String, Placed> events = new HashMap<>();
+  private final Set<Link> links = new LinkedHashSet<>();
+
+  /**
+   * The records whose causes have been added. One that a wait led to is negated, as it has fewer.
+   */
+  private final LongOpenHashSet explained = new LongOpenHashSet();
+
+  private final Set<String> withWaitsLeftOut = new HashSet<>();
+  private final Map<String, List<String>> recipients = new HashMap<>();
+  private final List<StreamRoots.Place> streams = new ArrayList<>();
+  private boolean complete = true;
+  private boolean lacksEvents;
+  private long latestRoot;
+  private @Nullable Vertex recalled;
+
+  /** {@code clock} is that of the event which the chain is for. */
+  public ChainBuilder(Graph graph, long clock, Flow flow) {
+    this.flow = flow;
+    this.graph = graph;
+    this.clock = clock;
+  }
+
+  /** Fetches some events' causes side by side, before any event is built from them. */
+  public static void fetch(Graph graph, long[] events, long clock) {
+    NotYet asked = null;
+    for (long id : events) {
+      try {
+        Vertex event = graph.findForChain(id, clock);
+        if (event != null) {
+          Causes.nearest(graph, event, 2 * EVENTS_MAX);
+        }
+      } catch (NotYet question) {
+        asked = question;
+      }
+      try {
+        Vertex event = graph.findForChain(id, clock);
+        if (event != null) {
+          Effects.promptReceives(graph, event);
+        }
+      } catch (NotYet question) {
+        asked = question;
+      }
+    }
+    if (asked != null) {
+      throw asked;
+    }
+  }
+
+  private @Nullable Vertex find(long record) {
+    Vertex found = graph.findForChain(record, clock);
+    return found == null && recalled != null && recalled.id == record ? recalled : found;
+  }
+
+  /** Gives what is known of an event, in case its slice is gone. */
+  public void recall(Vertex event) {
+    recalled = event;
+  }
+
+  public boolean isComplete() {
+    return complete;
+  }
+
+  /** Whether an event that was asked for is lost, or no longer kept. */
+  public boolean lacksEvents() {
+    return lacksEvents;
+  }
+
+  /**
+   * The clock of the latest root among the causes that were added, or 0. One that waited is a root
+   * too. Where the causes were cut short, a root may lie just before the cut. It throws while it
+   * waits for what lies behind a stream.
+   */
+  public long latestRoot() {
+    return streams.isEmpty()
+        ? latestRoot
+        : new StreamRoots(graph, clock, flow).latestBehind(streams, latestRoot);
+  }
+
+  /** Where causes have left streams. {@link #latestRoot} then no longer looks behind those. */
+  List<StreamRoots.Place> takeStreams() {
+    List<StreamRoots.Place> taken = List.copyOf(streams);
+    streams.clear();
+    return taken;
+  }
+
+  public boolean isFull() {
+    return events.size() >= EVENTS_MAX;
+  }
+
+  /** Marks the chain as incomplete unless the condition holds. */
+  public void require(boolean present) {
+    complete &= present;
+  }
+
+  public List<Event> events() {
+    Map<String, Set<String>> to = new HashMap<>();
+    for (Link link : links) {
+      Placed receive = link.kind() == Link.Kind.MESSAGE ? events.get(link.to()) : null;
+      if (receive != null) {
+        to.computeIfAbsent(link.from(), none -> new LinkedHashSet<>()).add(receive.event().who());
+      }
+    }
+    recipients.forEach(
+        (send, all) -> to.computeIfAbsent(send, none -> new LinkedHashSet<>()).addAll(all));
+    return inOrder().stream()
+        .map(Placed::event)
+        .map(event -> withWaitsLeftOut.contains(event.id()) ? event.withoutSomeWaits() : event)
+        .map(
+            event ->
+                to.containsKey(event.id()) ? event.sentTo(List.copyOf(to.get(event.id()))) : event)
+        .toList();
+  }
+
+  private List<Placed> inOrder() {
+    return events.values().stream().sorted(Placed.BY_TIME).toList();
+  }
+
+  public List<Link> links() {
+    return List.copyOf(links);
+  }
+
+  /** Adds a record's own event. Returns null if the record is gone. */
+  public @Nullable Event event(long record) {
+    Vertex found = find(record);
+    require(found != null);
+    lacksEvents |= found == null;
+    return found == null ? null : place(found, 0, kindOf(found), found);
+  }
+
+  /** Names those who received a send at once. Their receives do not become events of the chain. */
+  public void addRecipients(long record) {
+    Vertex send = find(record);
+    Event shown = send == null ? null : event(record);
+    if (send != null && shown != null) {
+      recipients.put(
+          shown.id(),
+          Effects.promptReceives(graph, send).stream()
+              .map(receive -> describe("", receive, kindOf(receive), receive).who())
+              .toList());
+    }
+  }
+
+  /** Adds an event's causes, nearest first. */
+  public void addCauses(long record) {
+    addCauses(record, EVENTS_MAX);
+  }
+
+  /** The same, until the chain has grown by so many events. */
+  public void addCauses(long record, int most) {
+    int limit = events.size() + most;
+    Queue<Cause> queue = new ArrayDeque<>(List.of(new Cause(record, Set.of())));
+    while (!queue.isEmpty()) {
+      Cause next = queue.remove();
+      Vertex at = find(next.record);
+      if (at == null) {
+        lackBefore(clock);
+        continue;
+      } else if (!explained.add(next.waiters.isEmpty() ? at.id : -at.id)) {
+        continue;
+      }
+      if (events.size() >= limit) {
+        cutBefore(at.clock);
+        continue;
+      }
+      noteIfRoot(at);
+      Event effect = event(at.id);
+      if (CrossingRecord.isUnstampedRead(at)) {
+        addWrite(at, effect, queue, next.waiters);
+      }
+      complete &= !CrossingRecord.isUntracedRead(at.type);
+      // A strand's earlier waits were chosen together with this one.
+      if (at.kind() == RecordKind.JOIN && (!at.onStrand || at.id == record)) {
+        addHead(at, at.previous, effect, queue, next.waiters);
+      }
+      if (!at.receivesMessage()) {
+        addHead(at, at.cause, effect, queue, next.waiters);
+      } else if (find(at.cause) == null) {
+        lackBefore(at.clock);
+      } else if (at.causeIndex == 0) {
+        link(event(at.cause), effect, Link.Kind.MESSAGE);
+        queue.add(new Cause(at.cause, next.waiters));
+      } else {
+        Event send = plainSend(at);
+        link(send, effect, Link.Kind.MESSAGE);
+        noteIfSharedRoot(at);
+        addHead(at, at.cause, send, queue, next.waiters);
+      }
+    }
+  }
+
+  /** A read that no write is known for is a root. */
+  private void addWrite(
+      Vertex read, @Nullable Event effect, Queue<Cause> queue, Set<ShownWaits.Waiter> waiters) {
+    long write = ReadSource.of(graph, read);
+    if (write == Stamp.NONE) {
+      latestRoot = Math.max(latestRoot, read.clock);
+    } else if (find(write) == null) {
+      cutBefore(read.clock);
+    } else {
+      link(event(write), effect, Link.Kind.MESSAGE);
+      queue.add(new Cause(write, waiters));
+    }
+  }
+
+  private void noteIfRoot(Vertex cause) {
+    if (cause.kind() == RecordKind.ROOT) {
+      latestRoot = Math.max(latestRoot, cause.clock);
+    }
+  }
+
+  /**
+   * A thread's built-in sends share a record for a moment, so such a root is later than it shows.
+   */
+  private void noteIfSharedRoot(Vertex receive) {
+    Vertex shared = find(receive.cause);
+    if (shared != null
+        && shared.type.role.nature() == Role.Nature.THREAD
+        && shared.kind() != RecordKind.STRAND
+        && (shared.kind() == RecordKind.ROOT || receive.kind() == RecordKind.STRAND)) {
+      latestRoot = Math.max(latestRoot, Math.min(receive.clock, shared.clock + SHARED_MICROS_MAX));
+    }
+  }
+
+  private void cutBefore(long time) {
+    complete = false;
+    latestRoot = Math.max(latestRoot, time);
+  }
+
+  private void lackBefore(long time) {
+    lacksEvents = true;
+    cutBefore(time);
+  }
+
+  /**
+   * Marks how a match stands to the trigger, and whether its causes are cut short. Call it when
+   * both events' causes have been added.
+   */
+  public void relate(long match, long trigger, ChainBuilder triggersCauses, Standings standings) {
+    ChainBuilder own = new ChainBuilder(graph, clock, flow);
+    own.addCauses(match);
+    Event shown = event(match);
+    if (shown != null) {
+      Forks forks = new Forks(graph, own.events.values(), own.links, events.keySet());
+      Event fork = forks.link(shown, triggersCauses.inOrder(), links);
+      Event ofTrigger = event(trigger);
+      if (ofTrigger != null) {
+        forks.linkIfAfter(Objects.requireNonNull(events.get(ofTrigger.id())), links);
+      }
+      Standing standing = standings.of(shown, fork, links);
+      Event marked = shown.asMatch(standing);
+      require(!forks.mayLackLink);
+      // A later match may be added to a report that was stored with all of the trigger's causes.
+      boolean mayLackFork =
+          forks.mayLackLink
+              || (triggersCauses.lacksEvents
+                  && standing.order() != Standing.Order.AFTER
+                  && Times.micros(shown.time()) > clock);
+      own.require(!mayLackFork);
+      events.computeIfPresent(
+          shown.id(),
+          (id, placed) ->
+              new Placed(own.complete ? marked : marked.cutShort(), placed.record(), 0));
+    }
+  }
+
+  /** Links an event to the receive that began its step or strand, if it has one. */
+  private void addHead(
+      Vertex from,
+      long within,
+      @Nullable Event effect,
+      Queue<Cause> queue,
+      Set<ShownWaits.Waiter> waiters) {
+    Vertex last = from;
+    long record = within;
+    while (record != Stamp.NONE) {
+      Vertex at = find(record);
+      if (at == null ? !Stamp.isRecord(record) : at.hidesCausesFrom(last)) {
+        // An unknown past is never a root.
+        complete = false;
+        if (at != null) {
+          long latest = from.kind() == RecordKind.SEND ? from.id : within;
+          streams.add(
+              new StreamRoots.Place(
+                  latest, from.clock, within == from.previous && CrossingRecord.isRead(from.type)));
+        }
+        return;
+      } else if (at == null) {
+        lackBefore(last.clock);
+        return;
+      } else if (at.kind() == RecordKind.JOIN && at.onStrand) {
+        addWaits(at, last.kind() == RecordKind.ROOT, effect, queue, waiters);
+        return;
+      }
+      noteIfRoot(at);
+      last = at;
+      if (at.type.causesWhatFollows() && isEvent(at)) {
+        link(event(record), effect, Link.Kind.SAME_ACTOR);
+        queue.add(new Cause(record, waiters));
+        return;
+      }
+      record = at.kind() == RecordKind.WAIT ? at.previous : at.cause;
+    }
+  }
+
+  /**
+   * The wait before a request is that of the thread's previous work. So a thread's latest wait gets
+   * no place for being the latest where one of its own waits has led here.
+   */
+  private void addWaits(
+      Vertex latest,
+      boolean ofThread,
+      @Nullable Event effect,
+      Queue<Cause> queue,
+      Set<ShownWaits.Waiter> waiters) {
+    Set<ShownWaits.Waiter> withThis = new HashSet<>(waiters);
+    ShownWaits waits = new ShownWaits(graph, clock, flow);
+    waits.choose(latest, ofThread, withThis.add(ShownWaits.Waiter.of(latest)));
+    // A root may lie just before a wait that is left out.
+    latestRoot = Math.max(latestRoot, Math.max(waits.latestRoot, waits.leftOutAt));
+    if (waits.leftOutAt != 0 && effect != null) {
+      withWaitsLeftOut.add(effect.id());
+    }
+    Event earliest = addInTurn(waits.kept, effect, queue, withThis);
+    earliest = addInTurn(waits.inputs, earliest, queue, waiters);
+    addHead(latest, waits.before, earliest, queue, waiters);
+  }
+
+  /** Links each wait to the one before it in the list, and returns the last. */
+  private @Nullable Event addInTurn(
+      List<Vertex> waits,
+      @Nullable Event effect,
+      Queue<Cause> queue,
+      Set<ShownWaits.Waiter> waiters) {
+    Event later = effect;
+    for (Vertex wait : waits) {
+      Event shown = event(wait.id);
+      link(shown, later, Link.Kind.SAME_ACTOR);
+      queue.add(new Cause(wait.id, waiters));
+      later = shown;
+    }
+    return later;
+  }
+
+  /** Adds a path that a search found. Of a stretch along one actor only the ends are shown. */
+  public void addPath(LongArrayList path) {
+    Event last = path.isEmpty() ? null : event(path.getLong(0));
+    Link.Kind onward = Link.Kind.SAME_ACTOR;
+    for (int at = 1; at < path.size(); at++) {
+      Vertex to = find(path.getLong(at));
+      long before = path.getLong(at - 1);
+      if (to != null && to.type.followsEnd() && to.cause == before) {
+        // A relay that ends with its children has nothing to show but their ends.
+        Vertex end = find(before);
+        if (end == null || !end.type.followsEnd()) {
+          link(last, event(before), onward);
+          last = event(before);
+        }
+        onward = Link.Kind.FOUND_GONE;
+      } else if (to != null
+          && ((to.receivesMessage() && to.cause == before) || crosses(before, to))) {
+        Event send =
+            to.cause != before
+                ? event(shownFor(before, to))
+                : to.causeIndex == 0 ? event(before) : plainSend(to);
+        link(last, send, onward);
+        onward = Link.Kind.SAME_ACTOR;
+        last = event(to.id);
+        link(send, last, Link.Kind.MESSAGE);
+      }
+      if (at == path.size() - 1) {
+        link(last, event(path.getLong(at)), onward);
+      }
+    }
+  }
+
+  /** A write to a journal is shown as its {@code persists}, if it has one. */
+  private long shownFor(long write, Vertex read) {
+    boolean toJournal = Objects.requireNonNull(find(write)).type.mark().hasJournalState();
+    long source = toJournal ? ReadSource.of(graph, read) : write;
+    return Stamp.isRecord(source) ? source : write;
+  }
+
+  private boolean crosses(long earlier, Vertex later) {
+    Vertex write = CrossingRecord.isRead(later.type) ? find(earlier) : null;
+    return write != null && CrossingRecord.crosses(write, later);
+  }
+
+  /** Adds steps of one actor, linked where they are in order. Across nodes that must be sure. */
+  public void addSteps(List<Vertex> steps, boolean orderIsSure) {
+    Vertex last = null;
+    for (Vertex next : steps) {
+      Event shown = event(next.id);
+      // Two actors may have had the same name.
+      if (last != null
+          && last.namesakes() == next.namesakes()
+          && (last.sharesHomeWith(next)
+              ? last.id < next.id
+              : orderIsSure && last.clock < next.clock)) {
+        link(event(last.id), shown, Link.Kind.SAME_ACTOR);
+      }
+      last = next;
+    }
+  }
+
+  private void link(@Nullable Event from, @Nullable Event to, Link.Kind kind) {
+    if (from != null && to != null && !from.id().equals(to.id())) {
+      links.add(new Link(from.id(), to.id(), kind));
+    }
+  }
+
+  /** The sender's record says who and when. Only the receive says what. */
+  private @Nullable Event plainSend(Vertex receive) {
+    Vertex sender = find(receive.cause);
+    Vertex message = find(receive.id);
+    require(sender != null && message != null);
+    lacksEvents |= sender == null || message == null;
+    return sender == null || message == null
+        ? null
+        : place(sender, receive.causeIndex, Event.Kind.SEND, message);
+  }
+
+  private Event place(Vertex record, int index, Event.Kind kind, Vertex message) {
+    if (record.type.role.provisional()) {
+      graph.noteUndecidedInChain(record.clock);
+    }
+    String id = idOf(record.id, index);
+    return events
+        .computeIfAbsent(
+            id, unused -> new Placed(describe(id, record, kind, message), record, index))
+        .event();
+  }
+
+  /** The id of a record's own event, or from index 1 of a later send that has no record. */
+  public static String idOf(long record, int index) {
+    return Stamp.node(record) + "-" + Stamp.seq(record) + (index == 0 ? "" : "." + index);
+  }
+
+  /** The record of the event with this id, or {@link Stamp#NONE} if it has none. */
+  public static long recordOf(String id) {
+    int dash = id.indexOf('-');
+    return id.contains(".")
+        ? Stamp.NONE
+        : Stamp.record(
+            Integer.parseInt(id.substring(0, dash)), Long.parseLong(id.substring(dash + 1)));
+  }
+
+  private Event describe(String id, Vertex record, Event.Kind kind, Vertex message) {
+    Role role = record.type.role;
+    Shape shape = message.type.shape;
+    boolean thread = role.nature() == Role.Nature.THREAD;
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    @Nullable Object[] values = message.values();
+    for (int field = 0; field + 1 < values.length; field++) {
+      Object value = Elements.shown(values[field + 1]);
+      if (value != Values.UNREADABLE) {
+        fields.put(message.type.fields().get(field), value);
+      }
+    }
+    fields.keySet().removeAll(TraceFields.ALL);
+    String name =
+        shape != null
+            ? shape.name()
+            : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
+    if (CrossingRecord.isWrite(message.type) || CrossingRecord.isRead(message.type)) {
+      name = CrossingFields.nameOf(message);
+      fields = CrossingFields.of(message);
+    }
+    if (record.kind() == RecordKind.STOP && message.type.gathersCompletions()) {
+      // A parent has gathered the notices of many children.
+      name = "(death notice)";
+    }
+    Event event =
+        new Event(
+            id,
+            kind,
+            graph.roster.nameOf(record.node()),
+            thread
+                ? null
+                : role.kind()
+                    + "/"
+                    + (record.actorId() == Values.UNREADABLE ? "?" : record.actorId()),
+            thread ? null : role.className(),
+            thread ? String.valueOf(record.actorId()) : null,
+            thread ? null : StepNumber.of(graph, record),
+            record.onStrand
+                && record.kind() != RecordKind.ROOT
+                && record.kind() != RecordKind.DEAD_LETTER,
+            name,
+            fields,
+            Times.instant(record.clock));
+    Trace trace = record.id == message.id ? traceOf(record.type, values) : null;
+    event = trace == null ? event : event.within(trace);
+    // A receive's shape stands in for a send that has no record, and has no lines.
+    List<String> lines = shape == null ? List.of() : shape.source().lines();
+    if (shape == null || lines.isEmpty()) {
+      return event;
+    }
+    return shape.source().exact() ? event.from(lines.get(0), List.of()) : event.from(null, lines);
+  }
+
+  private static @Nullable Trace traceOf(RecordType type, @Nullable Object[] values) {
+    int place = 1 + Collections.indexOfSubList(type.fields(), TraceFields.ALL);
+    return place > 0 && values[place + 2] instanceof Boolean sampled
+        ? new Trace(String.valueOf(values[place]), String.valueOf(values[place + 1]), sampled)
+        : null;
+  }
+
+  private static boolean isEvent(Vertex record) {
+    return record.kind() != RecordKind.ASIDE || record.receivesMessage();
+  }
+
+  private static Event.Kind kindOf(Vertex record) {
+    EventKind kind = CrossingRecord.isWrite(record.type) ? EventKind.SEND : record.type.event();
+    return kind == null ? Event.Kind.RECEIVE : Event.Kind.valueOf(kind.name());
+  }
+}

@@ -1,0 +1,229 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.plan.Check;
+import io.causeline.report.Report;
+import io.causeline.wire.Keys;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * What each clause may say on one monitor. Threads share these, and may overspend them a little.
+ */
+public final class ClauseAllowances {
+  /**
+   * A clause keeps this part of its allowance for chains even while the monitor is short of time.
+   */
+  private static final int ASSURED_PART = 40;
+
+  /** However short its chain, a report costs every monitor and reader as much as so many events. */
+  private static final int EVENTS_CHARGED_MIN = 50;
+
+  /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
+  private static final int REFUSAL_CHARGE = 5;
+
+  private final int chainEventsPerSecond;
+  private final LongSupplier stopwatch;
+
+  /** As {@link EngineConfig#crowd}. */
+  final int crowd;
+
+  /** As {@link EngineConfig#judgesQuickly}. */
+  final boolean judgesQuickly;
+
+  /** A trigger that a flood has put off is kept so long. Its records must still be at hand. */
+  final long postponedMicrosMax;
+
+  /** How many ended histories one partition may remember. Each takes about 16 bytes of heap. */
+  final int endedHistoriesMax;
+
+  public final WitnessMisses misses;
+
+  private final AtomicLong retries = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong spareChains = new AtomicLong(Long.MAX_VALUE);
+  private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
+
+  /** Keys that gaps may name. Past it, a gap names only their key ranges. */
+  final Budget keys = new Budget(10_000, 15);
+
+  /** How many monitors with as many partitions as this one would hold them all. */
+  private volatile double shares = 1;
+
+  private boolean mayGiveWay;
+  private final LongSupplier judgingMicros;
+  private long measuredAt;
+  private long measuredMicros;
+  private double busyCores;
+
+  /**
+   * One clause's allowances.
+   *
+   * @param reports a rule that is broken all the time must not crowd out the others
+   * @param suspects these get no spare time, since a loss makes suspects of many correct flows
+   * @param alikeKeys triggers whose keys are listed although {@link Check#losesAllKeysAlike}
+   * @param absences proofs that a loss cannot have held an event
+   */
+  record OfClause(
+      Chains reports,
+      Chains suspects,
+      Budget alikeKeys,
+      Budget absences,
+      Effort effort,
+      Effort lateEffort,
+      SearchCosts costs) {
+
+    /** A late pass fills all spare time, which must not count against the present. */
+    Effort effortIn(JudgedPartition scope) {
+      return scope.isLate ? lateEffort : effort;
+    }
+  }
+
+  /** An allowance for chains. That for reports is far larger while there is time to spare. */
+  final class Chains {
+    private final Budget assured = new Budget(Math.max(1, chainEventsPerSecond / ASSURED_PART), 3);
+    private final Budget spare = new Budget(chainEventsPerSecond, 3);
+    private final boolean usesSpareTime;
+
+    Chains(boolean usesSpareTime) {
+      this.usesSpareTime = usesSpareTime;
+    }
+
+    /** A late pass goes on only while there is time to spare, so its reports need no limit. */
+    boolean limits(JudgedPartition scope) {
+      return !(usesSpareTime && scope.isLate);
+    }
+
+    /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
+    boolean admit(long now) {
+      boolean admitted = !(usesSpareTime && hasTimeToSpare() ? spare : assured).isSpent(now);
+      spareChains.addAndGet(admitted ? -1 : 0);
+      long charge = charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE);
+      assured.overspend(charge, now);
+      spare.overspend(charge, now);
+      return admitted;
+    }
+
+    /** Charges what a chain has beyond the least. */
+    void made(Report report, long now) {
+      long charge = charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN));
+      spare.spend(charge, now);
+      if (usesSpareTime && hasTimeToSpare()) {
+        assured.overspend(charge, now);
+      } else {
+        assured.spend(charge, now);
+      }
+    }
+
+    private long charge(int events) {
+      return Math.round(events * shares);
+    }
+  }
+
+  public ClauseAllowances(EngineConfig config) {
+    crowd = config.crowd;
+    misses = new WitnessMisses(config.missesTolerated);
+    judgesQuickly = config.judgesQuickly;
+    stopwatch = config.stopwatch;
+    judgingMicros = config.judgingMicros;
+    endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
+    postponedMicrosMax = config.searchMicros * 3 / 4;
+    chainEventsPerSecond = config.chainEventsPerSecond;
+  }
+
+  /** Reports are limited for the whole cluster, since one ledger stores them all. */
+  public void holds(int partitions) {
+    shares = (double) Keys.PARTITIONS / Math.max(1, partitions);
+  }
+
+  /** Says how many chains there is time to spare for in this turn. */
+  public void allowSpareChains(long chains) {
+    spareChains.set(chains);
+  }
+
+  private boolean hasTimeToSpare() {
+    return spareChains.get() > 0;
+  }
+
+  /** As {@link Effort#review}, for each of these clauses. */
+  public void reviewEfforts(List<Check> checks, long now, long judged, long covered) {
+    int costly = (int) checks.stream().filter(check -> of(check).effort.isCostly()).count();
+    boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
+    mayGiveWay = false;
+    measureBusyCores(now);
+    for (Check check : checks) {
+      OfClause clause = of(check);
+      if (severalRules) {
+        clause.effort.review(now, judged, covered, costly, busyCores);
+        // A late pass pauses when time is short, so only the limit for one turn applies to it.
+        clause.lateEffort.review(now, now, now, costly, 1);
+      } else {
+        clause.effort.exempt();
+        clause.lateEffort.exempt();
+      }
+      mayGiveWay |= clause.effort.mayGiveWay();
+    }
+  }
+
+  private void measureBusyCores(long now) {
+    if (now - measuredAt >= Timing.RETRY) {
+      long micros = judgingMicros.getAsLong();
+      busyCores = (double) (micros - measuredMicros) / (double) (now - measuredAt);
+      measuredAt = now;
+      measuredMicros = micros;
+    }
+  }
+
+  /** Whether a costly clause may give way until the next review. */
+  public boolean mayGiveWay() {
+    return mayGiveWay;
+  }
+
+  /** Says how many triggers that were put off may be judged again in this turn. */
+  public void allowRetries(long triggers) {
+    retries.set(triggers);
+  }
+
+  boolean takeRetry(Check check, JudgedPartition scope, long now) {
+    return retries.get() > 0
+        && !of(check).reports.spare.isSpent(now)
+        && !of(check).effortIn(scope).mustNotRetry()
+        && retries.decrementAndGet() >= 0;
+  }
+
+  /** Whether some clause is broken more often than its assured allowance covers. */
+  public boolean isAnyFlooding(long now) {
+    return byCheck.values().stream().anyMatch(clause -> clause.reports.assured.isSpent(now));
+  }
+
+  /**
+   * Whether a clause would get no chain for want of time, so that its searches would be in vain.
+   */
+  boolean mustGiveWay(Check check, JudgedPartition scope, long now) {
+    return !hasTimeToSpare() && !scope.isLate && of(check).reports.assured.isSpent(now);
+  }
+
+  public SearchCosts searchCosts(Check check) {
+    return of(check).costs;
+  }
+
+  OfClause of(Check check) {
+    return byCheck.computeIfAbsent(check.index, unused -> ofNewClause());
+  }
+
+  private OfClause ofNewClause() {
+    var costs = new SearchCosts();
+    return new OfClause(
+        new Chains(true),
+        new Chains(false),
+        new Budget(25, 4),
+        new Budget(500, 10),
+        new Effort(stopwatch, costs),
+        new Effort(() -> 0, costs),
+        costs);
+  }
+}

@@ -1,0 +1,58 @@
+package io.causeline.engine.judge;
+
+import io.causeline.engine.gap.Budget;
+import io.causeline.engine.loss.Coverage;
+import io.causeline.engine.plan.Check;
+import io.causeline.engine.state.EndedHistories;
+import io.causeline.engine.state.HeldBack;
+import io.causeline.engine.state.KeptSuspects;
+import io.causeline.engine.state.ShownSuspects;
+import io.causeline.engine.state.Watches;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/** The partition whose keys are judged, and where what is found goes. */
+public final class JudgedPartition {
+  /** Events that one clause may look at in a second, in one partition. */
+  private static final long WORK_PER_SECOND = 4_000_000;
+
+  public final int partition;
+  public final Coverage coverage;
+  public final Watches watches = new Watches();
+  public final EndedHistories ended = new EndedHistories();
+  public final HeldBack heldBack = new HeldBack();
+  public final KeptSuspects keptSuspects = new KeptSuspects();
+  public final StepWait stepWait = new StepWait();
+  public final Output output = new Output();
+
+  public final ShownSuspects suspects;
+
+  /** Whether this is a second pass, which has yet to catch up with the first. */
+  public boolean isLate;
+
+  /** Whether a second pass will check the time that this one has put aside. */
+  public boolean skipsAreCheckedLate;
+
+  /** Whether a node is back from a silence, which a second pass will check. */
+  public IntPredicate silenceIsCheckedLate = node -> false;
+
+  private Budget[] workBudgets = new Budget[0];
+
+  public JudgedPartition(int partition, Coverage coverage, ShownSuspects suspects) {
+    this.partition = partition;
+    this.coverage = coverage;
+    this.suspects = suspects;
+  }
+
+  /** Each clause has its own budget, so that a costly rule costs only its own verdicts. */
+  Budget workBudget(Check check) {
+    if (check.index >= workBudgets.length) {
+      int known = workBudgets.length;
+      workBudgets = Arrays.copyOf(workBudgets, check.index + 1);
+      for (int at = known; at < workBudgets.length; at++) {
+        workBudgets[at] = new Budget(WORK_PER_SECOND, 4);
+      }
+    }
+    return workBudgets[check.index];
+  }
+}

@@ -1,0 +1,60 @@
+package io.causeline.engine.loss;
+
+import io.causeline.engine.protocol.Groups;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/** Which nodes an order could pass between, by what they have said. */
+final class TiedNodes {
+  private final Groups groups = new Groups();
+
+  /** A node that has not said what its ties are may have any. */
+  private final IntSet spoken = new IntOpenHashSet(0);
+
+  /** Returns whether two groups have become one. */
+  boolean tie(int one, int other) {
+    return groups.tie(one, other);
+  }
+
+  void noteSpoken(int node) {
+    spoken.add(node);
+  }
+
+  boolean hasSpoken(int node) {
+    return spoken.contains(node);
+  }
+
+  int groupOf(int node) {
+    return groups.of(node);
+  }
+
+  boolean areApart(int one, int other) {
+    return groups.of(one) != groups.of(other) && spoken.contains(one) && spoken.contains(other);
+  }
+
+  /** These nodes count as tied to all until they speak again. */
+  void doubt(IntPredicate nodes) {
+    spoken.removeIf(nodes);
+  }
+
+  void drop(IntPredicate nodes) {
+    doubt(nodes);
+    groups.drop(nodes);
+  }
+
+  void write(ByteWriter out) {
+    groups.write(out);
+    out.varint(spoken.size());
+    spoken.forEach((int node) -> out.varint(node));
+  }
+
+  void read(ByteReader in) {
+    groups.read(in);
+    for (int left = in.count(); left > 0; left--) {
+      spoken.add(in.count());
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.causeline.ledger.membership;
+
+import io.causeline.ledger.Member;
+import io.causeline.ledger.RefusedException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whom the operator has admitted, and who votes. The leader gives a vote to five of them.
+ *
+ * @param replacing for a monitor that does not vote yet, the one whose vote it will take
+ * @param voters as of the latest applied configuration
+ */
+public record Membership(List<Member> members, Map<String, String> replacing, List<Voter> voters) {
+  public static final Membership NONE = new Membership(List.of(), Map.of(), List.of());
+
+  static final int VOTERS_MAX = 5;
+  public static final int MEMBERS_MAX = 40;
+
+  /** A majority of this many is three disks. */
+  static final int VOTERS_FOR_THREE_DISKS = 4;
+
+  public Membership {
+    members = members.stream().sorted(Comparator.comparing(Member::name)).toList();
+  }
+
+  public boolean admits(String name) {
+    return members.stream().anyMatch(member -> member.name().equals(name));
+  }
+
+  public Membership admit(Member monitor, @Nullable String replaces) {
+    String name = monitor.name();
+    // A successor that is itself replaced hands on the vote that it was waiting for.
+    String seat =
+        replaces == null || names(voters).contains(replaces)
+            ? replaces
+            : replacing.getOrDefault(replaces, replaces);
+    boolean takesAVote = seat != null && names(voters).contains(seat);
+    // A member without a vote may be chosen to take one.
+    if (admits(name)
+        && (!takesAVote || names(voters).contains(name) || replacing.containsKey(name))) {
+      throw new RefusedException(name + " is already one of the cluster's monitors");
+    }
+    if (replaces == null && members.size() >= MEMBERS_MAX) {
+      throw new RefusedException("a cluster can have at most " + MEMBERS_MAX + " monitors");
+    }
+    Map<String, String> next = new TreeMap<>(replacing);
+    if (replaces != null) {
+      requireMember(replaces);
+      if (replacing.containsValue(replaces)) {
+        throw new RefusedException(
+            replaces + " is already being replaced; remove its replacement first");
+      }
+      next.put(name, seat);
+    }
+    List<Member> more = new ArrayList<>(without(Set.of(name)).members);
+    more.add(monitor);
+    Membership admitted = new Membership(more, next, voters);
+    return replaces == null || names(voters).contains(replaces)
+        ? admitted
+        : admitted.without(Set.of(replaces));
+  }
+
+  /** The names of those among these voters that are still members. */
+  Set<String> seated(List<Voter> among) {
+    Set<String> seated = names(among);
+    seated.removeIf(name -> !admits(name));
+    return seated;
+  }
+
+  /** Whether a monitor is a member for which no vote is waiting. */
+  boolean leavesWithoutVote(String name) {
+    Set<String> seated = seated(voters);
+    return admits(name)
+        && !seated.contains(name)
+        && !replacing.containsKey(name)
+        && seated.size() >= VOTERS_MAX;
+  }
+
+  public Membership dismiss(String name) {
+    requireMember(name);
+    Set<String> voting = seated(voters);
+    if (voting.contains(name) && voting.size() == 1) {
+      throw new RefusedException(name + " is the only monitor that votes");
+    }
+    if (voting.contains(name) && voting.size() == VOTERS_FOR_THREE_DISKS) {
+      throw new RefusedException(
+          "with three voters a report would be on only two disks; wait until a fifth has its vote,"
+              + " add one, or replace "
+              + name);
+    }
+    return without(Set.of(name));
+  }
+
+  /** Refuses to take a running voter's seat away if most of the other seats are silent. */
+  void requireMajorityWithout(String name, Set<String> running) {
+    Set<String> silent = seated(voters);
+    silent.remove(name);
+    int seats = silent.size();
+    silent.removeAll(running);
+    if (running.contains(name) && seats > 0 && seats - silent.size() <= seats / 2) {
+      throw new RefusedException(
+          "without %s there would be no majority; first start, remove or replace %s"
+              .formatted(name, String.join(", ", silent)));
+    }
+  }
+
+  /** Takes note of a configuration. A monitor whose replacement now votes instead is dismissed. */
+  public Membership withVoters(List<Voter> current) {
+    Set<String> voting = names(current);
+    return new Membership(members, replacing, current)
+        .without(
+            replacing.entrySet().stream()
+                .filter(pair -> voting.contains(pair.getKey()) && !voting.contains(pair.getValue()))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.toSet()));
+  }
+
+  public Membership without(Set<String> names) {
+    Map<String, String> next = new TreeMap<>(replacing);
+    next.keySet().removeAll(names);
+    next.values().removeAll(names);
+    return new Membership(
+        members.stream().filter(member -> !names.contains(member.name())).toList(), next, voters);
+  }
+
+  /** The voters that there should be, given the present ones and the lives that ask to join. */
+  List<Voter> target(List<Voter> current, List<Voter> candidates) {
+    Map<String, Voter> seats = new TreeMap<>();
+    current.forEach(voter -> seats.put(voter.name(), voter));
+    seats.keySet().removeIf(name -> !admits(name));
+    for (Voter voter : candidates) {
+      String name = voter.name();
+      if (admits(name)
+          && (seats.containsKey(name)
+              || replacing.containsKey(name)
+              || seats.size() < VOTERS_MAX)) {
+        seats.put(name, voter);
+      }
+    }
+    replacing.forEach(
+        (replacement, replaced) -> {
+          if (seats.containsKey(replacement)) {
+            seats.remove(replaced);
+          }
+        });
+    return List.copyOf(seats.values());
+  }
+
+  public static Set<String> names(List<Voter> voters) {
+    return voters.stream().map(Voter::name).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private void requireMember(String name) {
+    if (!admits(name)) {
+      throw new RefusedException(
+          name
+              + " is not one of the cluster's monitors, which are "
+              + members.stream().map(Member::name).collect(Collectors.joining(", ")));
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.causeline.ledger.migration;
+
+import io.causeline.ledger.store.Command;
+import io.causeline.report.Findings;
+import java.util.List;
+
+/** Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}. */
+public final class OldEntries {
+  private static final int TYPED_SINCE_FORMAT = 6;
+  private static final String PEER_IS_GONE = "an operator has said that the peer has stopped";
+
+  private OldEntries() {}
+
+  public static Command.Entry typed(Command.Entry entry) {
+    if (entry.format() >= TYPED_SINCE_FORMAT) {
+      return entry;
+    }
+    List<Command.Batch> batches = entry.batches().stream().map(OldEntries::typed).toList();
+    return new Command.Entry(
+        entry.format(), entry.release(), entry.time(), entry.listeningSince(), batches);
+  }
+
+  private static Command.Batch typed(Command.Batch batch) {
+    List<Command> commands = batch.commands().stream().map(OldEntries::typed).toList();
+    return new Command.Batch(batch.session(), batch.number(), commands);
+  }
+
+  private static Command typed(Command command) {
+    return command instanceof Command.Submit submit && endsPeer(submit.findings())
+        ? new Command.PeerGone(submit.findings().gaps())
+        : command;
+  }
+
+  /** A malformed write may have a null anywhere, and reading must not fail on it. */
+  private static boolean endsPeer(Findings findings) {
+    return findings != null
+        && findings.gaps() != null
+        && findings.gaps().stream()
+            .anyMatch(gap -> gap != null && PEER_IS_GONE.equals(gap.reason()));
+  }
+}

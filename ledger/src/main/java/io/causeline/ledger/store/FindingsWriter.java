@@ -1,0 +1,31 @@
+package io.causeline.ledger.store;
+
+import io.causeline.report.Findings;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Merges one write's findings into the database and the head. */
+final class FindingsWriter {
+  private FindingsWriter() {}
+
+  static void add(Findings findings, RuleBook rules, Head head, Database.Writing writing) {
+    GapWriter gaps = new GapWriter(head, writing);
+    ReportWriter reports = new ReportWriter(rules, head, writing, gaps);
+    reports.endWaits();
+    findings.reports().stream().map(PackedReport::of).forEach(reports::add);
+    findings.gaps().forEach(gaps::add);
+    findings.cleared().forEach(gaps::clear);
+    CountWriter.add(findings, rules, head, writing);
+    head.openSince =
+        head.openSince
+            .mergedWith(findings.openSince())
+            .retaining(rule -> rules.find(rule).isPresent());
+    List<Long> through = new ArrayList<>(head.checkedThrough);
+    findings
+        .checkedThrough()
+        .forEach((part, time) -> through.set(part, Math.max(through.get(part), time)));
+    if (!through.equals(head.checkedThrough)) {
+      head.checkedThrough = List.copyOf(through);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.causeline.ledger.store;
+
+import io.causeline.ledger.GroupMark;
+import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.store.Layout.StoredGroup;
+import io.causeline.report.Times;
+import io.causeline.report.Triage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The muted and resolved groups of one rule. They are stored together, so that a flood of reports
+ * reads them once for each command. A mark outlasts the deletion of its group's reports.
+ */
+record GroupMarks(List<Marked> all) {
+  private static final GroupMarks NONE = new GroupMarks(List.of());
+  private static final int MOST = 200;
+
+  /**
+   * One group. Times are microseconds of cluster time.
+   *
+   * @param mutedUntil 0 if it is resolved, and {@link Long#MAX_VALUE} for a mute with no end
+   * @param returns the reports that were settled after it was resolved
+   */
+  record Marked(
+      String id, StoredGroup group, long since, long mutedUntil, String note, long returns) {
+    private boolean hasEnded(long now) {
+      return mutedUntil != 0 && mutedUntil <= now;
+    }
+
+    private @Nullable Triage triage(long settledAt, long now) {
+      if (mutedUntil == 0) {
+        return settledAt <= since ? Triage.RESOLVED : Triage.REGRESSED;
+      }
+      return hasEnded(now) ? null : Triage.MUTED;
+    }
+  }
+
+  static GroupMarks of(String rule, Database.Source stored) {
+    return Objects.requireNonNullElse(stored.get(Layout.MARKS + rule, GroupMarks.class), NONE);
+  }
+
+  static void mark(Command.MarkGroup wish, long now, Database.Writing writing) {
+    StoredGroup group = find(wish.group(), writing);
+    List<Marked> all = new ArrayList<>(of(group.rule(), writing).all);
+    all.removeIf(old -> old.id.equals(wish.group()) || old.hasEnded(now));
+    if (wish.state() != null) {
+      if (all.size() == MOST) {
+        throw new RefusedException(
+            "a rule has at most %d muted and resolved groups; reopen one, such as %s"
+                .formatted(MOST, all.get(0).id));
+      }
+      long until = wish.seconds() == 0 ? Long.MAX_VALUE : now + wish.seconds() * 1_000_000;
+      boolean muted = wish.state() == GroupMark.State.MUTED;
+      all.add(new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0));
+    }
+    if (all.isEmpty()) {
+      writing.delete(Layout.MARKS + group.rule());
+    } else {
+      writing.put(Layout.MARKS + group.rule(), new GroupMarks(all));
+    }
+  }
+
+  private static StoredGroup find(String id, Database.Writing writing) {
+    StoredGroup withReports = writing.get(Layout.GROUPS + id, StoredGroup.class);
+    return withReports != null
+        ? withReports
+        : writing.keysUnder(Layout.MARKS).stream()
+            .flatMap(rule -> of(rule, writing).withId(id).stream())
+            .findFirst()
+            .orElseThrow(() -> new RefusedException("no group of reports has the id " + id))
+            .group;
+  }
+
+  private Optional<Marked> withId(String id) {
+    return all.stream().filter(marked -> marked.id.equals(id)).findAny();
+  }
+
+  /** What a group's own mark makes of one of its reports. */
+  @Nullable Triage triage(String id, long settledAt, long now) {
+    return withId(id).map(marked -> marked.triage(settledAt, now)).orElse(null);
+  }
+
+  /** Whether a late match could move a report of this group to one in which it is quiet. */
+  boolean mayQuieten(StoredGroup group, long settledAt, long now) {
+    return all.stream()
+        .anyMatch(
+            marked ->
+                Triage.isQuiet(marked.triage(settledAt, now))
+                    && ChainShape.mayGrow(group, marked.group));
+  }
+
+  GroupMarks plusReturns(String id, int reports) {
+    return new GroupMarks(
+        all.stream()
+            .map(
+                it ->
+                    it.id.equals(id)
+                        ? new Marked(
+                            id, it.group, it.since, it.mutedUntil, it.note, it.returns + reports)
+                        : it)
+            .toList());
+  }
+
+  /** Null for a group that has no mark, or whose mute has ended. */
+  @Nullable GroupMark shown(String id, LongSupplier now) {
+    Marked it = withId(id).orElse(null);
+    if (it == null || it.hasEnded(now.getAsLong())) {
+      return null;
+    }
+    var resolved = it.returns > 0 ? GroupMark.State.REGRESSED : GroupMark.State.RESOLVED;
+    boolean ends = it.mutedUntil != 0 && it.mutedUntil != Long.MAX_VALUE;
+    return new GroupMark(
+        it.mutedUntil == 0 ? resolved : GroupMark.State.MUTED,
+        Times.instant(it.since),
+        ends ? Times.instant(it.mutedUntil) : null,
+        it.note);
+  }
+}

@@ -1,0 +1,170 @@
+package io.causeline.ledger.store;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.causeline.ledger.Deletions;
+import io.causeline.ledger.Lineage;
+import io.causeline.ledger.Meter;
+import io.causeline.ledger.OverloadGap;
+import io.causeline.ledger.Retention;
+import io.causeline.ledger.View;
+import io.causeline.ledger.membership.Membership;
+import io.causeline.report.ForgottenNodes;
+import io.causeline.report.OpenSince;
+import io.causeline.report.Outage;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Totals;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the state that is small enough to be written with every entry. Collections other than
+ * {@code sessions} are immutable, so that views can share them.
+ */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+public final class Head implements Cloneable {
+  /** 0 in a database of format 1, which names no release either. */
+  int format;
+
+  @Nullable String release;
+  long clusterId;
+  Lineage lineage = Lineage.FIRST;
+
+  /** The time that a recovery lost ends only when the ledger next learns the time. */
+  boolean losingTime;
+
+  /** Until a monitor first takes agents. The time before that is no outage. */
+  boolean founding;
+
+  List<Outage> outages = List.of();
+  Position applied = Position.NONE;
+  public long time;
+  long sequence;
+  long reports;
+  int sightings;
+  long gaps;
+  long openGaps;
+  Set<String> openLosses = Set.of();
+  public @Nullable OverloadGap overloadGap;
+  int lastNode;
+  ForgottenNodes forgottenNodes = ForgottenNodes.NONE;
+  long rosterChangedAt;
+
+  /** The number of the latest of the {@link RecentChanges}. */
+  long lastChange;
+
+  /** For each forced recovery, by its generation, the position that it went on from. */
+  Map<Long, Position> forcedFrom = Map.of();
+
+  long reportBytes;
+  long deletedThrough;
+
+  /** Null until the first deletion in format 4. */
+  @Nullable Deletions deletions;
+
+  Retention retention = Retention.EVERYTHING;
+  boolean fleetOff;
+  Set<String> nodesOff = Set.of();
+  public List<Long> checkedThrough = List.of();
+  OpenSince openSince = OpenSince.UNKNOWN;
+
+  /** The sums of the partitions' totals. Readers get them as {@link ViolatedMarks} raises them. */
+  Map<String, RuleCounts> counts = Map.of();
+
+  /** By partition, the totals that this process last stored, so that it need not read them back. */
+  @JsonIgnore Map<Integer, Totals> storedTotals = Map.of();
+
+  /** Null until the first entry of format 5. */
+  @Nullable ViolatedMarks violated;
+
+  /** The time of the oldest list of marks, if this process has read it. None goes before that. */
+  @JsonIgnore long oldestMarksAt = Long.MIN_VALUE;
+
+  Map<String, Meter> meters = Map.of();
+  public Map<String, Long> cursors = Map.of();
+  Map<String, View.Missed> missed = Map.of();
+  Membership membership = Membership.NONE;
+  List<String> workers = List.of();
+
+  /** By monitor, since when its disk has been low. */
+  Map<String, Long> lowSince = Map.of();
+
+  /** The latest batch of each recent process, least recent first. */
+  Map<Long, Receipt> sessions = new LinkedHashMap<>();
+
+  /** What a batch's commands gave, by their place in it. Most give nothing. */
+  public record Receipt(long number, Map<Integer, Outcome> outcomes) {}
+
+  public record Outcome(long value, @Nullable String refusal) {}
+
+  /** A copy to go back to. It shares {@code sessions}, which no command changes. */
+  @Override
+  public Head clone() {
+    try {
+      return (Head) super.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Notes that the report or gap of this time and this latest change has been deleted. */
+  public void deleted(
+      List<String> rules, long itsTime, long change, View.Missed one, Predicate<String> isOwedTo) {
+    deletions = knownDeletions().plus(rules, itsTime);
+    deletedThrough = Math.max(deletedThrough, itsTime);
+    Map<String, View.Missed> now = new HashMap<>(missed);
+    cursors.forEach(
+        (consumer, read) -> {
+          if (read < change && isOwedTo.test(consumer)) {
+            now.merge(consumer, one, View.Missed::plus);
+          }
+        });
+    missed = Map.copyOf(now);
+  }
+
+  public void advance(String cursor, long to) {
+    Map<String, Long> now = new HashMap<>(cursors);
+    now.merge(cursor, to, Math::max);
+    cursors = Map.copyOf(now);
+  }
+
+  /** As {@link View#promisedThrough}. */
+  public long promisedThrough() {
+    return Math.max(Collections.min(checkedThrough), cursors.getOrDefault(View.FLAGGED, 0L));
+  }
+
+  private Deletions knownDeletions() {
+    return deletions == null ? Deletions.ofUnknownRules(deletedThrough) : deletions;
+  }
+
+  public View.Storage storage() {
+    Set<String> voters = Membership.names(membership.voters());
+    List<String> low = lowSince.keySet().stream().filter(membership::admits).sorted().toList();
+    long fullSince =
+        voters.stream()
+            .map(lowSince::get)
+            .filter(Objects::nonNull)
+            .sorted()
+            .skip(Math.max(0, voters.size() - 1) / 2)
+            .findFirst()
+            .orElse(0L);
+    return new View.Storage(
+        low,
+        fullSince,
+        reportBytes,
+        retention,
+        deletedThrough,
+        knownDeletions(),
+        missed,
+        lineage,
+        forgottenNodes,
+        outages);
+  }
+}

@@ -1,0 +1,292 @@
+package io.causeline.ledger.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.causeline.ledger.SetVersion;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.report.Gap;
+import io.causeline.report.Report;
+import io.causeline.report.Times;
+import io.causeline.report.Triage;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The database's keys and the values under them. All of it is part of the stored format. */
+public final class Layout {
+  static final String HEAD = "head";
+  static final String RULES = "rules";
+  static final String WEBHOOKS = "webhooks";
+  static final String RECENT_CHANGES = "recent-changes";
+  static final String DELETION_ROUNDS = "deletion-rounds";
+  static final String NODES = "node/";
+
+  /** By sequence number, the id of the report that last changed then. */
+  static final String REPORT_CHANGES = "change/report/";
+
+  static final String GAP_CHANGES = "change/gap/";
+  static final String SUSPECT_CHANGES = "change/suspect/";
+  static final String GROUPS = "group/";
+
+  /** By rule, its {@link GroupMarks}. */
+  static final String MARKS = "marks/";
+
+  static final String WAITING = "waiting";
+  static final String CATALOG = "catalog/";
+
+  /** By partition, what it has counted, as {@link StoredTotals}. */
+  static final String TOTALS = "counted/";
+
+  /** The same in formats 3 to 5. */
+  static final String JSON_TOTALS = "totals/";
+
+  /** The index that holds every report. */
+  static final String BY_TIME = "by/time/";
+
+  /** Goes before the length and id of each group, as in {@link #byGroup}. */
+  static final String BY_GROUP = "by/group/";
+
+  /** Goes before each index's key, for the same index of suspects. */
+  static final String OF_SUSPECTS = "suspects/";
+
+  /** What a report of format 1 is taken to use of the disk. */
+  static final long UNPACKED_REPORT_BYTES = 1_500;
+
+  private static final long INDEX_KEY_BYTES = 45;
+
+  /**
+   * Holds {@code report} in format 1, and otherwise {@code packed}.
+   *
+   * @param acknowledgedAt of a packed report, in microseconds of cluster time
+   */
+  record StoredReport(
+      long sequence,
+      String group,
+      @Nullable Report report,
+      @Nullable PackedReport packed,
+      long acknowledgedAt,
+      @Nullable Triage triage) {
+    /** As readers get it. */
+    Report shown() {
+      return triage == null
+          ? whole()
+          : Codec.read(json().getBytes(StandardCharsets.UTF_8), Report.class);
+    }
+
+    /** Without its triage. */
+    Report whole() {
+      return packed == null
+          ? requireNonNull(report)
+          : packed.unpack().acknowledged(Times.instant(acknowledgedAt));
+    }
+
+    PackedReport asPacked() {
+      return packed == null ? PackedReport.of(whole()) : packed;
+    }
+
+    /** The JSON of {@link #shown}. */
+    String json() {
+      return packed == null
+          ? Codec.text(whole())
+          : packed.json(Times.instant(acknowledgedAt), triage);
+    }
+
+    long settledMicros() {
+      return packed == null ? Times.micros(whole().settledAt()) : packed.settledAt();
+    }
+
+    long acknowledgedMicros() {
+      return report == null
+          ? acknowledgedAt
+          : Times.micros(requireNonNull(report.acknowledgedAt()));
+    }
+
+    /** An estimate, with its index keys. The compressed JSON is stored in Base64. */
+    long diskBytes() {
+      return packed == null
+          ? UNPACKED_REPORT_BYTES
+          : packed.deflated().length * 4L / 3
+              + INDEX_KEY_BYTES * (7L + packed.keys().size() + packed.actors().size());
+    }
+  }
+
+  /**
+   * Suspects and keys are stored apart, so that adding some does not rewrite the others.
+   *
+   * @param keyLists the digests of the lists of keys that were stated, in order; they may overlap
+   * @param changedAt the ledger's time at its latest change; 0 before format 3
+   */
+  public record StoredGap(long sequence, Gap gap, List<String> keyLists, long changedAt) {}
+
+  /** {@code reason} is the digest under which it may be the {@link LatestIncident}. */
+  record StoredIncident(long parts, String reason) {}
+
+  /** The incident that a gap with some reason last joined, and when. */
+  record LatestIncident(String id, long at) {}
+
+  /** A suspect's place in the {@link SuspectFeed}. */
+  record SuspectChange(long sequence, StoredFindings.@Nullable Cleared cleared) {}
+
+  record KeyList(List<Map<String, Object>> keys) {}
+
+  record StoredGroup(
+      String rule, int clause, List<String> shape, @Nullable List<String> matches, long count) {
+    static StoredGroup emptyLike(Report example) {
+      return new StoredGroup(
+          example.rule(),
+          example.clause(),
+          ChainShape.of(example),
+          ChainShape.ofMatches(example),
+          0);
+    }
+
+    StoredGroup plus(long reports) {
+      return new StoredGroup(rule, clause, shape, matches, count + reports);
+    }
+  }
+
+  private Layout() {}
+
+  /** A set's {@link SetVersion}s, without their texts. */
+  static String setVersions(String set) {
+    return "set-versions/" + set;
+  }
+
+  static String setText(String set, int version) {
+    return prefix("set-text/", set) + version;
+  }
+
+  static String report(String id) {
+    return "report/" + id;
+  }
+
+  /** One of the {@link WaitingReports}. */
+  static String waiting(long number) {
+    return "waiting/" + sortable(number);
+  }
+
+  public static String gap(String id) {
+    return "gap/" + id;
+  }
+
+  static String incident(String id) {
+    return "incident/" + id;
+  }
+
+  static String latestIncident(String reasonDigest) {
+    return "reason/" + reasonDigest;
+  }
+
+  /** A suspect as a {@link PackedReport}. */
+  static String suspect(String id) {
+    return "suspicion/" + id;
+  }
+
+  /** Followed by each suspect's id. Only in format 1 is the suspect itself the value. */
+  static String suspectsOf(String gap) {
+    return prefix("suspect/", gap);
+  }
+
+  static String suspectChange(String id) {
+    return "suspect-change/" + id;
+  }
+
+  /** Followed by the id of each suspect that the gap had until it was cleared. */
+  static String clearedIn(String gap) {
+    return prefix("cleared-in/", gap);
+  }
+
+  static String keysOf(String gap) {
+    return prefix("keys/", gap);
+  }
+
+  /** The ids of the gaps that show this suspect. */
+  static String gapsOf(String suspect) {
+    return "suspected/" + suspect;
+  }
+
+  /** Keeps a slower monitor from bringing back a suspect that was cleared. */
+  static String cleared(String suspect) {
+    return "cleared/" + suspect;
+  }
+
+  /** Followed by the id of each of the {@link DeletedReports} of a round. */
+  static String deletedIn(long round) {
+    return "deleted/" + round + "/";
+  }
+
+  /** One of the {@link ViolatedMarks}. */
+  static String violated(long code) {
+    return "violated/" + sortable(code);
+  }
+
+  static String violatedList(long number) {
+    return "violated-list/" + sortable(number);
+  }
+
+  static String byRule(String rule) {
+    return prefix("by/rule/", rule);
+  }
+
+  static String byKey(String value) {
+    return prefix("by/key/", value);
+  }
+
+  static String byActor(String actor) {
+    return prefix("by/actor/", actor);
+  }
+
+  static String byTrace(String id) {
+    return prefix("by/trace/", id);
+  }
+
+  static String byGroup(String group) {
+    return prefix(BY_GROUP, group);
+  }
+
+  /** Each index key of a report: an index's prefix, then its settling time and id. */
+  static List<String> indexKeys(StoredReport stored) {
+    return indexKeys(stored.asPacked(), stored.group());
+  }
+
+  static List<String> indexKeys(PackedReport report, String group) {
+    String place = sortable(report.settledAt()) + report.id();
+    List<String> keys = new ArrayList<>();
+    keys.add(BY_TIME + place);
+    keys.add(byRule(report.rule()) + place);
+    keys.add(byGroup(group) + place);
+    report.keys().forEach(value -> keys.add(byKey(value) + place));
+    report.actors().forEach(actor -> keys.add(byActor(actor) + place));
+    report.traces().forEach(trace -> keys.add(byTrace(trace) + place));
+    return keys;
+  }
+
+  static String idAt(String place) {
+    return place.substring(16);
+  }
+
+  static Instant timeAt(String place) {
+    return Times.instant(number(place));
+  }
+
+  static String sortable(Instant time) {
+    return sortable(Times.micros(time));
+  }
+
+  static String sortable(long number) {
+    return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
+  }
+
+  static long number(String sortable) {
+    return HexFormat.fromHexDigitsToLong(sortable, 0, 16) ^ Long.MIN_VALUE;
+  }
+
+  /** The length keeps one value from being the start of another, whatever its characters. */
+  private static String prefix(String index, String value) {
+    return index + value.length() + "/" + value + "/";
+  }
+}

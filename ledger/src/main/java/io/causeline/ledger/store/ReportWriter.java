@@ -1,0 +1,145 @@
+package io.causeline.ledger.store;
+
+import io.causeline.ledger.Audience;
+import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.View;
+import io.causeline.ledger.store.Layout.StoredGroup;
+import io.causeline.ledger.store.Layout.StoredReport;
+import io.causeline.report.Report;
+import io.causeline.report.Triage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Merges one entry's reports into the database. A repeat changes nothing. */
+final class ReportWriter {
+  private final StoredRules rules;
+  private final Head head;
+  private final Database.Writing writing;
+  private final GapWriter gaps;
+  private final DeletedReports deleted;
+  private final ReportTriage triage;
+
+  ReportWriter(RuleBook rules, Head head, Database.Writing writing, GapWriter gaps) {
+    this.rules = rules.current();
+    this.head = head;
+    this.writing = writing;
+    this.gaps = gaps;
+    deleted = new DeletedReports(head, writing);
+    triage = new ReportTriage(rules.current(), head.time, writing);
+  }
+
+  void add(PackedReport report) {
+    StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
+    if (old == null && deleted.has(report)) {
+      return;
+    }
+    if (old == null && deleted.mayHave(report)) {
+      gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
+    } else if (old == null) {
+      Triage first = triage.onJoining(joinGroup(report), report);
+      head.reports++;
+      CountWriter.addReport(report, Triage.isQuiet(first), head);
+      store(report, head.time, first);
+      gaps.dropSuspect(report.id());
+    } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
+      Report known = old.whole();
+      Report stated = report.unpack();
+      Report grown = known.grownWhileStored(stated);
+      if (!grown.equals(known)) {
+        // A match that turns up late shows which bug this is.
+        PackedReport packed =
+            grown.acknowledged(null).equals(stated) ? report : PackedReport.of(grown);
+        Triage next = old.triage();
+        if (!packed.group().equals(old.group())) {
+          Layout.indexKeys(old).forEach(writing::delete);
+          leaveGroup(old);
+          next = triage.onMoving(old, joinGroup(packed), packed);
+        }
+        replace(old, packed, next);
+      }
+    }
+  }
+
+  /**
+   * Lets the reports alert that have waited in vain for a match that would make them a known bug.
+   */
+  void endWaits() {
+    for (String id : WaitingReports.takeDue(head.time, writing)) {
+      StoredReport old = writing.get(Layout.report(id), StoredReport.class);
+      if (old != null && old.triage() == Triage.WAITING) {
+        replace(old, old.asPacked(), triage.afterWaiting(old.asPacked()));
+      }
+    }
+  }
+
+  /** Moves a report to the end of the changes. */
+  private void replace(StoredReport old, PackedReport report, @Nullable Triage next) {
+    writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
+    head.reportBytes -= old.diskBytes();
+    if (Triage.isQuiet(old.triage()) && !Triage.isQuiet(next)) {
+      CountWriter.addReport(report, /* quiet= */ false, head);
+    }
+    store(report, old.acknowledgedMicros(), next);
+  }
+
+  /** Gives the number that existed. */
+  long delete(List<String> ids, Function<String, Audience> byCursor) {
+    long existed = ids.stream().filter(id -> delete(id, byCursor)).count();
+    deleted.save();
+    return existed;
+  }
+
+  private boolean delete(String id, Function<String, Audience> byCursor) {
+    StoredReport old = writing.get(Layout.report(id), StoredReport.class);
+    if (old == null) {
+      return false;
+    }
+    writing.delete(Layout.report(id));
+    writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
+    Layout.indexKeys(old).forEach(writing::delete);
+    leaveGroup(old);
+    String rule = old.asPacked().rule();
+    // One that is waiting might yet have alerted.
+    Triage its = old.triage() == Triage.WAITING ? null : old.triage();
+    head.deleted(
+        List.of(rule),
+        old.settledMicros(),
+        old.sequence(),
+        new View.Missed(1, 0),
+        cursor -> byCursor.apply(cursor).wantsReport(rule, its, rules));
+    deleted.add(old.asPacked());
+    head.reports--;
+    head.reportBytes -= old.diskBytes();
+    return true;
+  }
+
+  private StoredGroup joinGroup(PackedReport report) {
+    String key = Layout.GROUPS + report.group();
+    StoredGroup group = writing.get(key, StoredGroup.class);
+    StoredGroup joined = (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1);
+    writing.put(key, joined);
+    return joined;
+  }
+
+  private void leaveGroup(StoredReport old) {
+    String key = Layout.GROUPS + old.group();
+    StoredGroup group = Objects.requireNonNull(writing.get(key, StoredGroup.class));
+    if (group.count() == 1) {
+      writing.delete(key);
+    } else {
+      writing.put(key, group.plus(-1));
+    }
+  }
+
+  private void store(PackedReport report, long acknowledgedAt, @Nullable Triage its) {
+    StoredReport stored =
+        new StoredReport(++head.sequence, report.group(), null, report, acknowledgedAt, its);
+    writing.put(Layout.report(report.id()), stored);
+    writing.put(Layout.REPORT_CHANGES + Layout.sortable(stored.sequence()), report.id());
+    Layout.indexKeys(stored).forEach(writing::mark);
+    head.reportBytes += stored.diskBytes();
+  }
+}

@@ -1,0 +1,122 @@
+package io.causeline.ledger.store;
+
+import io.causeline.ledger.RefusedException;
+import io.causeline.report.NodeState;
+import io.causeline.report.NodeState.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every run of an application node that the cluster has known, until its retention ends. */
+public final class Roster {
+  private record StoredNode(String run, NodeState state, long keyPrint) {}
+
+  private final Map<Integer, StoredNode> byId = new TreeMap<>();
+  private final Map<String, Integer> idByRun = new HashMap<>();
+  private @Nullable Map<String, Integer> sharedIds;
+  private @Nullable List<NodeState> listed;
+
+  Roster(Database.Reading stored) {
+    stored.ascend(
+        Layout.NODES,
+        "",
+        (id, json) -> {
+          remember(Codec.read(json, StoredNode.class));
+          return true;
+        });
+  }
+
+  int register(Command.RegisterNode node, Head head, Database.Writing writing) {
+    Integer known = idByRun.get(node.run());
+    if (known != null) {
+      return known;
+    }
+    int id = ++head.lastNode;
+    NodeState state =
+        new NodeState(
+            id, node.name(), head.time, Status.LIVE, head.time, node.begunAt(), node.origin());
+    store(new StoredNode(node.run(), state, node.keyPrint()), head, writing);
+    return id;
+  }
+
+  void setStatus(int id, Status status, long since, Head head, Database.Writing writing) {
+    StoredNode node = byId.get(id);
+    if (node == null) {
+      throw new RefusedException("no node has the id " + id);
+    }
+    NodeState old = node.state();
+    if (old.status() != Status.EXITED && old.status() != Status.GONE) {
+      String origin = status == Status.EXITED || status == Status.GONE ? null : old.origin();
+      NodeState next =
+          new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), origin);
+      store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
+    }
+  }
+
+  /** The operator's word is about the silence that was seen, and not about a node that is back. */
+  void declareGone(List<NodeState> silent, long since, Head head, Database.Writing writing) {
+    for (NodeState seen : silent) {
+      StoredNode node = byId.get(seen.id());
+      if (node == null || !(node.state().equals(seen) || node.state().status() == Status.GONE)) {
+        throw new RefusedException("the node \"" + seen.name() + "\" has been heard meanwhile");
+      }
+    }
+    silent.forEach(node -> setStatus(node.id(), Status.GONE, since, head, writing));
+  }
+
+  void forget(int id, Head head, Database.Writing writing) {
+    StoredNode node = byId.remove(id);
+    if (node != null) {
+      idByRun.remove(node.run());
+      head.forgottenNodes = head.forgottenNodes.with(node.state());
+      listed = null;
+      sharedIds = null;
+      head.rosterChangedAt = head.time;
+      writing.delete(Layout.NODES + id);
+    }
+  }
+
+  /** The fingerprint of the hash key that most live nodes have. A tie goes to the one in use. */
+  long commonKeyPrint(long inUse) {
+    Map<Long, Integer> holders = new HashMap<>();
+    long common = inUse;
+    for (StoredNode node : byId.values()) {
+      if (node.state().status() == Status.LIVE && node.keyPrint() != 0) {
+        int count = holders.merge(node.keyPrint(), 1, Integer::sum);
+        int most = holders.getOrDefault(common, 0);
+        if (count > most || (count == most && node.keyPrint() == inUse)) {
+          common = node.keyPrint();
+        }
+      }
+    }
+    return common;
+  }
+
+  public List<NodeState> list() {
+    if (listed == null) {
+      listed = byId.values().stream().map(StoredNode::state).toList();
+    }
+    return listed;
+  }
+
+  Map<String, Integer> idByRun() {
+    if (sharedIds == null || sharedIds.size() != idByRun.size()) {
+      sharedIds = Map.copyOf(idByRun);
+    }
+    return sharedIds;
+  }
+
+  private void store(StoredNode node, Head head, Database.Writing writing) {
+    head.rosterChangedAt = head.time;
+    remember(node);
+    writing.put(Layout.NODES + node.state().id(), node);
+  }
+
+  private void remember(StoredNode node) {
+    byId.put(node.state().id(), node);
+    idByRun.put(node.run(), node.state().id());
+    listed = null;
+  }
+}

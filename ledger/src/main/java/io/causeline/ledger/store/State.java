@@ -1,0 +1,306 @@
+package io.causeline.ledger.store;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.ledger.Format;
+import io.causeline.ledger.Ledger;
+import io.causeline.ledger.NamedSet;
+import io.causeline.ledger.OverloadGap;
+import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.SetVersion;
+import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.View;
+import io.causeline.ledger.store.Head.Outcome;
+import io.causeline.report.Cause;
+import io.causeline.report.Findings;
+import io.causeline.report.ForgottenNodes;
+import io.causeline.report.Gap;
+import io.causeline.report.NodeState;
+import io.causeline.report.Report;
+import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The ledger's small state, and what each command does to it and to the database. */
+public final class State {
+  private static final Logger LOG = LoggerFactory.getLogger(State.class);
+
+  public final Roster roster;
+  public Head head;
+  public RuleBook rules;
+  WebhookList webhooks;
+
+  /**
+   * Grows with each deleted report or gap, and by much with each deletion that an operator asks
+   * for.
+   */
+  long deletions;
+
+  State(Database.Reading stored) {
+    head = readHead(stored);
+    rules = Objects.requireNonNullElse(stored.get(Layout.RULES, RuleBook.class), RuleBook.EMPTY);
+    webhooks =
+        Objects.requireNonNullElse(
+            stored.get(Layout.WEBHOOKS, WebhookList.class), WebhookList.EMPTY);
+    roster = new Roster(stored);
+  }
+
+  /** Findings are never refused: what cannot be stored leaves a gap. */
+  Outcome apply(Command command, Database.Writing writing) {
+    Outcome outcome = attempt(() -> command, writing);
+    if (outcome.refusal() != null && command instanceof Command.Submit submit) {
+      storeWhatIsSound(submit.findings(), writing);
+    } else if (outcome.refusal() != null && command instanceof Command.Reports) {
+      execute(new Command.Lost(true, "its reports are malformed"), writing);
+    } else if (!(command instanceof Command.Suspect || command instanceof Command.Violated)) {
+      return outcome;
+    }
+    return new Outcome(0, null);
+  }
+
+  private static Head readHead(Database.Reading stored) {
+    JsonNode json = stored.get(Layout.HEAD, JsonNode.class);
+    if (json == null) {
+      return new Head();
+    }
+    Format.requireReadable(
+        "the ledger's database", json.path("format").asInt(), json.path("release").textValue());
+    Head head = Objects.requireNonNull(stored.get(Layout.HEAD, Head.class));
+    if (!json.has("reportBytes")) {
+      head.reportBytes = head.reports * Layout.UNPACKED_REPORT_BYTES;
+    }
+    if (!json.has("forgottenNodes") && head.retention.nodeSeconds() != 0) {
+      // Format 2 kept no trace of the nodes that it deleted.
+      head.forgottenNodes = new ForgottenNodes(0, head.time);
+    }
+    if (!json.has("meters")) {
+      CountWriter.migrate(head);
+    }
+    return head;
+  }
+
+  /**
+   * Runs a command whole or not at all. Only the disk's failure gets out: any other happens alike
+   * on every monitor and at each restart, so it would stop the cluster for good.
+   */
+  private Outcome attempt(Supplier<Command> command, Database.Writing writing) {
+    Head headBefore = head.clone();
+    RuleBook rulesBefore = rules;
+    try {
+      return new Outcome(writing.atomically(() -> execute(command.get(), writing)), null);
+    } catch (Database.Failure e) {
+      throw e;
+    } catch (RuntimeException e) {
+      head = headBefore;
+      rules = rulesBefore;
+      if (e instanceof RefusedException) {
+        return new Outcome(0, e.getMessage());
+      }
+      LOG.error("the ledger was given a malformed write", e);
+      return new Outcome(0, "the ledger was given a malformed write");
+    }
+  }
+
+  /** Stores refused findings part by part, with a gap for each part that fails again. */
+  private void storeWhatIsSound(Findings all, Database.Writing writing) {
+    boolean covered = all != null && all.reports() != null;
+    if (covered) {
+      for (Report report : all.reports()) {
+        covered &=
+            stores(() -> only(List.of(report), List.of()), writing)
+                || stores(
+                    () -> only(List.of(), List.of(SubstituteGaps.forReport(report))), writing);
+      }
+      covered &= stores(() -> all.with(List.of(), all.gaps(), all.cleared()), writing);
+    }
+    if (!covered) {
+      execute(new Command.Lost(true, "they are malformed"), writing);
+    }
+  }
+
+  private boolean stores(Supplier<Findings> findings, Database.Writing writing) {
+    return attempt(() -> new Command.Submit(findings.get()), writing).refusal() == null;
+  }
+
+  private static Findings only(List<Report> reports, List<Gap> gaps) {
+    return new Findings(reports, gaps, List.of(), Map.of(), Map.of());
+  }
+
+  private long execute(Command command, Database.Writing writing) {
+    GapWriter gaps = new GapWriter(head, writing);
+    if (command instanceof Command.Change change) {
+      return RecentChanges.carryOut(
+          change, () -> execute(change.command(), writing), head, writing);
+    } else if (command instanceof Command.Submit submit) {
+      FindingsWriter.add(
+          UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
+    } else if (command instanceof Command.PeerGone gone) {
+      UnheardTime.notePeerGone(gone.closed(), head);
+      FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
+    } else if (command instanceof Command.Reports found) {
+      found.reports().forEach(new ReportWriter(rules, head, writing, gaps)::add);
+    } else if (command instanceof Command.Violated violated) {
+      ViolatedMarks.add(violated.triggers(), rules, head, writing);
+    } else if (command instanceof Command.Suspect suspect) {
+      gaps.addSuspect(suspect.gap(), suspect.report());
+    } else if (command instanceof Command.Retain retain) {
+      retain.retention().requireSound();
+      head.retention = retain.retention();
+    } else if (command instanceof Command.Expire old) {
+      var audiences = webhooks.audiences();
+      new ReportWriter(rules, head, writing, gaps).delete(old.reports(), audiences);
+      old.gaps().forEach(id -> gaps.deleteIfClosed(id, audiences, rules.current()));
+      deletions += (long) old.reports().size() + old.gaps().size();
+      old.nodes().forEach(node -> roster.forget(node, head, writing));
+    } else if (command instanceof Command.Lost lost) {
+      LOG.error("the ledger cannot read a write: {}", lost.cause());
+      if (!lost.heldFindings()) {
+        throw new RefusedException("the ledger cannot read this write");
+      }
+      rules
+          .current()
+          .rules()
+          .forEach(rule -> gaps.add(SubstituteGaps.forUnknownFindings(rule, head.time)));
+    } else if (command instanceof Command.AddToCatalog seen) {
+      StoredCatalog.add(seen.sightings(), head, writing);
+    } else if (command instanceof Command.Assign assign) {
+      head.workers = List.copyOf(assign.workers());
+    } else if (command instanceof Command.SetRoom room) {
+      Map<String, Long> lowSince = new HashMap<>(head.lowSince);
+      lowSince.putIfAbsent(room.monitor(), head.time);
+      lowSince.keySet().removeIf(name -> !room.low() && name.equals(room.monitor()));
+      head.lowSince = Map.copyOf(lowSince);
+    } else if (command instanceof Command.RegisterNode node) {
+      if (rules.current().keyPrint() == 0 && node.keyPrint() != 0) {
+        rules = rules.hashingWith(node.keyPrint());
+        writing.put(Layout.RULES, rules);
+      }
+      return roster.register(node, head, writing);
+    } else if (command instanceof Command.SetNodeStatus change) {
+      // A silence ends with this entry: until a monitor has seen it, it counts on the open gap.
+      long since = change.status() == NodeState.Status.LIVE ? head.time : change.since();
+      roster.setStatus(change.node(), change.status(), since, head, writing);
+    } else if (command instanceof Command.DeclareGone gone) {
+      roster.declareGone(gone.silent(), gone.since(), head, writing);
+    } else if (command instanceof Command.NameClauses file) {
+      if (rules.current().texts().equals(Map.of(NamedSet.DEFAULT, file.text()))) {
+        edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
+      }
+    } else if (command instanceof Command.ApplyRules file) {
+      edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);
+    } else if (command instanceof Command.EditSet set) {
+      edit(set.edit(), gaps, writing);
+    } else if (command instanceof Command.MarkGroup wish) {
+      GroupMarks.mark(wish, head.time, writing);
+      // A reader who watches the position, as the web page does, then asks for the groups again.
+      head.sequence++;
+    } else if (command instanceof Command.AddWebhook add) {
+      keep(webhooks.with(add.webhook()), writing);
+    } else if (command instanceof Command.RemoveWebhook remove) {
+      keep(webhooks.without(remove.id()), writing);
+    } else if (command instanceof Command.SwitchRule wish) {
+      install(rules.switched(wish.rule(), wish.on(), head.time), gaps, writing);
+    } else if (command instanceof Command.SwitchNode wish) {
+      Set<String> off = new HashSet<>(head.nodesOff);
+      if (wish.on() ? off.remove(wish.name()) : off.add(wish.name())) {
+        head.nodesOff = Set.copyOf(off);
+      }
+    } else if (command instanceof Command.SwitchFleet wish) {
+      head.fleetOff = !wish.on();
+    } else if (command instanceof Command.DeleteReports doomed) {
+      deletions += Store.DELETIONS_WORTH_A_FLUSH;
+      return new ReportWriter(rules, head, writing, gaps)
+          .delete(doomed.ids(), webhooks.audiences());
+    } else if (command instanceof Command.AdvanceCursor cursor) {
+      if (!webhooks.isOfRemoved(cursor.consumer())) {
+        head.advance(cursor.consumer(), cursor.sequence());
+      }
+    } else if (command instanceof Command.Flag flag && flag.through() == Ledger.UNTIL_CAUGHT_UP) {
+      OverloadGap.open(flag.gaps(), this, writing);
+    } else if (command instanceof Command.Flag flag) {
+      flag.gaps().forEach(gaps::add);
+      if (!UnheardTime.isLost(flag.through(), head)) {
+        head.advance(View.FLAGGED, flag.through());
+      }
+    } else if (command instanceof Command.Admit admit) {
+      head.membership = head.membership.admit(admit.monitor(), admit.replaces());
+    } else if (command instanceof Command.Dismiss dismiss) {
+      head.membership = head.membership.dismiss(dismiss.name());
+    }
+    return 0;
+  }
+
+  private void keep(WebhookList next, Database.Writing writing) {
+    Map<String, Long> cursors = new HashMap<>(head.cursors);
+    cursors.keySet().removeIf(next::isOfRemoved);
+    head.cursors = Map.copyOf(cursors);
+    Map<String, View.Missed> missed = new HashMap<>(head.missed);
+    missed.keySet().removeIf(next::isOfRemoved);
+    head.missed = Map.copyOf(missed);
+    writing.put(Layout.WEBHOOKS, next);
+    webhooks = next;
+  }
+
+  private void edit(SetEdit edit, GapWriter gaps, Database.Writing writing) {
+    String set = edit.set();
+    int version =
+        set.equals(NamedSet.DEFAULT)
+            ? rules.lastVersion() + 1
+            : SetHistory.nextVersion(writing, set);
+    RuleBook next = rules.apply(edit, version, head.time);
+    if (!edit.text().equals(rules.current().textOf(set))) {
+      List<String> names = next.current().rulesOf(set);
+      SetHistory.add(
+          writing, set, new SetVersion(version, Times.instant(head.time), names, edit.text()));
+    }
+    install(next, gaps, writing);
+  }
+
+  private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {
+    Map<String, RuleCounts> counts = new HashMap<>(head.counts);
+    for (Installed old : rules.current().rules()) {
+      Installed kept = next.find(old.name()).orElse(null);
+      if (kept == null || kept.installedAt() != old.installedAt()) {
+        counts.remove(old.name());
+      }
+      if (!old.on() && (kept == null || kept.on())) {
+        gaps.add(offGap(old, head.time, Times.instant(head.time)));
+      } else if (kept != null && old.on() && !kept.on()) {
+        long unchecked = Math.max(old.installedAt(), Collections.min(head.checkedThrough));
+        gaps.add(offGap(old, Math.min(unchecked, head.time), null));
+      }
+    }
+    head.counts = Map.copyOf(counts);
+    // Hashes under two keys never match, so the key may change only where no rule could meet both.
+    boolean mayChangeKey = next.lastVersion() > rules.lastVersion() && next.startsAfresh();
+    rules =
+        mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
+    rules = rules.checkedThrough(Collections.min(head.checkedThrough));
+    writing.put(Layout.RULES, rules);
+  }
+
+  private static Gap offGap(Installed rule, long from, @Nullable Instant to) {
+    return new Gap(
+            "rule-off-" + rule.serial(),
+            List.of(rule.name()),
+            Times.instant(from),
+            to,
+            "the operator switched the rule off",
+            null,
+            null,
+            null,
+            List.of())
+        .causedBy(Cause.RULE_OFF);
+  }
+}

@@ -1,0 +1,31 @@
+package io.causeline.ledger.store;
+
+import io.causeline.wire.Sighting;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The names that agents have seen. A class whose fields have changed is there in each version. */
+final class StoredCatalog {
+  private StoredCatalog() {}
+
+  static void add(List<Sighting> sightings, Head head, Database.Writing writing) {
+    for (Sighting sighting : sightings) {
+      String key = Layout.CATALOG + Codec.digest(sighting.encode());
+      if (head.sightings < Sighting.COUNT_MAX && writing.get(key, Sighting.class) == null) {
+        head.sightings++;
+        writing.put(key, sighting);
+      }
+    }
+  }
+
+  static List<Sighting> read(Database.Reading reading) {
+    List<Sighting> all = new ArrayList<>();
+    reading.ascend(Layout.CATALOG, "", (key, json) -> all.add(Codec.read(json, Sighting.class)));
+    all.sort(
+        Comparator.comparing(Sighting::kind)
+            .thenComparing(Sighting::event)
+            .thenComparing(Sighting::type));
+    return all;
+  }
+}

@@ -1,0 +1,135 @@
+package io.causeline.ledger.store;
+
+import io.causeline.ledger.Lineage;
+import io.causeline.ledger.RaftLedger;
+import io.causeline.ledger.StoredRules;
+import io.causeline.report.Cause;
+import io.causeline.report.Findings;
+import io.causeline.report.Gap;
+import io.causeline.report.Outage;
+import io.causeline.report.Times;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Flags the time of which the ledger knows nothing: an outage, or what a recovery lost. Nodes may
+ * have run in it that no roster lists, so no engine could. The gap goes in the entry that moves the
+ * ledger's time past it, and so comes before any {@code checkedThrough} does.
+ *
+ * <p>An election is no outage: monitors take agents meanwhile, and register them once it is over.
+ */
+final class UnheardTime {
+  /** A registration waits this long for the ledger, so a longer standstill is always an outage. */
+  static final long OUTAGE_MICROS = RaftLedger.WRITE_MILLIS * 1_000;
+
+  /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
+  private static final long STANDSTILL_MICROS = 1_500_000;
+
+  /** An agent that has been trying in vain finds a monitor that is back within this time. */
+  private static final long AGENT_ARRIVES_MICROS = 3_000_000;
+
+  /** An earlier release has applied entries of its formats without this, and copies must agree. */
+  private static final int SINCE_FORMAT = 3;
+
+  /** From this one, short outages count, and an outage's gap spares the nodes that had joined. */
+  private static final int NARROW_SINCE_FORMAT = 6;
+
+  /** A leader reads each at once, unless the next outage comes first. */
+  private static final int OUTAGES_KEPT = 4;
+
+  private UnheardTime() {}
+
+  /** Notes a recovery from disks that may lack acknowledged entries. */
+  static void beginLineage(Head head, long generation) {
+    head.lineage = new Lineage(generation, head.time);
+    head.losingTime = true;
+  }
+
+  /** Call it before a command of the entry moves the ledger's time. */
+  static void flagUpTo(Command.Entry entry, State state, Database.Writing writing) {
+    Head head = state.head;
+    head.founding &= entry.listeningSince() > head.time;
+    boolean narrow = entry.format() >= NARROW_SINCE_FORMAT && !head.losingTime;
+    long from = head.time - Outage.MARGIN_MICROS;
+    if (prolongsOutage(entry, head)) {
+      from = head.outages.get(0).from();
+      head.outages = head.outages.subList(1, head.outages.size());
+    } else if (!showsOutage(entry, head)) {
+      return;
+    }
+    var outage =
+        new Outage(from, entry.time() + (narrow ? AGENT_ARRIVES_MICROS : Outage.MARGIN_MICROS));
+    keep(outage, head);
+    List<String> rules =
+        state.rules.current().rules().stream()
+            .filter(StoredRules.Installed::on)
+            .map(StoredRules.Installed::name)
+            .toList();
+    if (!rules.isEmpty()) {
+      Gap gap =
+          new Gap(
+                  outage.gapId(),
+                  rules,
+                  Times.instant(outage.from()),
+                  Times.instant(outage.to()),
+                  head.losingTime
+                      ? "the monitors were recovered from older data, which lacks this time"
+                      : "the monitors were down, so a JVM may have run and exited unheard",
+                  null,
+                  null,
+                  null,
+                  List.of())
+              .causedBy(head.losingTime ? Cause.RECOVERY : Cause.OUTAGE);
+      new GapWriter(head, writing).add(narrow ? gap.onlyBeforeJoining() : gap);
+    }
+    if (head.losingTime) {
+      head.lineage = new Lineage(head.lineage.generation(), entry.time());
+      head.losingTime = false;
+    }
+  }
+
+  private static boolean showsOutage(Command.Entry entry, Head head) {
+    boolean noneListened = entry.listeningSince() > head.time && !head.founding;
+    long harmless = noneListened ? STANDSTILL_MICROS : OUTAGE_MICROS;
+    return entry.format() >= SINCE_FORMAT
+        && entry.time() - head.time > (head.losingTime ? 0 : harmless);
+  }
+
+  /** The ledger can work for a while before any monitor takes agents. */
+  private static boolean prolongsOutage(Command.Entry entry, Head head) {
+    return Math.min(entry.time(), entry.listeningSince()) > head.time
+        && !head.outages.isEmpty()
+        && !head.outages.get(0).endsPeer()
+        && head.outages.get(0).to() >= head.time;
+  }
+
+  /** Later triggers may have raced with a peer that no node saw. Call it before the gaps close. */
+  static void notePeerGone(List<Gap> closed, Head head) {
+    closed.stream()
+        .filter(gap -> head.openLosses.contains(gap.id()))
+        .findAny()
+        .ifPresent(gap -> keep(Outage.endOfPeer(Times.micros(gap.from())), head));
+  }
+
+  private static void keep(Outage outage, Head head) {
+    head.outages =
+        Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
+  }
+
+  /**
+   * A monitor that ran through a recovery sends its last write again. Progress from then vouches
+   * for reports that are lost, and would narrow the gaps of the matches that were open.
+   */
+  static Findings withoutLostProgress(Findings findings, Head head) {
+    return findings.checkedThrough().values().stream().anyMatch(time -> isLost(time, head))
+        ? new Findings(
+            findings.reports(), findings.gaps(), findings.cleared(), Map.of(), findings.counts())
+        : findings;
+  }
+
+  static boolean isLost(long time, Head head) {
+    return head.losingTime
+        || (head.lineage.generation() != 0 && time <= head.lineage.lostThrough());
+  }
+}

@@ -1,0 +1,48 @@
+package io.causeline.ledger.store;
+
+import io.causeline.report.Triage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The queue of reports that are {@link Triage#WAITING}, in the database.
+ *
+ * @param first the number of the one that has waited longest
+ * @param next the number that the next will get
+ */
+record WaitingReports(long first, long next) {
+  /** A report grows for 10 s after its verdict, and the news of that takes a little longer. */
+  static final long WAIT_MICROS = 15_000_000;
+
+  record Entry(String id, long until) {}
+
+  static void add(String id, long now, Database.Writing writing) {
+    WaitingReports queue = read(writing);
+    writing.put(Layout.waiting(queue.next), new Entry(id, now + WAIT_MICROS));
+    writing.put(Layout.WAITING, new WaitingReports(queue.first, queue.next + 1));
+  }
+
+  /** Removes those whose wait is over, and gives their ids. */
+  static List<String> takeDue(long now, Database.Writing writing) {
+    WaitingReports queue = read(writing);
+    List<String> due = new ArrayList<>();
+    for (long at = queue.first; at < queue.next; at++) {
+      Entry entry = Objects.requireNonNull(writing.get(Layout.waiting(at), Entry.class));
+      if (entry.until > now) {
+        break;
+      }
+      due.add(entry.id);
+      writing.delete(Layout.waiting(at));
+    }
+    if (!due.isEmpty()) {
+      writing.put(Layout.WAITING, new WaitingReports(queue.first + due.size(), queue.next));
+    }
+    return due;
+  }
+
+  private static WaitingReports read(Database.Source stored) {
+    return Objects.requireNonNullElse(
+        stored.get(Layout.WAITING, WaitingReports.class), new WaitingReports(0, 0));
+  }
+}

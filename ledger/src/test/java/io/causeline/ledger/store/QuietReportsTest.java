@@ -1,0 +1,222 @@
+package io.causeline.ledger.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.ledger.GroupMark;
+import io.causeline.ledger.Meter;
+import io.causeline.ledger.RuleTags;
+import io.causeline.ledger.Samples;
+import io.causeline.ledger.SetEdit;
+import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.StoredRules;
+import io.causeline.report.Event;
+import io.causeline.report.Json;
+import io.causeline.report.Report;
+import io.causeline.report.Standing;
+import io.causeline.report.Times;
+import io.causeline.report.Triage;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QuietReportsTest {
+  private static final long SECOND = 1_000_000;
+
+  /** That of {@link #missing}, and that of the same reports once their match has come late. */
+  private static final String NEVER = ChainShape.groupId(Samples.report(0));
+
+  private static final String LATE = ChainShape.groupId(grown(Samples.report(0)));
+
+  private OneStore store;
+
+  @BeforeEach
+  void open(@TempDir Path dir) throws Exception {
+    store = new OneStore(dir);
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    store.close();
+  }
+
+  @Test
+  void aMutedGroupIsCountedAndAlertsAgainWhenItsTimeIsOver() throws Exception {
+    Report first = missing();
+    add(first);
+    mark(NEVER, GroupMark.State.MUTED, 60);
+    store.apply(new Command.DeleteReports(List.of(first.id())));
+    store.reopen();
+
+    assertThat(add(missing())).isEqualTo(Triage.MUTED);
+    assertThat(states()).containsExactly(GroupMark.State.MUTED);
+    store.now += 60 * SECOND;
+    assertThat(add(missing())).isNull();
+
+    assertThat(states()).isEmpty();
+    assertThat(store.query(StoredFindings::groups))
+        .map(StoredFindings.Group::count)
+        .containsExactly(2L);
+    assertThat(meter().plainReports()).isEqualTo(2);
+    assertThat(meter().quietReports()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAViolationAfterTheResolveIsARegression() {
+    add(missing());
+    Report delayed = missing();
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+
+    assertThat(add(delayed)).isEqualTo(Triage.RESOLVED);
+    assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
+    Report after = missing();
+    assertThat(add(after)).isEqualTo(Triage.REGRESSED);
+    assertThat(states()).containsExactly(GroupMark.State.REGRESSED);
+
+    assertThat(add(grown(after))).as("it was another bug").isNull();
+    assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  @Test
+  void aReportThatMayGrowIntoAMutedGroupAlertsOnlyIfItDoesNot() {
+    add(grown(missing()));
+    mark(LATE, GroupMark.State.MUTED, 0);
+    Report known = missing();
+    Report other = missing();
+
+    assertThat(add(known)).isEqualTo(Triage.WAITING);
+    assertThat(add(other)).isEqualTo(Triage.WAITING);
+    assertThat(add(grown(known))).isEqualTo(Triage.MUTED);
+    assertThat(meter().plainReports()).isEqualTo(1);
+    long read = store.view().sequence();
+    store.now += WaitingReports.WAIT_MICROS;
+    store.apply(new Command.Submit(Samples.reports(0, 0)));
+
+    assertThat(
+            store.<List<StoredFindings.Change<Report>>>query(
+                archive -> archive.reportsAfter(read, 9)))
+        .extracting(it -> it.value().id(), it -> it.value().triage())
+        .containsExactly(tuple(other.id(), null));
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  @Test
+  void aReportThatGrowsOutOfAMutedGroupAlerts() {
+    add(missing());
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    Report other = missing();
+    add(other);
+
+    assertThat(add(grown(other))).isNull();
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  @Test
+  void aShadowRulesReportsStayQuietAfterItsPromotion() {
+    install(true);
+    Report early = missing();
+    assertThat(add(early)).isEqualTo(Triage.SHADOW);
+    List<StoredRules.Installed> before = store.view().rules().rules();
+
+    install(false);
+
+    assertThat(store.view().rules().rules()).isEqualTo(before);
+    assertThat(add(grown(early))).isEqualTo(Triage.SHADOW);
+    assertThat(add(missing())).isNull();
+    assertThat(meter().plainReports()).isEqualTo(1);
+  }
+
+  @Test
+  void aMarkCanBeTakenFromAGroupWithNoReportLeft() {
+    Report only = missing();
+    add(only);
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    store.apply(new Command.DeleteReports(List.of(only.id())));
+
+    mark(NEVER, null, 0);
+
+    assertThat(store.apply(new Command.MarkGroup(NEVER, null, 0, ""))).startsWith("no group");
+    assertThat(add(missing())).isNull();
+  }
+
+  @Test
+  void aReportThatHasAlertedStaysSoWhenItGrowsUnderAShadowRule() {
+    install(false);
+    Report paged = missing();
+    add(paged);
+
+    install(true);
+
+    assertThat(add(grown(paged))).isNull();
+    assertThat(meter().plainReports()).isEqualTo(1);
+  }
+
+  @Test
+  void aReportThatHasAlertedStaysSoWhenItGrowsIntoAMutedGroup() {
+    add(grown(missing()));
+    Report paged = missing();
+    add(paged);
+
+    mark(LATE, GroupMark.State.MUTED, 0);
+
+    assertThat(add(grown(paged))).isNull();
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  private void install(boolean shadow) {
+    var rules = List.of(new StoredRules.Definition("even", "f", List.of("c")));
+    var tags = Map.of("even", new RuleTags("docks", Map.of(), shadow));
+    store.apply(new Command.EditSet(new SetEdit("docks", "" + shadow, rules, tags, Map.of())));
+  }
+
+  /** A report of the rule "even" with no match, which is settled a second on. */
+  private Report missing() {
+    store.now += SECOND;
+    return Samples.report((int) ((store.now - Times.micros(Samples.START)) / SECOND * 1_000));
+  }
+
+  private static Report grown(Report report) {
+    Instant later = report.settledAt().plusSeconds(2);
+    var match =
+        new Event(
+            "m", Event.Kind.SEND, "n", "Bank/1", "Bank", null, 1L, false, "Ack", Map.of(), later);
+    ObjectNode json = Json.MAPPER.valueToTree(match);
+    json.putObject("standing").set("order", Json.MAPPER.valueToTree(Standing.Order.LATER));
+    List<Event> events = new ArrayList<>(report.events());
+    events.add(Json.MAPPER.convertValue(json, Event.class));
+    return report.withChain(true, List.of("m"), events, report.links());
+  }
+
+  private @Nullable Triage add(Report report) {
+    store.apply(new Command.Reports(List.of(PackedReport.of(report))));
+    return store.query(archive -> archive.report(report.id())).orElseThrow().triage();
+  }
+
+  private void mark(String group, GroupMark.@Nullable State state, long seconds) {
+    long position = store.view().sequence();
+    assertThat(store.apply(new Command.MarkGroup(group, state, seconds, ""))).isNull();
+    assertThat(store.view().sequence()).isGreaterThan(position);
+  }
+
+  private List<GroupMark.State> states() {
+    return store.query(StoredFindings::groups).stream()
+        .flatMap(group -> Stream.ofNullable(group.mark()))
+        .map(GroupMark::state)
+        .toList();
+  }
+
+  private Meter meter() {
+    return Objects.requireNonNull(store.view().meters().get("even"));
+  }
+}

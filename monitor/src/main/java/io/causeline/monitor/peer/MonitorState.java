@@ -1,0 +1,94 @@
+package io.causeline.monitor.peer;
+
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Keys;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How one monitor stands. Times are microseconds of cluster time, and a set of partitions has one
+ * bit for each.
+ *
+ * @param storing whether it takes pieces
+ * @param able whether it is in touch with the ledger and its peers, and its findings get stored
+ * @param diskFails whether it has lately failed to write a checkpoint
+ * @param hasItsShare whether it has fetched its copies of the records, recent and archived
+ * @param loadPercent how busy the busier half of its engine is, unless that is catching up
+ * @param unheard the members that it has not heard for a while
+ * @param chains its checkpoints, by partition
+ */
+public record MonitorState(
+    boolean storing,
+    boolean able,
+    boolean diskFails,
+    boolean hasItsShare,
+    int loadPercent,
+    List<String> unheard,
+    Judging judging,
+    List<ChainTip> chains) {
+
+  /** How many monitors hold each piece and each checkpoint. */
+  public static final int COPIES = 3;
+
+  public static final int SATURATED_PERCENT = 90;
+
+  public static final MonitorState STARTING =
+      new MonitorState(
+          false, false, false, false, 0, List.of(), Judging.NONE, ChainTip.NONE_OF_ANY);
+
+  /**
+   * How far a monitor has come with its partitions.
+   *
+   * @param held those that it judges, or whose last checkpoint it has yet to write
+   * @param awaited those that are its own, and that it has yet to restore
+   * @param frontier the earliest time that they have reached; 0 if it has none
+   * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
+   * @param skippedAt when it last put time aside
+   * @param skippedTo the slice from which it then went on
+   */
+  public record Judging(
+      long held, long awaited, long frontier, long needsFrom, long skippedAt, long skippedTo) {
+    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
+
+    public boolean holds(int partition) {
+      return (held & 1L << partition) != 0;
+    }
+  }
+
+  public boolean isSaturated() {
+    return loadPercent >= SATURATED_PERCENT;
+  }
+
+  void write(ByteWriter out) {
+    out.int8((storing ? 1 : 0) | (able ? 2 : 0) | (diskFails ? 4 : 0) | (hasItsShare ? 8 : 0));
+    out.varint(loadPercent).texts(unheard);
+    out.int64(judging.held).int64(judging.awaited);
+    out.int64(judging.frontier)
+        .int64(judging.needsFrom)
+        .int64(judging.skippedAt)
+        .int64(judging.skippedTo);
+    chains.forEach(chain -> chain.write(out));
+  }
+
+  static MonitorState read(ByteReader in) {
+    int flags = in.int8();
+    int loadPercent = in.count();
+    List<String> unheard = in.texts();
+    var judging =
+        new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+    List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      chains.add(ChainTip.read(in));
+    }
+    return new MonitorState(
+        (flags & 1) != 0,
+        (flags & 2) != 0,
+        (flags & 4) != 0,
+        (flags & 8) != 0,
+        loadPercent,
+        unheard,
+        judging,
+        chains);
+  }
+}

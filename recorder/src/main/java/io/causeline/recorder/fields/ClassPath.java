@@ -1,0 +1,80 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.OwnClasses;
+import io.causeline.wire.TypeNames;
+import java.io.File;
+import java.lang.ref.WeakReference;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The application's classes that the rules' names could mean. It is read once for each name. */
+public final class ClassPath {
+  private final List<Path> places = new ArrayList<>();
+  private final Set<String> namesSought = new HashSet<>();
+  private final Set<String> found = new HashSet<>();
+  private final WeakReference<@Nullable ClassLoader> loader;
+  private @Nullable MessageSearch search;
+  private @Nullable OwnClasses classes;
+
+  /** The JVM's own places, and those that this loader and its parents name. */
+  public ClassPath(@Nullable ClassLoader loader) {
+    this.loader = new WeakReference<>(loader);
+    for (ClassLoader at = loader; at != null; at = at.getParent()) {
+      for (URL url : at instanceof URLClassLoader some ? some.getURLs() : new URL[0]) {
+        try {
+          if (url.getProtocol().equals("file")) {
+            places.add(Path.of(url.toURI()));
+          }
+        } catch (URISyntaxException | IllegalArgumentException unescapedOrRelative) {
+          places.add(Path.of(url.getPath()).toAbsolutePath());
+        }
+      }
+    }
+    for (String place : System.getProperty("java.class.path", "").split(File.pathSeparator, -1)) {
+      if (!place.isEmpty()) {
+        places.add(Path.of(place).toAbsolutePath());
+      }
+    }
+    for (var module : ModuleLayer.boot().configuration().modules()) {
+      var location = module.reference().location().orElse(null);
+      if (location != null && "file".equals(location.getScheme())) {
+        places.add(Path.of(location));
+      }
+    }
+  }
+
+  /** Call it while there is nothing else to do, since the first actor system waits for its plan. */
+  public OwnClasses list() {
+    if (classes == null) {
+      classes = new OwnClasses(places);
+    }
+    return classes;
+  }
+
+  public Namesakes namesakesFor(CapturePlan plan, @Nullable SendFinder finder) {
+    Set<String> names = new HashSet<>();
+    for (CapturePlan.Capture capture : plan.captures()) {
+      if (capture.type() != null && namesSought.add(TypeNames.simpleName(capture.type()))) {
+        names.add(TypeNames.simpleName(capture.type()));
+      }
+    }
+    if (!names.isEmpty()) {
+      found.addAll(list().named(names));
+    }
+    if (search == null && finder != null) {
+      search = new MessageSearch(list(), finder, loader);
+    }
+    if (search != null) {
+      found.forEach(search::prepareFor);
+    }
+    return new Namesakes(Set.copyOf(found), search);
+  }
+}

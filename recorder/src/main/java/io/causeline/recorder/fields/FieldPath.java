@@ -1,0 +1,173 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ring.Payload;
+import io.causeline.wire.Elements;
+import io.causeline.wire.FieldNames;
+import io.causeline.wire.Values;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one field, such as {@code order.customer.id()}, from messages of one class. */
+public final class FieldPath {
+  private final String[] parts;
+  private final PathPart first;
+
+  /** Null unless the whole path is one stored whole number. */
+  private final @Nullable StoredField number;
+
+  /** The later parts are looked up in the class that each value turns out to have. */
+  private final ClassTable<PathPart>[] later;
+
+  private final Contents contents = new Contents();
+
+  /** Null unless the parts lead to a collection whose elements are read. */
+  private final @Nullable ElementPath elements;
+
+  FieldPath(Class<?> messageClass, String path) {
+    this(path, part -> PathParts.find(messageClass, part));
+  }
+
+  static FieldPath of(String name, PathPart member) {
+    return new FieldPath(name, only -> member);
+  }
+
+  /** For the rest of a path after an element, such as {@code .sku}. It may be empty. */
+  static FieldPath fromElement(String rest) {
+    return new FieldPath(rest, none -> PathPart.SELF);
+  }
+
+  @SuppressWarnings("unchecked")
+  private FieldPath(String path, Function<String, PathPart> findFirst) {
+    int each = path.indexOf(Elements.EACH);
+    int end = each < 0 ? path.length() : each + Elements.EACH.length();
+    parts = path.substring(0, end).split("\\.");
+    elements = each < 0 ? null : new ElementPath(path.substring(end));
+    first = findFirst.apply(parts[0]);
+    number = parts.length == 1 && each < 0 ? first.asWholeNumber() : null;
+    later = (ClassTable<PathPart>[]) new ClassTable<?>[parts.length];
+    for (int part = 1; part < parts.length; part++) {
+      later[part] = new ClassTable<>();
+    }
+  }
+
+  boolean isAbsent() {
+    return first == PathPart.ABSENT;
+  }
+
+  boolean callsMethod() {
+    return elements != null || String.join(".", parts).contains("()");
+  }
+
+  @ForceInline
+  void read(Object message, Payload into) {
+    if (number != null) {
+      into.putWhole(number.wholeIn(message));
+    } else {
+      readAny(message, into);
+    }
+  }
+
+  @DontInline
+  private void readAny(Object message, Payload into) {
+    int start = into.at;
+    try {
+      Object value = walk(message, elements == null ? into : null);
+      if (elements != null) {
+        elements.putAll(value, into);
+      } else if (value != into) {
+        into.put(value);
+      }
+    } catch (Throwable thrownByTheApplication) {
+      into.at = start;
+      into.put(Values.UNREADABLE);
+    }
+  }
+
+  /** Puts what it finds in one element, as {@link ElementPath#putEach} does. */
+  int putWithin(@Nullable Object element, Payload into, int room) throws Throwable {
+    Object ofNull = parts.length == 1 ? null : Values.UNREADABLE;
+    if (elements != null) {
+      return elements.putEach(element == null ? ofNull : valueIn(element), into, room);
+    } else if (element == null) {
+      into.put(ofNull);
+    } else {
+      readAny(element, into);
+    }
+    return room;
+  }
+
+  /** The value, boxed if need be. */
+  @Nullable Object valueIn(Object message) {
+    try {
+      return walk(message, null);
+    } catch (Throwable thrownByTheApplication) {
+      return Values.UNREADABLE;
+    }
+  }
+
+  /** Returns the value, or else the payload into which it has put a primitive. */
+  private @Nullable Object walk(Object message, @Nullable Payload into) throws Throwable {
+    Object owner = message;
+    PathPart member = first;
+    for (int part = 1; part < parts.length; part++) {
+      owner = member.object(owner);
+      if (owner == null || owner == Values.UNREADABLE) {
+        return Values.UNREADABLE;
+      }
+      member = member(part, owner.getClass());
+      if (member == PathPart.ABSENT) {
+        Object wrapper = owner;
+        owner = holder(part, owner);
+        if (owner == null) {
+          return null;
+        }
+        member = member(part, owner.getClass());
+        if (member == PathPart.ABSENT
+            && owner != wrapper
+            && parts[part].equals(FieldNames.CONTENT)) {
+          member = PathPart.SELF;
+        }
+      }
+    }
+    return into != null && member.putPrimitive(owner, into)
+        ? into
+        : contents.plain(member.object(owner));
+  }
+
+  /** A part that a wrapper lacks is its content's. Null if the wrapper is empty. */
+  private @Nullable Object holder(int part, Object value) throws Throwable {
+    Object holder = value;
+    for (int depth = 0; depth < Contents.DEPTH_MAX && holder != null; depth++) {
+      if (member(part, holder.getClass()) != PathPart.ABSENT) {
+        break;
+      }
+      PathPart content = contents.contentOf(holder.getClass());
+      if (content == PathPart.ABSENT) {
+        break;
+      }
+      holder = content.object(holder);
+    }
+    return holder;
+  }
+
+  private PathPart member(int part, Class<?> type) {
+    PathPart known = later[part].get(type);
+    return known != null ? known : later[part].put(type, find(type, parts[part]));
+  }
+
+  private PathPart find(Class<?> type, String part) {
+    // Some's own field would hide one of the same name in its content.
+    if (part.equals(FieldNames.CONTENT) && type.getName().equals("scala.Some")) {
+      return PathPart.ABSENT;
+    }
+    boolean erased =
+        part.equals(FieldNames.CONTENT)
+            && Modules.isJdk(type)
+            && !Enum.class.isAssignableFrom(type)
+            && contents.contentOf(type) == PathPart.ABSENT;
+    return erased ? PathPart.SELF : PathParts.find(type, part);
+  }
+}

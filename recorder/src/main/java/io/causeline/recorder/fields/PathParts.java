@@ -1,0 +1,132 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.recorder.Privileged;
+import io.causeline.wire.Elements;
+import io.causeline.wire.FieldNames;
+import io.causeline.wire.TypeNames;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the member that one part of a path names in a class. */
+final class PathParts {
+  private PathParts() {}
+
+  static PathPart find(Class<?> type, String part) {
+    return Privileged.get(() -> reflect(type, part));
+  }
+
+  private static PathPart reflect(Class<?> type, String part) {
+    try {
+      if (Elements.areReadBy(part)) {
+        PathPart repeated = ProtobufFields.findRepeated(type, Elements.collectionOf(part));
+        return repeated != PathPart.ABSENT ? repeated : reflect(type, Elements.collectionOf(part));
+      }
+      if (part.endsWith("()")) {
+        return method(type, part.substring(0, part.length() - 2));
+      }
+      if (part.equals("name") && inheritsEnumerationsName(type)) {
+        return PathPart.SELF;
+      }
+      PathPart member = ProtobufFields.find(type, part);
+      if (member == PathPart.ABSENT) {
+        member = field(type, part);
+      }
+      return member != PathPart.ABSENT ? member : byConvention(type, part);
+    } catch (ReflectiveOperationException | RuntimeException | LinkageError closedOrBroken) {
+      return PathPart.UNREADABLE;
+    }
+  }
+
+  /** The library's own field is null unless the value was given a name. */
+  private static boolean inheritsEnumerationsName(Class<?> type) {
+    Class<?> at = type;
+    while (at != null && !Modules.isJdk(at) && declared(at, "name") == null) {
+      at = at.getSuperclass();
+    }
+    return at != null && at.getName().equals(Constants.ENUMERATED);
+  }
+
+  /** The nearest class's field wins, since a specialized or overridden one is left unset. */
+  static PathPart field(Class<?> type, String name) {
+    for (Class<?> at = type; at != null && !Modules.isJdk(at); at = at.getSuperclass()) {
+      Field field = declared(at, name);
+      if (field != null) {
+        return LazyVals.guard(field);
+      }
+    }
+    return PathPart.ABSENT;
+  }
+
+  private static @Nullable Field declared(Class<?> type, String name) {
+    Field found = null;
+    for (Field field : type.getDeclaredFields()) {
+      String stored = field.getName();
+      // A Scala object keeps its values in static fields.
+      if ((stored.equals(name) || FieldNames.inSource(stored).equals(name))
+          && (!Modifier.isStatic(field.getModifiers()) || type.getName().endsWith("$"))
+          // A trait's private field of the same name must not hide the class's own.
+          && (found == null || found.getName().contains("$$"))) {
+        found = field;
+      }
+    }
+    return found;
+  }
+
+  /** Tries every supertype, since a class that is closed may have an interface that is open. */
+  static PathPart method(Class<?> type, String name) throws IllegalAccessException {
+    for (Class<?> at : Supertypes.of(type)) {
+      for (Method method : at.getDeclaredMethods()) {
+        if (method.getName().equals(name)
+            && method.getParameterCount() == 0
+            && method.getReturnType() != void.class
+            && !method.isBridge()
+            && !Modifier.isStatic(method.getModifiers())) {
+          Modules.open(at);
+          if (method.trySetAccessible()) {
+            return PathPart.of(method);
+          }
+        }
+      }
+    }
+    return PathPart.ABSENT;
+  }
+
+  /** The object that stands beside a Scala class. Finding it does not initialize it. */
+  static @Nullable Class<?> companion(Class<?> type) {
+    try {
+      return Class.forName(type.getName() + "$", false, type.getClassLoader());
+    } catch (ClassNotFoundException none) {
+      return null;
+    }
+  }
+
+  private static PathPart byConvention(Class<?> type, String name)
+      throws ReflectiveOperationException {
+    if (name.equals("name") && (Enum.class.isAssignableFrom(type) || Constants.isEnumCase(type))) {
+      return PathPart.SELF;
+    } else if (name.equals("message") && TypeNames.isFailedReply(type.getName())) {
+      return new Nested(new FieldPath(type, "status.exception.message"));
+    } else if (name.equals("message") && Throwable.class.isAssignableFrom(type)) {
+      Method getter = type.getMethod("getMessage");
+      return Modules.isJdk(getter.getDeclaringClass())
+          ? method(type, "getMessage")
+          : PathPart.ABSENT;
+    }
+    return ProtobufFields.stored(type, name);
+  }
+
+  private static final class Nested extends PathPart.Derived {
+    private final FieldPath path;
+
+    Nested(FieldPath path) {
+      this.path = path;
+    }
+
+    @Override
+    @Nullable Object object(Object owner) {
+      return path.valueIn(owner);
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.JournalState;
+import io.causeline.recorder.Marked;
+import io.causeline.recorder.ShortStep;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.recorder.jit.ForceInline;
+import io.causeline.recorder.ring.Payload;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Shape;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one kind of event is recorded for one role and one class of message. A record names its
+ * reading by number, and carries its {@link Definition} until one that does so is in the ring.
+ */
+public final class Reading {
+  public final RoleReader role;
+
+  /** Whether a field is the result of one of the application's methods. */
+  public final boolean callsMethod;
+
+  /** Set by a {@link ShortStep}, on any thread. */
+  public boolean takesShortPath;
+
+  /**
+   * The class of its messages, and that class's word, once a {@link RoleReader} finds it by that.
+   */
+  @Nullable Class<?> type;
+
+  int classWord;
+
+  private final boolean watched;
+  private final @Nullable Shape shape;
+  private final FieldPath[] fields;
+  private final boolean[] hashed;
+  private final long headerBits;
+  private final boolean hasIdentity;
+  private volatile long @Nullable [] definition;
+  private volatile boolean knownToSender;
+  private @Nullable SourceLines sources;
+
+  /**
+   * Describes a reading.
+   *
+   * @param watched whether some rule names the event
+   * @param fields one for each of the shape's fields; none for a built-in message
+   * @param hashed for each field, whether it leaves only as a keyed hash
+   */
+  Reading(
+      RoleReader role,
+      boolean watched,
+      @Nullable Shape shape,
+      FieldPath[] fields,
+      boolean[] hashed) {
+    this.role = role;
+    this.watched = watched;
+    this.shape = shape;
+    this.fields = fields;
+    this.hashed = hashed;
+    boolean calls = false;
+    for (FieldPath field : fields) {
+      calls |= field.callsMethod();
+    }
+    callsMethod = calls;
+    headerBits =
+        (long) role.catalog.nextReading() << Ring.READING_SHIFT
+            | (role.catalog.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
+    hasIdentity = role.role.nature() == Role.Nature.PERSISTENT;
+  }
+
+  public static Reading withoutFields(RoleReader role, boolean watched, @Nullable Shape shape) {
+    return new Reading(role, watched, shape, new FieldPath[0], new boolean[0]);
+  }
+
+  Reading from(Shape.Source source) {
+    return new Reading(role, watched, Objects.requireNonNull(shape).from(source), fields, hashed);
+  }
+
+  Reading standingFor(EventKind event) {
+    return new Reading(
+        role, watched, Objects.requireNonNull(shape).standingFor(event), fields, hashed);
+  }
+
+  /** Threads that race here may each make one, and all but one are dropped. */
+  public SourceLines sources() {
+    SourceLines known = sources;
+    if (known == null) {
+      known = new SourceLines(this);
+      sources = known;
+    }
+    return known;
+  }
+
+  public boolean watched() {
+    return watched;
+  }
+
+  public @Nullable Shape shape() {
+    return shape;
+  }
+
+  public FieldPath[] fields() {
+    return fields;
+  }
+
+  boolean[] hashed() {
+    return hashed;
+  }
+
+  /** Its part of a slot's header. */
+  public long headerBits() {
+    return headerBits;
+  }
+
+  /** Whether its records carry a persistent actor's identity. */
+  boolean hasIdentity() {
+    return hasIdentity;
+  }
+
+  /** Packs the part of a record whose length varies. A rule's method may take any time over it. */
+  public void pack(ActorState actor, @Nullable Object message, Payload into) {
+    packActor(actor, into);
+    packJournalState(message, into);
+    if (message instanceof Snapshot early && early.reading == this) {
+      into.putWords(early.words);
+    } else if (fields.length > 0) {
+      packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
+    } else if (message instanceof Marked marked) {
+      marked.pack(into, role.catalog.noRules);
+    }
+  }
+
+  public static void packJournalState(@Nullable Object message, Payload into) {
+    if (message instanceof JournalState mark) {
+      into.putWhole(mark.state());
+      into.putWhole(mark.writer());
+      into.putWhole(mark.age());
+    }
+  }
+
+  /** Packs all that comes before the fields. */
+  @ForceInline
+  public void packActor(ActorState actor, Payload into) {
+    into.at = into.holding == 0 ? 0 : 1;
+    into.defines = !knownToSender;
+    if (into.defines) {
+      into.putWords(definition());
+    }
+    if (hasIdentity) {
+      into.putWord(actor.identity);
+    }
+    actor.putId(into);
+  }
+
+  @DontInline
+  public void packFields(Object message, Payload into) {
+    for (FieldPath field : fields) {
+      field.read(message, into);
+    }
+  }
+
+  public void noteKnownToSender() {
+    knownToSender = true;
+    definition = null;
+  }
+
+  /** The words are kept, since a full ring may refuse them again and again. */
+  @DontInline
+  public long[] definition() {
+    long[] words = definition;
+    if (words == null) {
+      Payload payload = new Payload();
+      payload.putBytes(new Definition(role.role, role.idForm, shape, hashed).encode());
+      words = payload.toArray();
+      definition = words;
+    }
+    return words;
+  }
+}

@@ -1,0 +1,108 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.recorder.Application;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Role;
+import io.causeline.wire.Sighting;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the agent's process which kinds and classes have turned up. An application thread only
+ * queues the first of each. They are described and written on a thread of their own.
+ */
+public final class Sightings {
+  private static final long WRITE_EVERY = TimeUnit.SECONDS.toNanos(1);
+
+  private final Queue<Fresh> fresh = new ConcurrentLinkedQueue<>();
+
+  /** Each new plan meets the same classes again, and each new process must hear of them all. */
+  private final Map<String, byte[]> known = new LinkedHashMap<>();
+
+  private record Fresh(Role role, EventKind event, @Nullable Class<?> type) {}
+
+  void add(Role role, EventKind event, @Nullable Class<?> type) {
+    fresh.add(new Fresh(role, event, type));
+  }
+
+  /**
+   * Writes to a process until it ends, or until the application has closed. Then ends its input.
+   */
+  public void feed(Process process, CountDownLatch closed) {
+    try (DataOutputStream out = new DataOutputStream(process.getOutputStream())) {
+      int written = 0;
+      for (boolean last = false; !last; ) {
+        try {
+          Application.await(closed, System.nanoTime() + WRITE_EVERY);
+          Thread.interrupted();
+          last = closed.getCount() == 0 || !process.isAlive();
+          for (byte[] sighting : describedAfter(written)) {
+            out.writeInt(sighting.length);
+            out.write(sighting);
+            written++;
+          }
+          out.flush();
+        } catch (RuntimeException | Error suchAsAFullHeap) {
+          // The process must never see its input end while the application goes on recording.
+          last = closed.getCount() == 0;
+        }
+      }
+    } catch (IOException processHasEnded) {
+      return;
+    }
+  }
+
+  /** Reads what {@link #feed} writes, until the input ends. */
+  public static void read(DataInputStream in, Consumer<byte[]> each) throws IOException {
+    try {
+      while (true) {
+        byte[] sighting = new byte[in.readInt()];
+        in.readFully(sighting);
+        each.accept(sighting);
+      }
+    } catch (EOFException applicationHasEnded) {
+      return;
+    }
+  }
+
+  private synchronized List<byte[]> describedAfter(int count) {
+    for (Fresh next; (next = fresh.poll()) != null; ) {
+      Class<?> type = next.type() == null ? null : AppliedPlan.inSource(next.type());
+      Role role = next.role();
+      String name = type == null ? "" : Supertypes.nameOf(type);
+      // No rule can name an exception's class or read its fields.
+      Class<?> message = next.event() == EventKind.FAIL ? null : type;
+      describe(role.kind(), role.className(), next.event(), name, message);
+      // Only the agent can tell whether a declaration fits any actor.
+      role.kinds().stream()
+          .filter(kind -> !kind.equals(role.kind()))
+          .forEach(declared -> describe(declared, role.className(), EventKind.START, "", null));
+    }
+    return count == known.size()
+        ? List.of()
+        : new ArrayList<>(known.values()).subList(count, known.size());
+  }
+
+  private void describe(
+      String kind, String kindClass, EventKind event, String type, @Nullable Class<?> message) {
+    String key = String.join(" ", kind, kindClass, event.name(), type);
+    // A lambda's class has a new name in each run.
+    if (known.size() < Sighting.COUNT_MAX && !known.containsKey(key) && !key.contains("/0x")) {
+      List<String> supertypes = message == null ? List.of() : ClassOutline.supertypes(message);
+      List<Sighting.Field> fields = message == null ? List.of() : ClassOutline.fields(message);
+      known.put(key, new Sighting(kind, kindClass, event, type, supertypes, fields).encode());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.causeline.recorder.fields;
+
+import io.causeline.recorder.ActorState;
+import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.Shape;
+import io.causeline.wire.TypeNames;
+import io.causeline.wire.Unrecorded;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Unrecorded} events of one role that a rule names all the same. Each leaves a record in
+ * no order, which makes the monitors leave that rule unchecked at that time.
+ */
+public final class UnrecordedEvents {
+  private final RoleReader role;
+
+  @SuppressWarnings("unchecked")
+  private final ClassTable<Reading>[] byEvent =
+      Stream.generate(ClassTable::new).limit(EventKind.values().length).toArray(ClassTable[]::new);
+
+  UnrecordedEvents(RoleReader role) {
+    this.role = role;
+  }
+
+  /** How the stand-in records such an event. It is watched only if a rule names the event. */
+  public Reading reading(ActorState standIn, EventKind event, Class<?> type) {
+    ClassTable<Reading> table = byEvent[event.ordinal()];
+    Reading known = table.get(type);
+    return known != null ? known : table.put(type, learn(standIn, event, type));
+  }
+
+  @DontInline
+  private Reading learn(ActorState standIn, EventKind event, Class<?> type) {
+    List<String> ancestry = Supertypes.namesOf(type);
+    Unrecorded why = Unrecorded.of(event, ancestry);
+    if (why == null) {
+      return role.bare;
+    }
+    List<String> names = namesOf(type, why);
+    List<String> types =
+        role.captures(event, null, role.kindOpen).stream()
+            .filter(capture -> names(capture, type, names))
+            .map(capture -> spelling(capture, type))
+            .distinct()
+            .toList();
+    Shape shape = new Shape(why.cause, types, List.of(), role.catalog.plan.version());
+    return types.isEmpty()
+        ? role.bare
+        : Reading.withoutFields(role.catalog.readerOf(standIn), true, shape.standingFor(event));
+  }
+
+  /** How many of the plan's captures may name such an event of this class, for some role. */
+  static int countCaptures(CapturePlan plan, Class<?> type) {
+    List<String> ancestry = Supertypes.namesOf(type);
+    int count = 0;
+    for (EventKind event : EventKind.values()) {
+      Unrecorded why = Unrecorded.of(event, ancestry);
+      List<String> names = why == null ? List.of() : namesOf(type, why);
+      for (CapturePlan.Capture capture : plan.captures()) {
+        count += capture.event() == event && isAmong(capture.type(), names) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  private static List<String> namesOf(Class<?> type, Unrecorded why) {
+    // Every marker of the framework's is in that group, though applications' messages have them.
+    return why == Unrecorded.FRAMEWORKS_LETTER
+        ? List.of(type.getName())
+        : Supertypes.of(type).stream()
+            .filter(ancestor -> why.has(Supertypes.namesOf(ancestor)))
+            .map(Class::getName)
+            .toList();
+  }
+
+  private static boolean isAmong(@Nullable String written, List<String> names) {
+    return written != null && names.stream().anyMatch(name -> TypeNames.matches(written, name));
+  }
+
+  /** A simple name with other fields may mean another service's class. The monitors can tell. */
+  private static String spelling(CapturePlan.Capture capture, Class<?> type) {
+    String written = String.valueOf(capture.type());
+    return capture.fields().stream()
+        .filter(path -> !written.contains(".") && new FieldPath(type, path).isAbsent())
+        .map(path -> Shape.unrecordedUnlessOwn(written, path))
+        .findFirst()
+        .orElse(Shape.unrecorded(written));
+  }
+
+  /** A wide name such as {@code Object} means only what is recorded. */
+  private boolean names(CapturePlan.Capture capture, Class<?> type, List<String> names) {
+    String written = capture.type();
+    // A typed actor's signal of that name is recorded as the classic message.
+    return written != null
+        && !written.equals("Terminated")
+        && isAmong(written, names)
+        && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
+  }
+}

@@ -1,0 +1,324 @@
+package io.causeline.recorder.ring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.causeline.recorder.shipping.MeasuredClock;
+import io.causeline.wire.EventKind;
+import io.causeline.wire.LossCause;
+import io.causeline.wire.Notice;
+import io.causeline.wire.Notice.Scope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node has to own up to, in its {@link Segment}. Any thread raises a flag; the sender lowers
+ * it when it ends a batch and declares a loss for that batch's whole time, so no thread has to
+ * agree with it on a clock. Texts only explain a flag, so a race may garble one.
+ */
+public final class Losses {
+  private static final int TEXT_WORDS = 128;
+  private static final int GONE_MAX = 1024;
+
+  /** This also loads the class before a thread with no stack left can need it. */
+  private static final LossCause.Kind[] KINDS = LossCause.Kind.values();
+
+  private static final int STEPS_DROPPED = Segment.LOSSES;
+  private static final int EVENTS_DROPPED = Segment.LOSSES + 1;
+  private static final int MISSED = Segment.LOSSES + 2;
+  private static final int OTHER = Segment.LOSSES + 3;
+  private static final int BLIND = Segment.LOSSES + 4;
+  private static final int PEER_DEPARTED = Segment.LOSSES + 5;
+  private static final int SOME_GONE = Segment.LOSSES + 6;
+
+  /** A count, and no flag. */
+  private static final int PEERS = Segment.LOSSES + 7;
+
+  /** The time to which {@link #OTHER} reaches back, or 0. */
+  private static final int OTHER_SINCE = Segment.LOSSES + 8;
+
+  private static final int LOST_SIGHT = Segment.LOSSES + 9;
+
+  /** A time by which the application had been killed, or 0. */
+  private static final int KILLED = Segment.LOSSES + 10;
+
+  /** The sender has lowered a flag, and has not yet saved the batch that says so. */
+  private static final int LOWERED = Segment.LOSSES + 11;
+
+  /** A count of the running callbacks that hold a reply which a rule names and no record has. */
+  private static final int REPLIES_OWED = Segment.LOSSES + 12;
+
+  /** What one of them counts for, if it owes the reply's send too. */
+  private static final long WITH_ITS_SEND = 1L << Integer.SIZE;
+
+  /** Some handler has run before its step was written. It is never lowered. */
+  private static final int STEPS_OWED = Segment.LOSSES + 13;
+
+  /** The ordinal of the {@link LossCause.Kind} of {@link #OTHER}. */
+  private static final int OTHER_KIND = Segment.LOSSES + 15;
+
+  private static final int OTHER_TEXT = Segment.LOSSES + 16;
+  private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
+  private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
+
+  /** Pairs of a time and a node. A thread claims the time, and then publishes the node. */
+  private static final int GONE = PEER_TEXT + TEXT_WORDS;
+
+  static final int WORDS = GONE + 2 * GONE_MAX - Segment.LOSSES;
+
+  private final Set<String> unmonitored = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable String blindness;
+  private volatile Memory memory;
+
+  /** For a recorder that has no segment yet. */
+  public Losses() {
+    this(Memory.onHeap(Segment.RING));
+  }
+
+  public Losses(Memory memory) {
+    this.memory = memory;
+  }
+
+  /** Carries over what can happen before there is an actor system, and so before any peer. */
+  public void moveTo(Memory shared) {
+    Losses earlier = new Losses(memory);
+    memory = shared;
+    String lasting = blindness;
+    if (lasting != null) {
+      fromNowOn(lasting);
+    }
+    if (earlier.isRaised(OTHER)) {
+      once(earlier.otherKind(), earlier.read(OTHER_TEXT));
+    }
+    if (earlier.isRaised(MISSED)) {
+      missed();
+    }
+  }
+
+  public void dropped(boolean watched) {
+    raise(watched ? EVENTS_DROPPED : STEPS_DROPPED);
+  }
+
+  /** Something happened while the node was not recording. */
+  public void missed() {
+    raise(MISSED);
+  }
+
+  /** Reads first, so that threads which all drop at once do not fight over the flag's line. */
+  private void raise(int flag) {
+    if (!isRaised(flag)) {
+      memory.setVolatile(flag, 1);
+    }
+  }
+
+  private boolean isRaised(int flag) {
+    return memory.getVolatile(flag) != 0;
+  }
+
+  public void once(LossCause.Kind kind, String reason) {
+    try {
+      if (!isRaised(OTHER)) {
+        memory.setRelease(OTHER_KIND, kind.ordinal());
+        write(OTHER_TEXT, reason);
+      }
+    } finally {
+      raise(OTHER);
+    }
+  }
+
+  /** For what turns out only later to have been lost. */
+  public void since(long clock, LossCause.Kind kind, String reason) {
+    long known;
+    do {
+      known = memory.getVolatile(OTHER_SINCE);
+    } while ((known == 0 || clock < known) && !memory.compareAndSet(OTHER_SINCE, known, clock));
+    once(kind, reason);
+  }
+
+  public void fromNowOn(String reason) {
+    blindness = reason;
+    write(BLIND_TEXT, reason);
+    raise(BLIND);
+  }
+
+  public void unmonitoredPeer(String address, boolean present) {
+    if (present && unmonitored.add(address)) {
+      nameOnePeer(address);
+      add(PEERS, 1);
+    } else if (!present && unmonitored.remove(address)) {
+      nameOnePeer(address);
+      raise(PEER_DEPARTED);
+      add(PEERS, -1);
+    }
+  }
+
+  /** The name stays as it was, since the peer has not gone. */
+  public void lostSightOfPeer(String address) {
+    if (unmonitored.remove(address)) {
+      raise(LOST_SIGHT);
+      add(PEERS, -1);
+    }
+  }
+
+  /** The same peers give the same name, so the monitors can tell that one outlasted a restart. */
+  private void nameOnePeer(String otherwise) {
+    write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
+  }
+
+  public void countOwedReplies(EventKind earliest, int change) {
+    add(REPLIES_OWED, earliest == EventKind.SEND ? change * WITH_ITS_SEND : change);
+  }
+
+  public void noteOwedStep() {
+    raise(STEPS_OWED);
+  }
+
+  public boolean owesReplies() {
+    return isRaised(REPLIES_OWED);
+  }
+
+  private void add(int word, long change) {
+    long count;
+    do {
+      count = memory.getVolatile(word);
+    } while (!memory.compareAndSet(word, count, count + change));
+  }
+
+  /** With no room the word is dropped, which only leaves that node's gap open for longer. */
+  public void peerGone(int node, long clock) {
+    for (int at = GONE; at < GONE + 2 * GONE_MAX && memory.getVolatile(at + 1) != node; at += 2) {
+      if (memory.compareAndSet(at, 0, clock)) {
+        memory.setVolatile(at + 1, node);
+        raise(SOME_GONE);
+        return;
+      }
+    }
+  }
+
+  private void write(int at, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    Payload words = new Payload();
+    words.putBytes(Arrays.copyOf(bytes, Math.min(bytes.length, (TEXT_WORDS - 1) * Long.BYTES)));
+    for (int word = words.at - 1; word >= 0; word--) {
+      memory.setRelease(at + word, words.words[word]);
+    }
+  }
+
+  // The rest is the sender's.
+
+  private String read(int at) {
+    Payload words = new Payload();
+    for (int word = 0; word < TEXT_WORDS; word++) {
+      words.putWord(memory.getVolatile(at + word));
+    }
+    words.at = 0;
+    return new String(words.takeBytes(), UTF_8);
+  }
+
+  private LossCause.Kind otherKind() {
+    return KINDS[(int) memory.getVolatile(OTHER_KIND)];
+  }
+
+  private boolean lower(int flag) {
+    if (!isRaised(flag)) {
+      return false;
+    }
+    raise(LOWERED);
+    return memory.compareAndSet(flag, 1, 0);
+  }
+
+  /** Says that all that was taken is in a batch which outlives the sender. */
+  public void noteDeclared() {
+    if (isRaised(LOWERED)) {
+      memory.setVolatile(LOWERED, 0);
+    }
+  }
+
+  /** Whether something was lost that neither a batch nor the next {@link #take} tells of. */
+  public boolean areUndeclared() {
+    return isRaised(LOWERED) || isRaised(MISSED);
+  }
+
+  /** Up to this time, each batch owns up to what a killed JVM may have owed. */
+  public void killed(long by) {
+    memory.setVolatile(KILLED, by);
+  }
+
+  /** Declares a peer with no agent once more, after the batches that did so were dropped. */
+  public void repeatPeer() {
+    raise(PEER_DEPARTED);
+  }
+
+  /** Whether anything was missed since the last call. */
+  public boolean takeMissed() {
+    return lower(MISSED);
+  }
+
+  /** Lowers the flags. The clock is read after that, so each loss ends after its last event. */
+  public List<Notice> take(long from, MeasuredClock clock) {
+    boolean steps = lower(STEPS_DROPPED);
+    boolean events = lower(EVENTS_DROPPED);
+    boolean other = lower(OTHER);
+    boolean blind = isRaised(BLIND);
+    boolean present = isRaised(PEERS);
+    boolean departed = lower(PEER_DEPARTED);
+    boolean lostSight = lower(LOST_SIGHT);
+    long to = Math.max(from, clock.now());
+
+    List<Notice> notices = new ArrayList<>();
+    if (events || steps) {
+      Scope scope = events ? Scope.ALL : Scope.STEPS;
+      notices.add(new Notice.Loss(from, to, scope, LossCause.RING_FULL));
+    }
+    if (other) {
+      LossCause cause = LossCause.of(otherKind(), read(OTHER_TEXT));
+      notices.add(new Notice.Loss(takeSince(from), to, Scope.ALL, cause));
+    }
+    if (blind) {
+      LossCause cause = LossCause.of(LossCause.Kind.CANNOT_RECORD, read(BLIND_TEXT));
+      notices.add(new Notice.Loss(from, to, Scope.ALL, cause));
+    }
+    long killedBy = memory.getVolatile(KILLED);
+    if (killedBy != 0 && killedBy >= from) {
+      Scope owed = isRaised(STEPS_OWED) ? Scope.OWED : Scope.OWED_EVENTS;
+      Scope scope = memory.getVolatile(REPLIES_OWED) >= WITH_ITS_SEND ? Scope.ALL : owed;
+      notices.add(new Notice.Loss(from, killedBy, scope, LossCause.KILLED));
+      if (scope == owed && owesReplies()) {
+        notices.add(new Notice.Loss(from, killedBy, Scope.OWED_RECEIVES, LossCause.KILLED));
+      }
+    }
+    if (present || departed || lostSight) {
+      notices.add(
+          new Notice.Loss(from, to, Scope.PEER, LossCause.peerWithoutAgent(read(PEER_TEXT))));
+    }
+    if (lostSight) {
+      notices.add(new Notice.Loss(from, to, Scope.PEER, LossCause.PEER_LEFT_BEHIND));
+    }
+    notices.addAll(takeGone());
+    return notices;
+  }
+
+  private long takeSince(long latest) {
+    long since;
+    do {
+      since = memory.getVolatile(OTHER_SINCE);
+    } while (!memory.compareAndSet(OTHER_SINCE, since, 0));
+    return since == 0 ? latest : Math.min(since, latest);
+  }
+
+  public List<Notice> takeGone() {
+    List<Notice> notices = new ArrayList<>();
+    for (int at = lower(SOME_GONE) ? GONE : Segment.RING; at < Segment.RING; at += 2) {
+      int node = (int) memory.getVolatile(at + 1);
+      if (node != 0) {
+        notices.add(new Notice.Gone(node, memory.getVolatile(at)));
+        memory.setVolatile(at + 1, 0);
+        memory.setVolatile(at, 0);
+      }
+    }
+    return notices;
+  }
+}

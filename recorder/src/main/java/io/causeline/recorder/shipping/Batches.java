@@ -1,0 +1,18 @@
+package io.causeline.recorder.shipping;
+
+/** The batches that an {@link Uplink} can send, by number. */
+interface Batches {
+  /** The first batch that is still here. */
+  long oldest();
+
+  /** The number that follows the latest batch. */
+  long next();
+
+  /** The latest batch's watermark. */
+  long watermark();
+
+  byte[] get(long number);
+
+  /** Makes every batch from this one to the latest state a clock error of at least this much. */
+  void widenClockError(long from, int micros);
+}

@@ -1,0 +1,37 @@
+package io.causeline.recorder.shipping;
+
+import io.causeline.wire.protocol.AgentMessage;
+import java.security.SecureRandom;
+
+/**
+ * What lets a node be resumed at any monitor.
+ *
+ * @param cluster 0, like {@code node}, until the node is registered
+ * @param keyPrint the fingerprint of its hash key
+ */
+public record Identity(String name, long token, long cluster, int node, long keyPrint) {
+  private static final SecureRandom TOKENS = new SecureRandom();
+
+  static Identity unregistered(String name, long keyPrint) {
+    return new Identity(name, TOKENS.nextLong(), 0, 0, keyPrint);
+  }
+
+  Identity welcomed(AgentMessage.Welcome welcome) {
+    return new Identity(name, token, welcome.cluster(), welcome.node(), keyPrint);
+  }
+
+  AgentMessage.Hello hello(
+      long oldestBatch, long micros, int planVersion, long earlierToken, String origin) {
+    return new AgentMessage.Hello(
+        name,
+        token,
+        cluster,
+        node,
+        oldestBatch,
+        keyPrint,
+        micros,
+        planVersion,
+        earlierToken,
+        origin);
+  }
+}

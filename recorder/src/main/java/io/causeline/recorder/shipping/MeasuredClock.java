@@ -1,0 +1,154 @@
+package io.causeline.recorder.shipping;
+
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.ring.SharedClock;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender's measure of cluster time in microseconds: this machine's monotonic clock plus an
+ * offset. The wall clock is never read. Other threads read the time from a {@link SharedClock}.
+ *
+ * <p>A round trip shows that the offset lies in an interval. The clock keeps the intersection of
+ * all such intervals, widens it for drift as time passes, and uses its middle.
+ */
+public final class MeasuredClock {
+  /** One part in 2,000 is the most that ntpd and systemd-timesyncd change a clock's pace. */
+  private static final long DRIFT_DIVISOR = 2_000;
+
+  /** Chrony may change it by one part in 12, here and at the monitor. */
+  private static final long SLEW_DIVISOR = 6;
+
+  /** That pace is allowed for only this long after it was seen, since it costs much accuracy. */
+  private static final long SLEW_NANOS = 10_000_000_000L;
+
+  private final LongSupplier localNanos;
+  private long offsetNanos;
+
+  /** When the offset falls, time stands at this value until it has caught up. */
+  private long floor;
+
+  private long lowestOffset;
+  private long highestOffset;
+  private long measuredAt;
+  private long slewNanosLeft;
+  private int samples;
+
+  /** Null until the time is in use. */
+  private @Nullable SharedClock shared;
+
+  /** The largest error since {@link #takeError} was last called. */
+  private long worstErrorNanos;
+
+  public MeasuredClock(LongSupplier localNanos, long notBefore) {
+    this.localNanos = localNanos;
+    floor = notBefore;
+  }
+
+  public long now() {
+    return Math.max((localNanos.getAsLong() + offsetNanos) / 1000, floor);
+  }
+
+  public long localNanos() {
+    return localNanos.getAsLong();
+  }
+
+  int samples() {
+    return samples;
+  }
+
+  /**
+   * Takes in a monitor's time and error bound, read between two readings of the local clock.
+   * Returns 0 if it agrees with the earlier ones, and else how far off recent times may have been.
+   */
+  public int sample(long sentNanos, long receivedNanos, long time, long error) {
+    long lowest = (time - error) * 1000 - receivedNanos;
+    long highest = (time + error + 1) * 1000 - sentNanos;
+    long jump = 0;
+    if (samples++ > 0) {
+      long elapsed = receivedNanos - measuredAt;
+      long drift = drift(elapsed);
+      long apart = Math.max(lowest - highestOffset, lowestOffset - highest);
+      worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+      slewNanosLeft = Math.max(0, slewNanosLeft - elapsed);
+      if (apart > elapsed / DRIFT_DIVISOR && apart <= elapsed / SLEW_DIVISOR) {
+        slewNanosLeft = SLEW_NANOS;
+      }
+      if (apart <= drift) {
+        lowest = Math.max(lowest, lowestOffset - drift);
+        highest = Math.min(highest, highestOffset + drift);
+      } else {
+        // This machine was frozen, a clock is being slewed, or cluster time jumped.
+        jump = Math.max(Math.abs(lowest - offsetNanos), Math.abs(highest - offsetNanos));
+        worstErrorNanos = Math.max(worstErrorNanos, jump);
+      }
+    }
+    lowestOffset = lowest;
+    highestOffset = highest;
+    measuredAt = receivedNanos;
+    if (shared != null) {
+      floor = now();
+    }
+    offsetNanos = lowest + (highest - lowest) / 2;
+    if (shared != null) {
+      shared.set(offsetNanos, floor);
+    }
+    worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
+    return jump == 0 ? 0 : micros(jump);
+  }
+
+  /** From here on the time is in use, and never falls. Earlier samples may move it freely. */
+  void start(Segment segment) {
+    shared = segment.clock(localNanos);
+    shared.set(offsetNanos, floor);
+    shared.setRecent(0);
+    shared.takePush();
+    worstErrorNanos = 0;
+  }
+
+  /** A bound in microseconds on the error of another clock, which showed this at a local time. */
+  long errorOf(long time, long local) {
+    return Math.abs(time - (local + offsetNanos) / 1000) + micros(errorNanos(local));
+  }
+
+  /** A time that is certainly not before this local time, which has passed. */
+  long latestPossibleAt(long local) {
+    long elapsed = localNanos() - local;
+    return latestPossible() - (elapsed - elapsed / SLEW_DIVISOR) / 1000;
+  }
+
+  /** A time that is certainly not in the past. */
+  public long latestPossible() {
+    return now() + errorNanos(localNanos()) / 1000 + 1;
+  }
+
+  /**
+   * A bound in microseconds on the error of every time read or recorded since the last call. The
+   * error of a node whose stamp has pushed a record ahead may never be heard of, so that counts
+   * too.
+   */
+  int takeError() {
+    long push = 0;
+    if (shared != null) {
+      shared.setRecent(now());
+      push = shared.takePush();
+    }
+    long current = errorNanos(localNanos());
+    long worst = Math.max(worstErrorNanos, current);
+    worstErrorNanos = current;
+    return micros(worst + push * 1000);
+  }
+
+  private static int micros(long errorNanos) {
+    return (int) Math.min(Integer.MAX_VALUE, errorNanos / 1000 + 1);
+  }
+
+  private long drift(long elapsed) {
+    return elapsed / DRIFT_DIVISOR + Math.min(elapsed, slewNanosLeft) / SLEW_DIVISOR;
+  }
+
+  private long errorNanos(long local) {
+    long heldAhead = Math.max(0, floor * 1000 - (local + offsetNanos));
+    return (highestOffset - lowestOffset) / 2 + drift(local - measuredAt) + heldAhead;
+  }
+}

@@ -1,0 +1,87 @@
+package io.causeline.recorder.shipping;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.causeline.wire.Slices;
+import io.causeline.wire.protocol.AgentMessage;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures a node's clock, and says which batches may leave. A frozen machine's clock stands still,
+ * and only a monitor can tell. So a batch waits for the answer to a ping that was sent after the
+ * batch was made, and if that answer shows a jump, the batch states it as its clock's error.
+ */
+final class Pings {
+  private static final long PING_EVERY = MILLISECONDS.toNanos(250);
+  private static final int QUICK_PINGS = 4;
+
+  /** A ping on its way, and the number after the last batch that its answer confirms. */
+  private record Sent(long nonce, long confirms) {}
+
+  private final Batches spool;
+  private final Deque<Sent> unanswered = new ArrayDeque<>();
+  private long confirmed;
+  private long pingAt;
+
+  Pings(Batches spool) {
+    this.spool = spool;
+  }
+
+  /** Whether the first few round trips, which are slow while code is cold, are over. */
+  static boolean isSettled(MeasuredClock clock) {
+    return clock.samples() >= QUICK_PINGS;
+  }
+
+  /** The number after the last batch that may be sent. */
+  long confirmed() {
+    return confirmed;
+  }
+
+  boolean isWaiting() {
+    return !unanswered.isEmpty();
+  }
+
+  void connected(long now) {
+    unanswered.clear();
+    pingAt = now;
+  }
+
+  /** Starts again for a node whose batches count from 0. */
+  void reset() {
+    confirmed = 0;
+  }
+
+  /** Returns a ping if one is due, which the caller must send at once. */
+  AgentMessage.@Nullable Ping due(MeasuredClock clock, long now) {
+    long asked = unanswered.isEmpty() ? confirmed : unanswered.getLast().confirms();
+    if ((asked == spool.next() || waitsForNext(asked)) && now - pingAt < 0) {
+      return null;
+    }
+    pingAt = now + PING_EVERY;
+    unanswered.addLast(new Sent(clock.localNanos(), spool.next()));
+    return new AgentMessage.Ping(unanswered.getLast().nonce());
+  }
+
+  /**
+   * The batches of a round share one ping and one write, which cost both ends more than the bytes
+   * do. A node's first batch does not wait. See journal/batches-in-rounds.md.
+   */
+  private boolean waitsForNext(long batch) {
+    return batch > 0
+        && spool.next() - batch < Slices.IN_A_ROUND
+        && Slices.endsWithinRound(spool.watermark());
+  }
+
+  void answered(AgentMessage.Pong pong, MeasuredClock clock, long now) {
+    int jump = clock.sample(pong.nonce(), clock.localNanos(), pong.time(), pong.error());
+    if (jump > 0) {
+      spool.widenClockError(confirmed, jump);
+    }
+    while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
+      confirmed = unanswered.removeFirst().confirms();
+    }
+    pingAt = isSettled(clock) ? pingAt : now;
+  }
+}

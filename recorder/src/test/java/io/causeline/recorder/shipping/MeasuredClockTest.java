@@ -1,0 +1,81 @@
+package io.causeline.recorder.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MeasuredClockTest {
+  private long trueNanos = 1_800_000_000_000_000_000L;
+  private long localNanos = -123_456_789;
+  private final MeasuredClock clock = new MeasuredClock(() -> localNanos, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {-490, 0, 490})
+  void neverFallsAndStaysWithinItsBoundDespiteDriftAndLopsidedDelays(int driftPpm) {
+    Random random = new Random(driftPpm);
+    roundTrip(100_000, 100_000, driftPpm);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    long last = 0;
+    for (int ping = 0; ping < 20_000; ping++) {
+      pass(ping % 1000 == 999 ? 60_000_000_000L : 250_000_000, driftPpm);
+      long worst = Math.abs(clock.now() - trueNanos / 1000);
+      assertThat(clock.now()).isGreaterThanOrEqualTo(last);
+      last = clock.now();
+      roundTrip(50_000 + random.nextInt(20_000_000), 50_000 + random.nextInt(100_000), driftPpm);
+      assertThat(clock.now()).isGreaterThanOrEqualTo(last);
+      worst = Math.max(worst, Math.abs(clock.now() - trueNanos / 1000));
+      assertThat((long) clock.takeError()).isGreaterThanOrEqualTo(worst);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-83_333, -2_000, 2_000, 83_333})
+  void staysWithinItsBoundOnceItHasSeenAFastSlew(int slewPpm) {
+    roundTrip(50_000, 50_000, 0);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    for (int ping = 0; ping < 50; ping++) {
+      pass(100_000_000, slewPpm);
+      long wrongBy = Math.abs(clock.now() - trueNanos / 1000);
+      long stated = clock.takeError();
+      roundTrip(50_000, 50_000, slewPpm);
+      assertThat(ping < 2 || stated >= wrongBy).as("%d of %d", stated, wrongBy).isTrue();
+    }
+  }
+
+  @Test
+  void oneSlowRoundTripDoesNotSpoilAGoodMeasurement() {
+    roundTrip(50_000, 50_000, 0);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    roundTrip(400_000_000, 50_000, 0);
+    assertThat(clock.takeError()).isLessThan(300);
+  }
+
+  @Test
+  void ownsUpToASuspendedMachine() {
+    roundTrip(50_000, 50_000, 0);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    trueNanos += 30_000_000_000L;
+    roundTrip(50_000, 50_000, 0);
+    assertThat(clock.takeError()).isGreaterThanOrEqualTo(30_000_000);
+    assertThat(clock.takeError()).isLessThan(100);
+    assertThat(Math.abs(clock.now() - trueNanos / 1000)).isLessThan(100);
+  }
+
+  private void roundTrip(long outNanos, long backNanos, int driftPpm) {
+    long sent = localNanos;
+    pass(outNanos, driftPpm);
+    long answer = trueNanos / 1000;
+    pass(backNanos, driftPpm);
+    clock.sample(sent, localNanos, answer, 0);
+  }
+
+  private void pass(long nanos, int driftPpm) {
+    trueNanos += nanos;
+    localNanos += nanos + nanos * driftPpm / 1_000_000;
+  }
+}
