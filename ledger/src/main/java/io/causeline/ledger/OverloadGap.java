@@ -17,7 +17,7 @@ import java.util.Objects;
  * The open gap that the leader asks for before overload can make an answer late. It covers all that
  * is not checked yet and all that follows, so no later write, election or reader has to be quick.
  * The ledger closes it once checking has caught up. It then keeps only the time whose answers came
- * too late, which is usually none. See journal/open-gap-under-overload.md.
+ * too late, which is usually none. See journal/decisions/open-gap-under-overload.md.
  *
  * @param ids its parts, since rules reach back by different times
  * @param rulesVersion the rules that it names

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 /**
  * Takes the memory that a burst would need, ahead of it. In a virtual machine the first touch of a
  * gigabyte can take four seconds, and a burst has none to spare. The amount goes by the load, so a
- * quiet monitor stays small. See journal/memory-ahead-of-a-burst.md.
+ * quiet monitor stays small. See journal/decisions/memory-ahead-of-a-burst.md.
  */
 final class BurstReserve {
   /**

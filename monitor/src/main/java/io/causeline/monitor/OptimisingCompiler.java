@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Leaves the JVM's optimising compiler little more than the time that cores have to spare. It would
  * take a third of a cold or overloaded monitor's. The JVM's own option lowers the quick compiler
- * too, which a cold monitor needs at once. See journal/cold-monitors.md.
+ * too, which a cold monitor needs at once. See journal/decisions/cold-monitors.md.
  */
 public final class OptimisingCompiler {
   /** A monitor that is never idle still gives each of its threads about 3% of a core. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Reads and writes memory by its address, which takes a fraction of the code that a handle does. It
  * is on only where the JVM exports {@code jdk.internal.misc} to this class, as the agent has it do,
  * and stores texts as expected. Every caller has another way. See
- * journal/short-path-in-the-agent.md.
+ * journal/decisions/short-path-in-the-agent.md.
  */
 @SuppressWarnings("NullAway") // UNSAFE is null unless ON.
 public final class Direct {

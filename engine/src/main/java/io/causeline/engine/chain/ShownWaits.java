@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which of a strand's waits before one event a chain shows. All of them cause the event,
- * but a thread does one piece of work after another. See journal/waits-in-chains.md.
+ * but a thread does one piece of work after another. See journal/decisions/waits-in-chains.md.
  */
 final class ShownWaits {
   /**

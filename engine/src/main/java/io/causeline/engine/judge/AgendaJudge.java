@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tests whether a trigger takes the course that its {@link Agenda} expects. It allows for the worst
  * error of any clock so far, and so needs no window of the trigger's own. If a test fails, the
- * trigger is left untouched for {@link QuickJudge}. See journal/agendas.md.
+ * trigger is left untouched for {@link QuickJudge}. See journal/decisions/agendas.md.
  */
 final class AgendaJudge {
   /** In {@link #knownFrom}. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a trigger whose verdict rests on an undecided record, and has it judged again until the
  * outcome is there. For {@link Timing#OUTCOME_AWAITED} it needs no gap, and holds its partition's
- * {@code checkedThrough} back instead. See journal/tentative-steps-in-the-engine.md.
+ * {@code checkedThrough} back instead. See journal/decisions/tentative-steps-in-the-engine.md.
  *
  * <p>A note has the time since which it waits, negated once it holds nothing back. The note is 0 if
  * the outcome matters, but no violation can rest on it yet.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * TriggerLifecycle}, which alone reports, doubts and asks.
  *
  * <p>Windows, orders and losses are decided by the general path's own classes, over {@link Orders}
- * that read only witnesses. See journal/quick-visit.md.
+ * that read only witnesses. See journal/decisions/quick-visit.md.
  */
 final class QuickJudge {
   /** In place of a due time: the trigger must take the general path. */

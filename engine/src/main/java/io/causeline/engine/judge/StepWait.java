@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * How long a partition's triggers wait for their events before their actors' steps are counted. A
  * count costs several questions, and is in vain if the event comes after all. So where hops are
- * slow, triggers wait as long as the recent events took. See journal/slow-hops.md.
+ * slow, triggers wait as long as the recent events took. See journal/decisions/slow-hops.md.
  */
 public final class StepWait {
   /** By the slices that they took: the events of this period. */

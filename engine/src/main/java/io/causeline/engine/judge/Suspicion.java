@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether a trigger in doubt looks like a violation, and which loss is to blame. See
- * journal/suspects.md.
+ * journal/decisions/suspects.md.
  */
 final class Suspicion {
   /** A window with no deadline, whose steps a loss has made uncountable, is kept so long. */

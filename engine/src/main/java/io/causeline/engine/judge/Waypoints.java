@@ -11,7 +11,7 @@ import io.causeline.engine.state.Rows;
  * Keeps the cells that no rule needs any more, but that witnesses lead through. An {@link
  * Cell#EFFECT} stays for as long as its event does. Other rules' events make rows longer, so they
  * stay only behind the events of a clause that has often missed them, and only while their path
- * grows. See journal/witnesses-on-demand.md.
+ * grows. See journal/decisions/witnesses-on-demand.md.
  */
 final class Waypoints {
   private static final long SECOND = 1_000_000;

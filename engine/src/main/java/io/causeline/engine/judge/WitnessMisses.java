@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * Counts the orders that only a question showed, and turns frequent ones into {@link WitnessHints}.
- * A key owner's threads share it. See journal/witnesses-on-demand.md.
+ * A key owner's threads share it. See journal/decisions/witnesses-on-demand.md.
  */
 public final class WitnessMisses {
   /** One question costs about as much as further witnesses add to so many visits. */

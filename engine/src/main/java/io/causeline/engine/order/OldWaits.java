@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the waits of one thread's strand that carry some values, however long ago. The slices list
  * them by value, and most often have none. If they have, the strand is followed back to them, since
- * the thread may have begun afresh in between. See journal/waits-in-chains.md.
+ * the thread may have begun afresh in between. See journal/decisions/waits-in-chains.md.
  */
 public final class OldWaits {
   /** A slice with more records of one key than this gives none. */

@@ -16,7 +16,7 @@ import java.util.function.ObjLongConsumer;
  *
  * <p>Lag counts from the time at which a slice could be sealed. Waiting for a node, for a slow
  * handler or for a few long searches is no lag, since doing less would not shorten it. See
- * journal/one-controller.md.
+ * journal/decisions/one-controller.md.
  */
 final class Pacing {
   /** Late checking pauses at this lag, well before any clause gives way. */

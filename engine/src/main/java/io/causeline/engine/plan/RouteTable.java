@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Matches a record against all routes of its type at once, with one look-up for each subject that
- * they compare. What that cannot decide is left to {@link Route#bind}. See journal/many-rules.md.
+ * they compare. What that cannot decide is left to {@link Route#bind}. See
+ * journal/decisions/many-rules.md.
  */
 public final class RouteTable {
   /** In place of a set of routes: only {@link #match} can tell. */

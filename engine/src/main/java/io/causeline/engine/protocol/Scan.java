@@ -9,7 +9,8 @@ import java.util.Objects;
 
 /**
  * Asks for the latest events of some slices that carry a value. No index lists values, since that
- * would cost every message something. So the slices' pieces are read. See journal/trace.md.
+ * would cost every message something. So the slices' pieces are read. See
+ * journal/decisions/trace.md.
  *
  * @param field the only field that counts. If empty, all do, and so do actors' ids
  * @param kind if not empty, only the id of an actor of this kind counts

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * The further witnesses that would spare a key's owner many questions. No verdict depends on them.
- * See journal/witnesses-on-demand.md.
+ * See journal/decisions/witnesses-on-demand.md.
  *
  * @param longPaths whether every cell is to list its senders, and walks are to go further back
  * @param olderSteps whether the steps before a window are to be sought in earlier slices

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 /**
  * The loops that every record of a piece passes through. It writes their {@link Hops}, indexes
  * their links, and lists the few that need more. One record is unlike the next, so it calculates
- * with 0 and 1 where a branch would be mispredicted. See journal/leaner-linker.md.
+ * with 0 and 1 where a branch would be mispredicted. See journal/decisions/leaner-linker.md.
  */
 final class PieceScan {
   // The numbers of a record's flags, beside those that it has from its type's Handling.

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  *
  * <p>A new chain is written over the file that was replaced last, since pages that are new to the
  * file cache cost several times as much. So a file may go on with old bytes after its chain's end.
- * See journal/file-cache.md.
+ * See journal/decisions/file-cache.md.
  */
 public final class DiskChains implements ChainFiles {
   /** The JDK copies each transfer through direct memory of its size, and keeps that. */

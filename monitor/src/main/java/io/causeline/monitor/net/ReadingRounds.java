@@ -10,7 +10,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets the sockets' threads sleep, in place of waking for each frame. Frames then share wakings,
- * reads and writes, which cost more than most frames do. See journal/reading-in-rounds.md.
+ * reads and writes, which cost more than most frames do. See
+ * journal/decisions/reading-in-rounds.md.
  *
  * <p>Monitors write to each other and read in rounds, which cluster time keeps in step. A clock can
  * be off unnoticed by as much as its readings are delayed. So nothing waits for a round at the
@@ -20,7 +21,7 @@ final class ReadingRounds {
   /**
    * It takes 0.1 to 0.2 s off a report's delay, and is off since it makes the sockets' threads a
    * fifth dearer. Set it where the delay matters more than processors. See
-   * journal/reading-in-rounds.md.
+   * journal/decisions/reading-in-rounds.md.
    */
   private static final boolean WAKES_FOR_EACH_FRAME =
       Boolean.getBoolean("causeline.wakeForEachFrame");

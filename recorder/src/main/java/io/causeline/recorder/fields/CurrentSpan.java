@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the {@link TraceFields} to the readings of threads' sends. Without OpenTelemetry's agent no
- * reading has them, so no hook has anything to decide. See journal/trace-ids.md.
+ * reading has them, so no hook has anything to decide. See journal/decisions/trace-ids.md.
  */
 final class CurrentSpan {
   /** That agent's own copy of its API, which it puts in the bootstrap class loader. */

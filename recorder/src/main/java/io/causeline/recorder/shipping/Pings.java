@@ -66,7 +66,7 @@ final class Pings {
 
   /**
    * The batches of a round share one ping and one write, which cost both ends more than the bytes
-   * do. A node's first batch does not wait. See journal/batches-in-rounds.md.
+   * do. A node's first batch does not wait. See journal/decisions/batches-in-rounds.md.
    */
   private boolean waitsForNext(long batch) {
     return batch > 0

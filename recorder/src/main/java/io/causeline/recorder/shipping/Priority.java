@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Keeps the sender at idle priority for as long as it keeps up there. A thread of usual priority
- * must make the calls. journal/giving-way.md has the trials.
+ * must make the calls. journal/decisions/giving-way.md has the trials.
  */
 public final class Priority {
   /** A starting application takes every core, and so does many a burst for a while. */

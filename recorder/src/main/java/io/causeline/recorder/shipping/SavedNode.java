@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a sender saves beside its {@link Segment}, so that another can ship the rest if it is killed
- * with its application. See journal/killed-containers.md.
+ * with its application. See journal/decisions/killed-containers.md.
  *
  * <pre>
  * | heading | the latest assignment and its definitions | tables | tables | batches |

@@ -350,7 +350,7 @@ final class Uplink {
 
   /**
    * An outage's gap ends 3 s after it. So a JVM that has not joined goes on calling the other
-   * monitors, however long it waits for one. See journal/outage-gaps.md.
+   * monitors, however long it waits for one. See journal/decisions/outage-gaps.md.
    */
   private void callOthers(long now) throws IOException {
     callsOthers |= call != null && now - call.heardAt > SILENCE_MAX;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the hooks that call this class know of it. {@link Frames#current} first {@linkplain
  * #buildFrames builds} the real frames, and those then go on to their end. So every case that is
- * not handled here takes the general path. See journal/short-path-in-the-agent.md.
+ * not handled here takes the general path. See journal/decisions/short-path-in-the-agent.md.
  */
 public abstract class Lane extends ShortStep {
   /** For tests: 0 takes the general path always, and 70 leaves the lane at 30% of the hooks. */

@@ -1,26 +1,0 @@
-# K17 and K19: which is a defect, and which is capacity
-
-**Found by** the audit and the seeded simulation. A change to the simulation's models gives its seeds other meanings, so the old seeds were traced on release 0.2.0.
-
-## Defects
-
-| Case | Cause | Now |
-|---|---|---|
-| A hung disk | [Three waits](K17-hung-disk.md) | Fixed |
-| Seed 7100034 | After an election, the takeover waited 1.5 s for checkpoints from monitors that had left the ledger | Fixed with the hung disk. With only that change, 0.2.0 passes it |
-| Seed 7105905 | A monitor that was out of touch kept its share for 5 s, and then came the same wait | The same. With only that change, 0.2.0 passes this too |
-| Seed 23 of `FULL_DISKS` | A node lost three connections in a row. It was declared silent because it also waited 1.5 s at a monitor that had left the ledger, and could not store its welcome | Such a monitor refuses an agent at once (`HungDiskTest`) |
-
-Seeds 77004 and 600630 already pass on 0.2.0, so they could not be traced. No new seed showed these kinds: 300 of `TWO_MONITORS`, 260 of `FULL_DISKS`, 60 of `RESTART` and 80 of `BACKLOG`.
-That is weak evidence, since the old ones were one in 500 and one in 10,000. The old seeds stay in `by-hand.tsv`, and are expected to pass.
-
-## Capacity
-
-| Case | Evidence |
-|---|---|
-| `awkward` (open) | At 30,000 messages a second, on 6 cores, it passes: no gap, 543 of 543 reported, and the longest wait 5.1 s. Its own rate is five times that, and was not run again |
-| `BURST` (open) | Only the share that is checked fails. The monitors are busy nearly throughout. In seed 7100115 they check 12 s in one piece and then skip 7 s, which lie within the 10 s that the test measures. The others have about a third of the capacity that they need |
-| `burst`, `triple-burst`, `tenfold-burst` (open) | Not run again. [Their profiles](starved-monitors.md) show full cores |
-
-`BURST` failed in 5 of 30 new seeds, against 3 of 250 before 0.3.0. All five have a gap of the leader's, which [now opens sooner](K11-slack-of-the-leaders-gap.md) under overload, and covers time that is still checked.
-We take that for the reason, and did not test it. Seeds 7100221 and 4000228 now pass by chance, so 7100202 and 7100205 take their places as open.

@@ -1,0 +1,808 @@
+# The journal
+
+Each entry gives a problem, the options that were tried, their numbers, and what failed. An entry describes the project
+as it was when it was written. [The manual](../README.md#the-manual) describes it as it is, and
+[Names](decisions/names.md) gives today's names of the classes.
+
+- [Decisions](#decisions) are in `decisions/`, each named for its subject.
+- [Bugs](#bugs) are in `bugs/SUBJECT/`.
+- [Ids](#ids) leads from a bug's id, such as `gone-3`, to its entries. `lab/finds/run ID` [runs its script](../lab/finds/README.md).
+
+`journal/index.py` writes this page.
+
+## Decisions
+
+- [A smaller archive](decisions/a-smaller-archive.md)
+- [Agendas: planning a visit once for each shape of row](decisions/agendas.md)
+- [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
+- [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
+- [The hooks' own cost](decisions/agent-hot-path.md)
+- [The audit of release 0.1.0](decisions/audit-of-0.1.0.md)
+- [The first audit of the divided design](decisions/audit-of-the-divided-design.md)
+- [Batches as packed columns](decisions/batches-as-columns.md)
+- [Agents send two slices at a time](decisions/batches-in-rounds.md)
+- [Linking by slice or by node](decisions/by-slice-or-by-node.md)
+- [The engine against the cache](decisions/cache-misses.md)
+- [A request and its response belong together](decisions/calls-kept-together.md)
+- [Catching up after a failure](decisions/catching-up.md)
+- [Deciding happened-before exactly](decisions/causality.md)
+- [The Helm chart and the Grafana dashboard](decisions/chart-and-dashboard.md)
+- [How clients read the cluster](decisions/clients-and-the-page.md)
+- [A clock error for each node](decisions/clock-error-by-node.md)
+- [Searches are widened only where a clock may have fallen](decisions/clock-falls.md)
+- [Every monitor holds the whole step log](decisions/cluster-shape.md)
+- [Cold monitors, and the optimising compiler](decisions/cold-monitors.md)
+- [Collections in rules](decisions/collections-in-rules.md)
+- [The agent in a container, and on a JDK that it cannot record](decisions/containers-and-old-jdks.md)
+- [What a message costs on real monitors](decisions/cost-of-a-message.md)
+- [What release 0.6.0's fixes cost the monitors](decisions/cost-of-crossings-and-tentative-steps.md)
+- [What each rule costs](decisions/cost-of-each-rule.md)
+- [What the fixes cost](decisions/cost-of-the-fixes.md)
+- [Hooks for journals' queries and Kafka](decisions/crossings-by-position.md)
+- [Crossings in the engine](decisions/crossings-in-the-engine.md)
+- [Link by time slice, judge by key](decisions/divided-design.md)
+- [Dividing the monitor](decisions/dividing-the-monitor.md)
+- [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
+- [An element's causes in a stream](decisions/elements-in-streams.md)
+- [Fault tests from the outside](decisions/fault-tests.md)
+- [Faults on the new data path](decisions/faults-on-the-new-data-path.md)
+- [What the file cache costs](decisions/file-cache.md)
+- [Finding an actor gone](decisions/finding-an-actor-gone.md)
+- [A fleet's day in ten minutes](decisions/fleet-day.md)
+- [What the framework sends in answer](decisions/framework-answers.md)
+- [Free names: wildcards, and ends that the agent has forgotten](decisions/free-names.md)
+- [The last cuts to the agent's latency, and what is left](decisions/giving-way.md)
+- [Hints in the stamp, or footholds alone](decisions/hints-or-footholds.md)
+- [A hot key is judged by walking from the trigger](decisions/hot-keys.md)
+- [Checking the monitors from outside](decisions/independent-verifier.md)
+- [What a sleeping or waiting key misses](decisions/keys-that-wait.md)
+- [A killed container loses only what it owed](decisions/killed-containers.md)
+- [Kubernetes as a witness](decisions/kubernetes-witness.md)
+- [A loss that lasts, and a clock that is far out](decisions/lasting-losses.md)
+- [A leaner linker](decisions/leaner-linker.md)
+- [Appends have a thread of their own](decisions/ledger-append-thread.md)
+- [What the ledger costs](decisions/ledger-cost.md)
+- [A ledger that nothing stops](decisions/ledger-faults.md)
+- [How a monitor returns](decisions/ledger-rejoin.md)
+- [Rounds: what a report waits for, and what it costs](decisions/ledger-rounds.md)
+- [The ledger's store and its write path](decisions/ledger-store.md)
+- [Linking calls by a header](decisions/link-hosts.md)
+- [Keeping other users out of a local cluster](decisions/local-users.md)
+- [Doing periodic work less often](decisions/longer-periods.md)
+- [Losses by node](decisions/losses-by-node.md)
+- [Any rules, and not only the twenty](decisions/many-rules.md)
+- [The matcher against hand-written Flink](decisions/matcher-speed.md)
+- [Measuring the agent's effect on p99](decisions/measuring-p99.md)
+- [Taking memory ahead of a burst](decisions/memory-ahead-of-a-burst.md)
+- [A monitor's collector and compiler](decisions/monitor-jvm.md)
+- [Names](decisions/names.md)
+- [Testing that a gap was needed](decisions/needless-gaps.md)
+- [Limits on a monitor's sockets](decisions/network-limits.md)
+- [What one dead node leaves unchecked](decisions/node-killed.md)
+- [Deciding the order of an old event](decisions/old-events.md)
+- [How far back a gap must reach](decisions/oldest-open-match.md)
+- [One controller for all that is late](decisions/one-controller.md)
+- [One harness for the finds](decisions/one-harness-for-the-finds.md)
+- [An open gap keeps the ten seconds under overload](decisions/open-gap-under-overload.md)
+- [Which outages are gaps, and for whom](decisions/outage-gaps.md)
+- [What to give up under overload](decisions/overload.md)
+- [Packed checkpoints](decisions/packed-checkpoints.md)
+- [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
+- [The quick visit](decisions/quick-visit.md)
+- [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
+- [Does the agent change how often races occur?](decisions/races-in-a-burst.md)
+- [Sockets: rounds, or a waking for each frame](decisions/reading-in-rounds.md)
+- [Reading a field without running the application](decisions/reading-values.md)
+- [Whether real agents' traffic gains as the simulator's does](decisions/real-agents-traffic.md)
+- [The recorder's clock](decisions/recorder-clock.md)
+- [The recorder: one ring for all threads](decisions/recorder-ring.md)
+- [The recorder's spool and its monitor](decisions/recorder-spool.md)
+- [A workload whose every violation is planted](decisions/reference-workload.md)
+- [Replicated matchers, or checkpoint and replay](decisions/replicas-or-checkpoints.md)
+- [Reports use spare time](decisions/report-floods.md)
+- [Reports that explain themselves](decisions/reports-that-explain.md)
+- [A restart of all five](decisions/restart-of-all.md)
+- [The hardware's limit for one message](decisions/roofline.md)
+- [Room for a burst's indexes and cells](decisions/room-for-a-burst.md)
+- [The rule language and its plan](decisions/rule-language.md)
+- [Runs on a thousand machines, and what adding monitors gains](decisions/scale-runs.md)
+- [Sets of rules](decisions/sets-of-rules.md)
+- [Shipping from a process of its own](decisions/shipper-process.md)
+- [The short path takes persistence, timers and asks](decisions/short-path-for-persistence.md)
+- [The agent has a short path](decisions/short-path-in-the-agent.md)
+- [Slow hops and step windows](decisions/slow-hops.md)
+- [Monitors that are starved of processor time](decisions/starved-monitors.md)
+- [Where open matches live](decisions/state-in-memory.md)
+- [Suspects beside a lost machine](decisions/suspects.md)
+- [How monitors cover for each other](decisions/takeover-and-repair.md)
+- [Tapes: a load that the simulator cannot make](decisions/tapes.md)
+- [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
+- [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
+- [Totals, less often](decisions/totals-less-often.md)
+- [From a report to its trace](decisions/trace-ids.md)
+- [The story of a key](decisions/trace.md)
+- [Typed losses](decisions/typed-losses.md)
+- [Actors whose id is unknown](decisions/unknown-ids.md)
+- [Order without a message](decisions/waits-and-streams.md)
+- [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
+- [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
+- [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
+- [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
+- [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
+- [Witnesses on demand](decisions/witnesses-on-demand.md)
+
+## Bugs
+
+### Actors
+
+- [A handshake on Akka 2.6.8 gave a gap](bugs/actors/a-handshake-on-older-akka.md)
+- [Stashes that are read in place, or made late (agent-14, agent-15)](bugs/actors/agent-14-stashes.md)
+- [When a reply is passed on, and when it is sent anew (agent-5, agent-8, agent-12)](bugs/actors/agent-5-replies-passed-on.md)
+- [apps-1: a state machine that stashed under a state timeout received the message twice](bugs/actors/apps-1-fsm-stash-and-state-timeout.md)
+- [apps-11: a restart during a write lost its `persists`, with no gap](bugs/actors/apps-11-restart-during-a-write.md)
+- [apps-5: under `transformMessages`, a message was received when it was stashed](bugs/actors/apps-5-interceptor-around-a-stash.md)
+- [apps-6: the routees of a pool that is an entity had the shard's id as their kind](bugs/actors/apps-6-routees-of-an-entity.md)
+- [apps-9 and apps-10: throws that were no `fails`](bugs/actors/apps-9-failures-in-one-step.md)
+- [Four events that had no record (connectors-1, connectors-9, connectors-11, connectors-16)](bugs/actors/connectors-1-unrecorded-hand-overs.md)
+- [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
+- [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
+- [A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)](bugs/actors/connectors-6-records-that-were-owed.md)
+- [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
+- [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
+- [hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received](bugs/actors/hooks-6b-late-stashes.md)
+- [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
+- [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
+- [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
+- [mix-1 and mix-2: finding an actor gone was not after its end](bugs/actors/mix-1-actor-found-gone.md)
+- [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
+- [public-2: rules on events that are never recorded were judged](bugs/actors/public-2-unrecorded-events.md)
+- [public-6: a throw before a write was taken for a write that was left](bugs/actors/public-6-throw-before-a-write.md)
+- [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
+- [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
+- [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
+- [What an actor did under `TestActorRef.receive` was missed](bugs/actors/test-actor-ref-receive.md)
+- [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
+- [A persistent actor started twice](bugs/actors/verdicts-5-second-start.md)
+
+### Agent
+
+- [A scheduled task never ran on a pool with a priority queue (agent-10)](bugs/agent/agent-10-scheduled-task-replaced.md)
+- [An application that waits for its children never exits (agent-17)](bugs/agent/agent-17-child-wait.md)
+- [Complete futures kept their sources (agent-2, agent-9, agent-11a)](bugs/agent/agent-2-futures-keep-their-sources.md)
+- [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
+- [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
+- [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
+- [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
+- [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
+- [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
+- [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
+
+### Alerts
+
+- [K9: a webhook gave up items that its receiver would have taken](bugs/alerts/K9-webhook-gives-up.md)
+- [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
+- [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
+- [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
+- [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
+- [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
+- [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
+- [store-2: a webhook posted a gap's open version after its closed one](bugs/alerts/store-2-webhook-reopens-a-gap.md)
+- [store-4: a webhook counted items that it had delivered as given up](bugs/alerts/store-4-webhook-counts-taken-as-lost.md)
+- [tell-1: a webhook lost a gap that was first held back and then set aside](bugs/alerts/tell-1-held-gap-set-aside.md)
+- [tell-3 and tell-4: two alerts outlived the edit that mended them](bugs/alerts/tell-3-figures-that-outlive-an-edit.md)
+- [tell-6: a webhook gave up a report at its first 403](bugs/alerts/tell-6-one-refusal-gives-up.md)
+
+### Clients
+
+- [apps-7: `reports --groups` left out whole bugs](bugs/clients/apps-7-groups-cut-short.md)
+- [clients-10 and page-2: a reader kept its place in another cluster's feed](bugs/clients/clients-10-place-in-the-feed.md)
+- [clients-11: a filter that could not be decoded was dropped](bugs/clients/clients-11-dropped-filter.md)
+- [clients-5 and clients-8: one large gap killed a monitor, or stopped its feed](bugs/clients/clients-5-large-gaps.md)
+- [clients-9: with no locale, a search missed and output lost its letters](bugs/clients/clients-9-no-locale.md)
+- [Three leads in the clients](bugs/clients/clients-leads.md)
+- [connectors-12 and connectors-15: a search missed its value, and `reports` was out of order](bugs/clients/connectors-12-searches.md)
+- [connectors-13: a malformed change switched checking off](bugs/clients/connectors-13-coerced-changes.md)
+- [Under a retention, the open page missed new reports (edge-5)](bugs/clients/edge-5-page-under-a-retention.md)
+- [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
+- [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
+- [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
+- [page-12 to page-19: green that was not earned, and explanations that misled](bugs/clients/page-12-coverage-and-explanations.md)
+- [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
+- [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
+
+### Clocks
+
+- [K16: a restart of all five after three wall clocks were stepped (fixed, but for K16d)](bugs/clocks/K16-stepped-clocks.md)
+- [Cluster time began tens of milliseconds behind the wall clock (oracle-1)](bugs/clocks/cluster-time-starts-behind.md)
+- [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
+- [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
+- [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
+- [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
+- [One slow node blurred every later history's end](bugs/clocks/record-lead-old-clock-error.md)
+
+### Futures
+
+- [`flatMap` onto a shared future linked unrelated requests (agent-1, agent-11b)](bugs/futures/agent-1-shared-future.md)
+- [A slow callback's sends stopped matching its actor (agent-13)](bugs/futures/agent-13-slow-callback.md)
+- [Order through threads, parallel streams and routers (agent-16, agent-18, agent-19)](bugs/futures/agent-19-threads-and-tasks.md)
+- [agent-20: a `SubmissionPublisher` and a wait for a pool's end ordered nothing](bugs/futures/agent-20-unseen-hand-overs.md)
+- [apps-12, apps-13 and foldAsync: three more ways of futures](bugs/futures/apps-12-futures-of-converters.md)
+- [apps-2: on virtual threads, the framework's own tasks counted as the application's](bugs/futures/apps-2-virtual-thread-executor.md)
+- [apps-4: a `fallbackTo` that never fell back doubled the reply](bugs/futures/apps-4-fallback-doubles-a-reply.md)
+- [close-1: a task that was put in a pool's queue passed for a root](bugs/futures/close-1-a-task-passed-for-a-root.md)
+- [close-1b: a task that was taken out of a pool's queue kept its giver](bugs/futures/close-1b-discarded-tasks.md)
+- [With two cores, a task of the default executor was a root](bugs/futures/default-executor-on-two-cores.md)
+- [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
+- [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
+- [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
+- [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
+- [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
+- [seen-1: `through` did not pass a wait for more than 32 tasks](bugs/futures/seen-1-folds-under-through.md)
+- [A task that a rejection handler queued was a root](bugs/futures/tasks-that-reach-a-pool-unseen.md)
+
+### Gaps
+
+- [Late checking left violations under their gap (K10)](bugs/gaps/K10-late-checking.md)
+- [The leader's gap had no room for an election](bugs/gaps/K11-slack-of-the-leaders-gap.md)
+- [K13: a gap came late when a skip met a silent node](bugs/gaps/K13-late-gap-after-a-skip.md)
+- [A dead node leaves more unchecked than its check allows (K18, open)](bugs/gaps/K18-dead-node.md)
+- [K18, in part: an old loss left new keys unchecked for as long as its actors lived](bugs/gaps/K18-old-loss-doubts-new-keys.md)
+- [K4: gaps came for time that `checkedThrough` had long passed (open, in part)](bugs/gaps/K4-gap-for-the-past.md)
+- [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
+- [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
+- [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
+- [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
+- [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
+- [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
+- [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
+- [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
+- [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
+- [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
+- [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
+- [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
+- [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
+- [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
+- [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
+- [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
+- [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
+- [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
+- [The roster was taken for all of history](bugs/gaps/upkeep-2-forgotten-nodes.md)
+- [Retention deleted a new gap at once](bugs/gaps/upkeep-4-gap-expires-unseen.md)
+- [A JVM that joins as a new node (verdicts-2, verdicts-10)](bugs/gaps/verdicts-2-restarted-agent-process.md)
+- [Records that did arrive were never checked (verdicts-8, verdicts-9)](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md)
+
+### Gate
+
+- [clients-1: `gate` passed a run that broke a rule](bugs/gate/clients-1-gate-passes-a-violation.md)
+- [connectors-14: `gate` could not start if `JAVA_TOOL_OPTIONS` chose a collector](bugs/gate/connectors-14-inherited-jvm-options.md)
+- [connectors-17: a strict gate passed a misspelt declaration](bugs/gate/connectors-17-misspelt-declaration.md)
+- [`gate` passed before a background job had started its actor system (late-1)](bugs/gate/late-1-gate-ends-first.md)
+- [The gate missed a job that handed over to its child (seen-6)](bugs/gate/seen-6-gate-misses-a-hand-off.md)
+- [tell-5: `gate` took variables out of its command's environment](bugs/gate/tell-5-gate-drops-variables.md)
+- [tell-7: `gate` passed though one of its JVMs never reached the monitor](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md)
+
+### Ledger
+
+- [With two monitors cut off, the other three were slow to elect](bugs/ledger/K15-slow-elections.md)
+- [K17: a hung disk held the other monitors up](bugs/ledger/K17-hung-disk.md)
+- [audit-3: `checkedThrough` was 10.1 s old with two slow disks (open)](bugs/ledger/audit-3-two-slow-disks.md)
+- [A failed change came back, and undid later ones](bugs/ledger/history-1-late-changes.md)
+- [A monitor that had left the ledger kept its agents](bugs/ledger/history-2-old-orders.md)
+- [Two monitors gave up their votes behind a one-way cut](bugs/ledger/history-3-votes-given-up.md)
+- [A voter that had missed two restarts could not vote](bugs/ledger/history-4-missed-restarts.md)
+- [A leader that could not exchange records kept the lead](bugs/ledger/history-5-leader-out-of-touch.md)
+- [Damaged logs passed for sound ones](bugs/ledger/history-7-damaged-logs.md)
+- [kept-1: a power loss hid damage to the logs](bugs/ledger/kept-1-power-loss-hides-damage.md)
+- [kept-6: a copy that took longer than the log reached never ended](bugs/ledger/kept-6-copy-longer-than-the-log.md)
+- [kept-7: every change sent the whole roster to monitors without a vote](bugs/ledger/kept-7-roster-sent-whole.md)
+- [load-2: while a rule was off, the leader waited for the ledger at every tick](bugs/ledger/load-2-leader-waits-for-a-read.md)
+- [load-3: `violated` was below the stored reports](bugs/ledger/load-3-counts-lose-a-report.md)
+- [load-4: a monitor that started on a full disk exited](bugs/ledger/load-4-start-on-a-full-disk.md)
+- [A monitor could not start on a nearly full disk](bugs/ledger/operator-9-start-on-a-full-disk.md)
+- [A leader that could not be called stopped the cluster](bugs/ledger/quorum-3-leader-cannot-be-called.md)
+- [quorum-4: a leader that only some followers could call kept the lead](bugs/ledger/quorum-4-one-follower-can-call.md)
+- [record-4: an acknowledged report changed though it gained no match](bugs/ledger/record-4-report-changes-with-no-match.md)
+- [A monitor that died while it rejoined kept all others out](bugs/ledger/review-1-rejoin-that-never-ends.md)
+- [tell-9: two voters that could not write passed for up](bugs/ledger/tell-9-failed-disks-pass-for-up.md)
+- [A copy that ended late put the store back](bugs/ledger/upkeep-3-late-copy.md)
+
+### Membership
+
+- [K20, upkeep-11 and upkeep-12: `up` and `down` on a cluster that changes](bugs/membership/K20-up-and-down.md)
+- [`steady` did not wait for the records' copies](bugs/membership/history-9-steady-too-soon.md)
+- [kept-10: after `monitors remove`, records kept only two copies](bugs/membership/kept-10-copies-after-a-removal.md)
+- [kept-11: `up` shared a folder with the monitors of a renamed cluster](bugs/membership/kept-11-renamed-folder.md)
+- [Monitors left for another cluster's leader](bugs/membership/operator-6-address-used-again.md)
+- [A removal left no majority](bugs/membership/operator-8-removal-without-a-majority.md)
+- [ops-6: replacing several monitors at once lost records](bugs/membership/ops-6-replaced-together.md)
+- [ops-6b: removing several monitors at once lost records](bugs/membership/ops-6b-removed-together.md)
+- [shift-2, shift-3, shift-4: a monitor was replaced while it had the only copies](bugs/membership/shift-2-leaving-with-the-only-copies.md)
+- [shift-7: a partition started empty though its checkpoints were on intact disks](bugs/membership/shift-7-takeover-through-an-outage.md)
+- [turn-1: a lone monitor was removed with the only copies](bugs/membership/turn-1-lone-monitor-removed-early.md)
+- [A corrected `monitors replace` left the vote with the dead monitor](bugs/membership/upkeep-10-replacing-a-successor.md)
+
+### Order
+
+- [A report left out that it assumed no outside order](bugs/order/K6a-assumption-left-out.md)
+- [The assumption of a single incarnation is withdrawn](bugs/order/K6a-single-incarnation.md)
+- [K6b: a report that assumes `history` or `no outside order` can be false (open)](bugs/order/K6b-what-a-report-takes-on-trust.md)
+- [The property test's rarest faults](bugs/order/last-wrong-answers.md)
+- [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
+- [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
+- [soak-3: a report left out a matching event that came too late (fixed)](bugs/order/soak-3-late-stop-left-out.md)
+- [`through` mistook which records are a persistent actor's own (strain-1, strain-1b)](bugs/order/strain-1-own-actors.md)
+- [untidy-3 and untidy-4: what 90,000 more untidy cases found](bugs/order/untidy-3-twin-under-a-new-hash.md)
+- [Untidy lives in the property test, and the two bugs that they showed (untidy-1, untidy-2)](bugs/order/untidy-lives.md)
+- [Incarnations are ordered by evidence](bugs/order/verdicts-1-order-needs-evidence.md)
+- [The leads about order and incarnations](bugs/order/verdicts-leads.md)
+- [Wrong answers in the divided engine](bugs/order/wrong-answers-in-the-divided-engine.md)
+
+### Overload
+
+- [K12: a flood of violations put the other rules under gaps](bugs/overload/K12-flood.md)
+- [K14: new keys stay under gaps after three or more monitors restart (open: capacity)](bugs/overload/K14-restart-under-load.md)
+- [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
+- [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
+- [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
+- [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
+- [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
+- [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
+- [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
+- [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
+- [soak-2: a replay waited for each slice that it had dropped](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md)
+- [stress-1: after an overload, monitors ran out of heap, and state found no room](bugs/overload/stress-1-room-never-came-back.md)
+- [stress-3, rules-7: one costly rule put the others under gaps](bugs/overload/stress-3-costly-rule.md)
+- [stress-4: a full log dropped batches that were confirmed and not yet checked](bugs/overload/stress-4-newest-batches-dropped.md)
+- [The leads of the tester of overload](bugs/overload/stress-leads.md)
+- [turn-2: a monitor that restarts while starved stays at "catching up" (open)](bugs/overload/turn-2-starved-restart.md)
+
+### Recovery
+
+- [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
+- [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
+- [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
+- [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
+- [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
+- [ops-3: a backup that was put back a second time passed for a restart](bugs/recovery/ops-3-backup-put-back-twice.md)
+- [tools-1: a backup beside two older survivors gave false reports](bugs/recovery/tools-1-backup-beside-survivors.md)
+- [A recovery dismissed lost voters that it did not need to (tools-3)](bugs/recovery/tools-3-lost-voters-dismissed.md)
+- [A majority that was given up went on as a second cluster](bugs/recovery/upkeep-1-second-cluster.md)
+
+### Rules
+
+- [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
+- [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
+- [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
+- [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
+- [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
+- [public-5: different texts were equal if they had unpaired surrogates](bugs/rules/public-5-broken-text.md)
+- [Steps under an older plan counted as none (record-2)](bugs/rules/record-2-steps-under-an-old-plan.md)
+- [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
+- [rules-1: a message class named `Product` matched every case class](bugs/rules/rules-1-simple-names.md)
+- [What comes after a history's end](bugs/rules/rules-10-after-the-end.md)
+- [rules-2: `Object` matched no message in `rules test`](bugs/rules/rules-2-object-in-tests.md)
+- [rules-3: a field named `value` inside an `Option` was read as something else](bugs/rules/rules-3-value-in-an-option.md)
+- [rules-5: an entity had one path in `rules test` and another on a live cluster](bugs/rules/rules-5-entity-path.md)
+- [rules-6: a text literal was changed](bugs/rules/rules-6-composed-literals.md)
+- [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
+- [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
+- [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
+
+### Security
+
+- [Another user could take a dead monitor's port and be sent entries](bugs/security/K21-port-taken-at-once.md)
+- [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
+- [ops-2: a new authority locked every agent out](bugs/security/ops-2-new-authority-locks-agents-out.md)
+- [A replaced authority's admin still got in](bugs/security/upkeep-5-resumed-sessions.md)
+- [upkeep-7: renewing the agents' certificate brought back the old hash key](bugs/security/upkeep-7-renewal-and-the-hash-key.md)
+
+### Services
+
+- [What a stream sent while it started was reported (agent-4)](bugs/services/agent-4-stream-start.md)
+- [A request with a late body came after earlier requests (agent-6)](bugs/services/agent-6-http-body.md)
+- [apps-8: requests to a handler of one connection were put in order](bugs/services/apps-8-http-connection-handlers.md)
+- [Crossings under other programs](bugs/services/crossings-other-programs.md)
+- [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
+- [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
+- [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
+
+### Stores
+
+- [A journal's writer had no agent](bugs/stores/K5-writer-with-no-agent.md)
+- [Edits of the rules made a monitor forget the journals' writes (anew-1)](bugs/stores/anew-1-edits-forget-writes.md)
+- [Two stores were taken for one (order-1)](bugs/stores/order-1-two-stores.md)
+- [A snapshot was not ordered after its save, and two stores of one sort were taken for one (order-2)](bugs/stores/order-2-snapshots-and-stores.md)
+- [A monitor that had been away missed a writer with no agent (shift-1)](bugs/stores/shift-1-absence-forgets-writes.md)
+- [After time was put aside, gaps blamed a JVM that did not exist (shift-5)](bugs/stores/shift-5-skip-blames-another-jvm.md)
+- [One old recovery left a concurrency rule unchecked for good (strain-5)](bugs/stores/strain-5-old-journal-doubts-races.md)
+- [A monitor that was away blamed a JVM that did not exist (tally-1)](bugs/stores/tally-1-late-writes-missed.md)
+
+### Tests
+
+- [K20: `RollingIT` waited for ever](bugs/tests/K20-stall-in-a-test.md)
+- [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
+- [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
+- [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
+- [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
+
+### Upgrades
+
+- [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
+- [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
+- [Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)](bugs/upgrades/tools-4-old-rule-switched-on.md)
+
+## Ids
+
+| Id | Entries |
+|---|---|
+| `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
+| `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
+| `agent-2` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `agent-3` | [agent-3-clean-exit](bugs/agent/agent-3-clean-exit.md) |
+| `agent-4` | [agent-4-stream-start](bugs/services/agent-4-stream-start.md) |
+| `agent-5` | [agent-5-replies-passed-on](bugs/actors/agent-5-replies-passed-on.md) |
+| `agent-6` | [agent-6-http-body](bugs/services/agent-6-http-body.md) |
+| `agent-7` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
+| `agent-8` | [agent-5-replies-passed-on](bugs/actors/agent-5-replies-passed-on.md) |
+| `agent-9` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `agent-10` | [agent-10-scheduled-task-replaced](bugs/agent/agent-10-scheduled-task-replaced.md) |
+| `agent-11` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md), [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
+| `agent-12` | [agent-5-replies-passed-on](bugs/actors/agent-5-replies-passed-on.md) |
+| `agent-13` | [agent-13-slow-callback](bugs/futures/agent-13-slow-callback.md) |
+| `agent-14` | [agent-14-stashes](bugs/actors/agent-14-stashes.md) |
+| `agent-15` | [agent-14-stashes](bugs/actors/agent-14-stashes.md), [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
+| `agent-16` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
+| `agent-17` | [agent-17-child-wait](bugs/agent/agent-17-child-wait.md) |
+| `agent-18` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
+| `agent-19` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
+| `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
+| `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
+| `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
+| `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md) |
+| `apps-1` | [apps-1-fsm-stash-and-state-timeout](bugs/actors/apps-1-fsm-stash-and-state-timeout.md) |
+| `apps-2` | [apps-2-virtual-thread-executor](bugs/futures/apps-2-virtual-thread-executor.md) |
+| `apps-3` | [apps-3-enumeration-name](bugs/rules/apps-3-enumeration-name.md) |
+| `apps-4` | [apps-4-fallback-doubles-a-reply](bugs/futures/apps-4-fallback-doubles-a-reply.md) |
+| `apps-5` | [apps-5-interceptor-around-a-stash](bugs/actors/apps-5-interceptor-around-a-stash.md) |
+| `apps-6` | [apps-6-routees-of-an-entity](bugs/actors/apps-6-routees-of-an-entity.md) |
+| `apps-7` | [apps-7-groups-cut-short](bugs/clients/apps-7-groups-cut-short.md) |
+| `apps-8` | [apps-8-http-connection-handlers](bugs/services/apps-8-http-connection-handlers.md) |
+| `apps-9` | [apps-9-failures-in-one-step](bugs/actors/apps-9-failures-in-one-step.md) |
+| `apps-10` | [apps-9-failures-in-one-step](bugs/actors/apps-9-failures-in-one-step.md) |
+| `apps-11` | [apps-11-restart-during-a-write](bugs/actors/apps-11-restart-during-a-write.md) |
+| `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
+| `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
+| `archive-rounds` | [needless-gaps](decisions/needless-gaps.md) |
+| `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md) |
+| `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
+| `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
+| `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
+| `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
+| `clients-6` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
+| `clients-7` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `clients-8` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
+| `clients-9` | [clients-9-no-locale](bugs/clients/clients-9-no-locale.md) |
+| `clients-10` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
+| `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
+| `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md) |
+| `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `connectors-1` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
+| `connectors-2` | [connectors-2-late-writes](bugs/actors/connectors-2-late-writes.md) |
+| `connectors-3` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
+| `connectors-4` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md) |
+| `connectors-5` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md) |
+| `connectors-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
+| `connectors-7` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md) |
+| `connectors-8` | [connectors-3-kinds-and-ids](bugs/actors/connectors-3-kinds-and-ids.md) |
+| `connectors-9` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
+| `connectors-10` | [connectors-10-unset-protobuf-fields](bugs/rules/connectors-10-unset-protobuf-fields.md) |
+| `connectors-11` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
+| `connectors-12` | [connectors-12-searches](bugs/clients/connectors-12-searches.md) |
+| `connectors-13` | [connectors-13-coerced-changes](bugs/clients/connectors-13-coerced-changes.md) |
+| `connectors-14` | [connectors-14-inherited-jvm-options](bugs/gate/connectors-14-inherited-jvm-options.md) |
+| `connectors-15` | [connectors-12-searches](bugs/clients/connectors-12-searches.md) |
+| `connectors-16` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
+| `connectors-17` | [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md) |
+| `container-1` | [outage-gaps](decisions/outage-gaps.md) |
+| `container-2` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
+| `container-3` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
+| `container-4` | [outage-gaps](decisions/outage-gaps.md) |
+| `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
+| `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
+| `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
+| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md) |
+| `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
+| `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
+| `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
+| `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `edge-1` | [edge-1-supervisors-decision](bugs/actors/edge-1-supervisors-decision.md) |
+| `edge-2` | [test-actor-ref-receive](bugs/actors/test-actor-ref-receive.md) |
+| `edge-3` | [learning-of-a-streams-end](bugs/services/learning-of-a-streams-end.md) |
+| `edge-4` | [edge-4-ends-of-relays](bugs/actors/edge-4-ends-of-relays.md) |
+| `edge-5` | [edge-5-page-under-a-retention](bugs/clients/edge-5-page-under-a-retention.md) |
+| `edge-6` | [edge-6-layout-and-never-matched](bugs/rules/edge-6-layout-and-never-matched.md) |
+| `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md) |
+| `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
+| `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
+| `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-host` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-witness` | [kubernetes-witness](decisions/kubernetes-witness.md) |
+| `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
+| `gone-4` | [gone-4-the-wrong-future-was-piped](bugs/futures/gone-4-the-wrong-future-was-piped.md) |
+| `gone-5` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `gone-6` | [gone-6-one-task-two-givers](bugs/futures/gone-6-one-task-two-givers.md) |
+| `gone-7` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `gone-8` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `gone-9` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `gone-10` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `history-1` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
+| `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
+| `history-4` | [history-4-missed-restarts](bugs/ledger/history-4-missed-restarts.md) |
+| `history-5` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md) |
+| `history-6` | [history-6-ended-rule](bugs/gaps/history-6-ended-rule.md) |
+| `history-7` | [history-7-damaged-logs](bugs/ledger/history-7-damaged-logs.md) |
+| `history-8` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
+| `history-9` | [history-9-steady-too-soon](bugs/membership/history-9-steady-too-soon.md) |
+| `hooks-1` | [agent-10-scheduled-task-replaced](bugs/agent/agent-10-scheduled-task-replaced.md) |
+| `hooks-2` | [agent-10-scheduled-task-replaced](bugs/agent/agent-10-scheduled-task-replaced.md) |
+| `hooks-3` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
+| `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
+| `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `K2` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
+| `K3` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [K3-counts-under-overload](bugs/overload/K3-counts-under-overload.md) |
+| `K4` | [K4-gap-for-the-past](bugs/gaps/K4-gap-for-the-past.md) |
+| `K5` | [K5-writer-with-no-agent](bugs/stores/K5-writer-with-no-agent.md) |
+| `K6` | [K6a-assumption-left-out](bugs/order/K6a-assumption-left-out.md), [K6a-single-incarnation](bugs/order/K6a-single-incarnation.md), [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
+| `K7` | [K7-unstored-gap](bugs/gaps/K7-unstored-gap.md) |
+| `K8` | [history-9-steady-too-soon](bugs/membership/history-9-steady-too-soon.md) |
+| `K9` | [K9-webhook-gives-up](bugs/alerts/K9-webhook-gives-up.md) |
+| `K10` | [K10-late-checking](bugs/gaps/K10-late-checking.md) |
+| `K11` | [K11-slack-of-the-leaders-gap](bugs/gaps/K11-slack-of-the-leaders-gap.md) |
+| `K12` | [K12-flood](bugs/overload/K12-flood.md) |
+| `K13` | [K13-late-gap-after-a-skip](bugs/gaps/K13-late-gap-after-a-skip.md) |
+| `K14` | [K14-restart-under-load](bugs/overload/K14-restart-under-load.md) |
+| `K15` | [K15-slow-elections](bugs/ledger/K15-slow-elections.md) |
+| `K16` | [K16-stepped-clocks](bugs/clocks/K16-stepped-clocks.md) |
+| `K17` | [K17-hung-disk](bugs/ledger/K17-hung-disk.md), [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
+| `K18` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
+| `K19` | [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
+| `K20` | [K20-up-and-down](bugs/membership/K20-up-and-down.md), [K20-stall-in-a-test](bugs/tests/K20-stall-in-a-test.md) |
+| `K21` | [K21-port-taken-at-once](bugs/security/K21-port-taken-at-once.md) |
+| `K23` | [K23-tests-left-out](bugs/tests/K23-tests-left-out.md) |
+| `K24` | [waits-in-chains](decisions/waits-in-chains.md) |
+| `kept-1` | [kept-1-power-loss-hides-damage](bugs/ledger/kept-1-power-loss-hides-damage.md) |
+| `kept-2` | [kept-2-backup-on-many-disks](bugs/recovery/kept-2-backup-on-many-disks.md) |
+| `kept-3` | [kept-3-race-beside-an-outage](bugs/gaps/kept-3-race-beside-an-outage.md) |
+| `kept-4` | [kept-4-killed-within-a-short-outage](bugs/gaps/kept-4-killed-within-a-short-outage.md) |
+| `kept-5` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `kept-6` | [kept-6-copy-longer-than-the-log](bugs/ledger/kept-6-copy-longer-than-the-log.md) |
+| `kept-7` | [kept-7-roster-sent-whole](bugs/ledger/kept-7-roster-sent-whole.md) |
+| `kept-8` | [kept-8-open-connections](bugs/security/kept-8-open-connections.md) |
+| `kept-9` | [kept-9-advice-at-a-start](bugs/recovery/kept-9-advice-at-a-start.md) |
+| `kept-10` | [kept-10-copies-after-a-removal](bugs/membership/kept-10-copies-after-a-removal.md) |
+| `kept-11` | [kept-11-renamed-folder](bugs/membership/kept-11-renamed-folder.md) |
+| `killed-number` | [killed-containers](decisions/killed-containers.md) |
+| `killed-reply` | [killed-containers](decisions/killed-containers.md) |
+| `killed-send` | [killed-containers](decisions/killed-containers.md) |
+| `last-1` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
+| `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
+| `late-1` | [late-1-gate-ends-first](bugs/gate/late-1-gate-ends-first.md) |
+| `late-2` | [late-2-scala-3](bugs/agent/late-2-scala-3.md) |
+| `late-3` | [late-3-empty-filter](bugs/clients/late-3-empty-filter.md) |
+| `leads-1` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `leads-2` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
+| `leads-3` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `leads-4` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `leads-5` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `leads-6` | [agent-3-clean-exit](bugs/agent/agent-3-clean-exit.md) |
+| `leads-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
+| `leads-8` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
+| `leads-9` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
+| `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
+| `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
+| `load-4` | [load-4-start-on-a-full-disk](bugs/ledger/load-4-start-on-a-full-disk.md) |
+| `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
+| `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
+| `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
+| `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `operator-2` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `operator-3` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
+| `operator-4` | [operator-4-unheard-time](bugs/gaps/operator-4-unheard-time.md) |
+| `operator-5` | [operator-5-backup-at-a-new-address](bugs/recovery/operator-5-backup-at-a-new-address.md) |
+| `operator-6` | [operator-6-address-used-again](bugs/membership/operator-6-address-used-again.md) |
+| `operator-7` | [kept-3-race-beside-an-outage](bugs/gaps/kept-3-race-beside-an-outage.md), [kept-4-killed-within-a-short-outage](bugs/gaps/kept-4-killed-within-a-short-outage.md), [operator-4-unheard-time](bugs/gaps/operator-4-unheard-time.md) |
+| `operator-8` | [operator-8-removal-without-a-majority](bugs/membership/operator-8-removal-without-a-majority.md) |
+| `operator-9` | [operator-9-start-on-a-full-disk](bugs/ledger/operator-9-start-on-a-full-disk.md) |
+| `operator-10` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
+| `operator-11` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
+| `operator-12` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
+| `operator-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `ops-1` | [ops-1-one-format-two-meanings](bugs/upgrades/ops-1-one-format-two-meanings.md) |
+| `ops-2` | [ops-2-new-authority-locks-agents-out](bugs/security/ops-2-new-authority-locks-agents-out.md) |
+| `ops-3` | [ops-3-backup-put-back-twice](bugs/recovery/ops-3-backup-put-back-twice.md) |
+| `ops-4` | [ops-4-webhook-repeats-history](bugs/alerts/ops-4-webhook-repeats-history.md) |
+| `ops-5` | [ops-5-advice-on-cluster-time](bugs/clocks/ops-5-advice-on-cluster-time.md) |
+| `ops-6` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
+| `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
+| `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
+| `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
+| `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
+| `page-3` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-4` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md), [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-5` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-6` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-7` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-8` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-9` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-10` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-11` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
+| `page-12` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-13` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-14` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-17` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-18` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-19` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
+| `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
+| `public-1` | [public-1-fatal-errors](bugs/actors/public-1-fatal-errors.md) |
+| `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
+| `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
+| `public-4` | [tentative-steps](decisions/tentative-steps.md) |
+| `public-5` | [public-5-broken-text](bugs/rules/public-5-broken-text.md) |
+| `public-6` | [public-6-throw-before-a-write](bugs/actors/public-6-throw-before-a-write.md) |
+| `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
+| `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
+| `public-9` | [one-controller](decisions/one-controller.md) |
+| `quorum-1` | [history-5-leader-out-of-touch](bugs/ledger/history-5-leader-out-of-touch.md) |
+| `quorum-3` | [quorum-3-leader-cannot-be-called](bugs/ledger/quorum-3-leader-cannot-be-called.md) |
+| `quorum-4` | [quorum-4-one-follower-can-call](bugs/ledger/quorum-4-one-follower-can-call.md) |
+| `record-1` | [record-1-growing-clock-error](bugs/clocks/record-1-growing-clock-error.md) |
+| `record-2` | [record-2-steps-under-an-old-plan](bugs/rules/record-2-steps-under-an-old-plan.md) |
+| `record-3` | [record-3-pushed-clock](bugs/clocks/record-3-pushed-clock.md) |
+| `record-4` | [record-4-report-changes-with-no-match](bugs/ledger/record-4-report-changes-with-no-match.md) |
+| `record-5` | [record-5-own-partner](bugs/order/record-5-own-partner.md) |
+| `record-6` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md) |
+| `record-7` | [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
+| `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
+| `review-1` | [review-1-rejoin-that-never-ends](bugs/ledger/review-1-rejoin-that-never-ends.md) |
+| `review-2` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
+| `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
+| `review-4` | [review-4-many-silent-nodes](bugs/overload/review-4-many-silent-nodes.md) |
+| `review-5` | [review-5-scripts-lost-their-two-hours](bugs/tests/review-5-scripts-lost-their-two-hours.md) |
+| `rules-1` | [rules-1-simple-names](bugs/rules/rules-1-simple-names.md) |
+| `rules-2` | [rules-2-object-in-tests](bugs/rules/rules-2-object-in-tests.md) |
+| `rules-3` | [rules-3-value-in-an-option](bugs/rules/rules-3-value-in-an-option.md) |
+| `rules-4` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
+| `rules-5` | [rules-5-entity-path](bugs/rules/rules-5-entity-path.md) |
+| `rules-6` | [rules-6-composed-literals](bugs/rules/rules-6-composed-literals.md) |
+| `rules-7` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
+| `rules-8` | [rules-8-wrong-kinds](bugs/actors/rules-8-wrong-kinds.md) |
+| `rules-9` | [rules-8-wrong-kinds](bugs/actors/rules-8-wrong-kinds.md) |
+| `rules-10` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
+| `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
+| `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
+| `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
+| `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
+| `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
+| `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `seen-4` | [edges-of-pools-and-scopes](bugs/futures/edges-of-pools-and-scopes.md) |
+| `seen-5` | [edges-of-pools-and-scopes](bugs/futures/edges-of-pools-and-scopes.md) |
+| `seen-6` | [seen-6-gate-misses-a-hand-off](bugs/gate/seen-6-gate-misses-a-hand-off.md) |
+| `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
+| `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
+| `shed-1` | [one-controller](decisions/one-controller.md) |
+| `shift-1` | [shift-1-absence-forgets-writes](bugs/stores/shift-1-absence-forgets-writes.md) |
+| `shift-2` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
+| `shift-3` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
+| `shift-4` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
+| `shift-5` | [shift-5-skip-blames-another-jvm](bugs/stores/shift-5-skip-blames-another-jvm.md) |
+| `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
+| `shift-7` | [shift-7-takeover-through-an-outage](bugs/membership/shift-7-takeover-through-an-outage.md) |
+| `slack-1` | [one-controller](decisions/one-controller.md) |
+| `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
+| `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
+| `slow-held` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
+| `slow-held-hot` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
+| `soak-1` | [soak-1-verifier-skips-a-twin](bugs/tests/soak-1-verifier-skips-a-twin.md) |
+| `soak-2` | [soak-2-replay-waits-for-a-dropped-slice](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md) |
+| `soak-3` | [soak-3-late-stop-left-out](bugs/order/soak-3-late-stop-left-out.md) |
+| `spill-1` | [spill-1-copies-leave-no-room](bugs/gaps/spill-1-copies-leave-no-room.md) |
+| `store-1` | [operator-10-deleted-reports-return](bugs/clients/operator-10-deleted-reports-return.md) |
+| `store-2` | [store-2-webhook-reopens-a-gap](bugs/alerts/store-2-webhook-reopens-a-gap.md) |
+| `store-3` | [store-3-upgrade-drops-state](bugs/upgrades/store-3-upgrade-drops-state.md) |
+| `store-4` | [store-4-webhook-counts-taken-as-lost](bugs/alerts/store-4-webhook-counts-taken-as-lost.md) |
+| `strain-1` | [strain-1-own-actors](bugs/order/strain-1-own-actors.md) |
+| `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md) |
+| `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
+| `strain-4` | [strain-4-end-within-an-outage](bugs/gaps/strain-4-end-within-an-outage.md) |
+| `strain-5` | [strain-5-old-journal-doubts-races](bugs/stores/strain-5-old-journal-doubts-races.md) |
+| `stress-1` | [stress-1-room-never-came-back](bugs/overload/stress-1-room-never-came-back.md) |
+| `stress-2` | [stress-2-agents-lock-each-other-out](bugs/agent/stress-2-agents-lock-each-other-out.md) |
+| `stress-3` | [stress-3-costly-rule](bugs/overload/stress-3-costly-rule.md) |
+| `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
+| `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
+| `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
+| `tell-1` | [tell-1-held-gap-set-aside](bugs/alerts/tell-1-held-gap-set-aside.md) |
+| `tell-2` | [tell-2-gateway-stays-with-a-removed-monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md) |
+| `tell-3` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
+| `tell-4` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
+| `tell-5` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
+| `tell-6` | [tell-6-one-refusal-gives-up](bugs/alerts/tell-6-one-refusal-gives-up.md) |
+| `tell-7` | [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md) |
+| `tell-8` | [tell-8-feed-skips-at-a-new-vote](bugs/clients/tell-8-feed-skips-at-a-new-vote.md) |
+| `tell-9` | [tell-9-failed-disks-pass-for-up](bugs/ledger/tell-9-failed-disks-pass-for-up.md) |
+| `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
+| `tell-11` | [tell-11-null-in-a-rule-test](bugs/rules/tell-11-null-in-a-rule-test.md) |
+| `tools-1` | [tools-1-backup-beside-survivors](bugs/recovery/tools-1-backup-beside-survivors.md) |
+| `tools-2` | [tools-2-many-switches](bugs/rules/tools-2-many-switches.md) |
+| `tools-3` | [tools-3-lost-voters-dismissed](bugs/recovery/tools-3-lost-voters-dismissed.md) |
+| `tools-4` | [tools-4-old-rule-switched-on](bugs/upgrades/tools-4-old-rule-switched-on.md) |
+| `trial-1` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `trial-2` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `trial-3` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `turn-1` | [turn-1-lone-monitor-removed-early](bugs/membership/turn-1-lone-monitor-removed-early.md) |
+| `turn-2` | [turn-2-starved-restart](bugs/overload/turn-2-starved-restart.md) |
+| `turns-1` | [turns-1-checked-exceptions](bugs/agent/turns-1-checked-exceptions.md) |
+| `turns-2` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `turns-3` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `turns-4` | [apps-5-interceptor-around-a-stash](bugs/actors/apps-5-interceptor-around-a-stash.md) |
+| `turns-5` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `unrelated-rare` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `untidy-1` | [untidy-lives](bugs/order/untidy-lives.md) |
+| `untidy-2` | [untidy-lives](bugs/order/untidy-lives.md) |
+| `untidy-3` | [untidy-3-twin-under-a-new-hash](bugs/order/untidy-3-twin-under-a-new-hash.md) |
+| `untidy-4` | [untidy-3-twin-under-a-new-hash](bugs/order/untidy-3-twin-under-a-new-hash.md) |
+| `upkeep-1` | [upkeep-1-second-cluster](bugs/recovery/upkeep-1-second-cluster.md) |
+| `upkeep-2` | [upkeep-2-forgotten-nodes](bugs/gaps/upkeep-2-forgotten-nodes.md) |
+| `upkeep-3` | [upkeep-3-late-copy](bugs/ledger/upkeep-3-late-copy.md) |
+| `upkeep-4` | [upkeep-4-gap-expires-unseen](bugs/gaps/upkeep-4-gap-expires-unseen.md) |
+| `upkeep-5` | [upkeep-5-resumed-sessions](bugs/security/upkeep-5-resumed-sessions.md) |
+| `upkeep-6` | [upkeep-6-agents-miss-new-members](bugs/agent/upkeep-6-agents-miss-new-members.md) |
+| `upkeep-7` | [upkeep-7-renewal-and-the-hash-key](bugs/security/upkeep-7-renewal-and-the-hash-key.md) |
+| `upkeep-8` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
+| `upkeep-9` | [operator-1-restore](bugs/recovery/operator-1-restore.md), [review-5-scripts-lost-their-two-hours](bugs/tests/review-5-scripts-lost-their-two-hours.md) |
+| `upkeep-10` | [upkeep-10-replacing-a-successor](bugs/membership/upkeep-10-replacing-a-successor.md) |
+| `upkeep-11` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
+| `upkeep-12` | [K20-up-and-down](bugs/membership/K20-up-and-down.md) |
+| `upkeep-13` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
+| `verdicts-1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `verdicts-2` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
+| `verdicts-3` | [agent-3-clean-exit](bugs/agent/agent-3-clean-exit.md) |
+| `verdicts-4` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
+| `verdicts-5` | [verdicts-5-second-start](bugs/actors/verdicts-5-second-start.md) |
+| `verdicts-6` | [verdicts-5-second-start](bugs/actors/verdicts-5-second-start.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
+| `verdicts-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
+| `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
+| `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
+| `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
+| `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `wary-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `wary-4` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md), [gone-4-the-wrong-future-was-piped](bugs/futures/gone-4-the-wrong-future-was-piped.md) |
+| `wary-5` | [tentative-steps](decisions/tentative-steps.md) |
+| `wary-6` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
+| `wary-7` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |

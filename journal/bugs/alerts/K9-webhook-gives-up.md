@@ -1,0 +1,20 @@
+# K9: a webhook gave up items that its receiver would have taken
+
+**Found in** the project's [own journal](../../decisions/webhook-refusals.md). The tester of the clients saw by the code that it has a steady form.
+
+**How it showed.** A receiver with a broken database answers 500 whenever it has something to store, and takes the notice of a refusal, which is empty.
+The webhook took that for proof that the item was at fault, and gave up item after item.
+
+**Cause.** A 500 was treated like a 400. But it says that the fault is the receiver's own, and so that it may pass.
+
+**Fix.** Only a 4xx gives an item up. After a 5xx the item is set aside, the others go on, and one item that was set aside is offered again every 30 s, or at
+once after another was taken. The cursors stay behind it, so the next leader has it too. The earlier design turned this down because a broken receiver
+would have everything set aside. A limit answers that: at 100 items the rest wait in the ledger, as they do for a receiver that is down.
+
+**What was considered.** Simply waiting on a 500 is one line. But one item that crashes the receiver would then block all later ones for ever, which the
+replaced test rightly forbade.
+
+**Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones.
+
+**Tests.** In `WebhookTest`, `aReportThatTheReceiverFailsOnBlocksNoOtherAndIsKept` and `aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing`, both
+seen failing. The first replaces the case that required giving up on a 500.

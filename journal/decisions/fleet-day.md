@@ -1,0 +1,51 @@
+# A fleet's day in ten minutes
+
+Each fault had been tried alone. `lab/check fleet-day` has [all of them at once](../../docs/lab.md#the-fleet-load), under flows that outlive them.
+
+## Runs
+
+Each is a single run. None had a false report, a silent miss or a late answer. The first ran on crowded cores, and the others had eight quiet ones for five monitors and the simulator.
+
+| Build | Nodes | Messages a second | Seconds | Lost machines | Reported | Never checked |
+|---|---|---|---|---|---|---|
+| Before | 100 | 5,000 | 100 | 0 | 241 of 249 | 1.8% |
+| Before | 1,000 | 30,000 | 100 | 0 | 167 of 174 | 13.7% |
+| Before, with a profiler | 1,000 | 30,000 | 100 | 0 | 159 of 165 | 17.5% |
+| With 1 and 2 | 300 | 20,000 | 200 | 0 | 1,608 of 1,624, which is 99.01% | 0.003% |
+| With 1 and 2 | 300 | 20,000 | 200 | 1 | 602 of 651, and the rest were suspects | 0.9%; 0.04% of later flows |
+| With all four, and others' changes | 300 | 20,000 | 200 | 0 | All 1,623 | 0.0004% |
+
+The two runs of 300 nodes with no lost machine had seed 2 and a bug rate of 0.01, and the one with a lost machine had 0.003.
+The full size was tried once on 32 cores, without the fourth fix. It had printed nothing when it was ended after 880 s. It is not known whether the load, late checking or `verify` took that time.
+
+## Causes
+
+1. **Every search across a kill was in doubt.** See [killed-containers.md](killed-containers.md#why-fleet-long-window-failed).
+2. **One kill kept every gap around it from saying that it was checked late.** A gap gained `checkedLate` only if no node lacked a record in its time. The leader's gap reaches back over whole windows, so it nearly always had a kill in it.
+   The rule was there because such a gap may stand in for a loss that never got its own. Now a killed node's last moment always gets its own, and a node's gap looks only at that node's losses.
+3. **A doubt on one side of a search spoilt the other side's proof.** A busy actor that moves by a kill has no stop, and lies in the past of most releases. But if all that follows the acknowledgement is known, no other hand-off matters.
+   The search now finishes a small forward side before it gives up.
+4. **A missing `stops` was only a suspect if its window had a kill in it:** 8 of the 1,624. The first idea was to prove that the entity lived elsewhere. That is unsound, since a pattern also matches a plain actor of that kind and name.
+   But no stop is ever owed. The agent records it after `postStop`, and before the mailbox closes, an adapter ends or a watcher is told. An actor that is killed earlier is like one whose `postStop` hangs, or whose JVM exits meanwhile: it has not stopped.
+
+The first runs also had short chains, which were the simulator's own fault: at a hand-off its ground truth put each stop into the actor's last step.
+
+## What 1,000 nodes cost
+
+At 30,000 messages a second the simulator took 2 cores and the monitors 3.3 to 4.8. Of those, the exchange threads had 0.7, keys 0.5 to 0.9, and compilers 1.4 falling to 0.4. The profile was flat, and two thirds of
+the exchange's work with agents was answering them. With so little to spare, the 5 s that a freeze holds back are not worked off in time, and the leader's gap opens. It also opened in one of the runs with 300 nodes.
+
+## Growth
+
+`lab/finds/fleet/growth.sh` ran three days in half an hour, with 150 nodes and 1,500 messages a second on two cores. That build had none of the fixes above.
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|
+| The largest live heap, MB | 93 | 96 | 93 | 94 | 99 | 94 |
+| A ledger's folder, MB | 77 | 79 | 77 | 86 | 93 | 94 |
+
+By class, the archive's heads grew most, by 0.9 MB in 20 minutes, and the archive's limits bound them. The ledger kept about 700 reports, and all gaps with their keys. Its growth was not divided further.
+So short a run cannot show a slow leak. Reading the code found two faults that take days or weeks:
+
+- After 1,024 kills the oldest count as any node's. From then on no replaced node's ties were ever dropped, in any partition.
+- An agent keeps 2,048 peers, and a new one took the oldest one's place even if that was still in touch.
