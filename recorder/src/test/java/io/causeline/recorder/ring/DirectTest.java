@@ -33,6 +33,7 @@ class DirectTest {
   @Test
   void aFieldIsReadAsReflectionReadsItAndOnlyFromItsOwnClass() throws IllegalAccessException {
     for (Field field : Parcel.class.getDeclaredFields()) {
+      field.setAccessible(true);
       StoredField stored = new StoredField(field);
       assertThat(stored.in(new Parcel())).isEqualTo(field.get(new Parcel()));
       assertThat(stored.in(new Express())).isEqualTo(field.get(new Parcel()));
