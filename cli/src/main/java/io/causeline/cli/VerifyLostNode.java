@@ -36,13 +36,6 @@ final class VerifyLostNode {
   private static final Set<String> TOUCHED_BY_ANY_LOSS =
       Set.of("one-yard-per-bay", "picked-up", "billed-as-debited");
 
-  /** The event that they miss may be among those that were lost with a machine. */
-  private static final Set<String> MAY_BE_SUSPECTS =
-      Set.of("customs-quorum", "claim-paid", "lost-label-copied");
-
-  /** So may the stop of a twin, while the machine could still be reached. */
-  private static final String MAY_BE_SUSPECT_IN_FLIGHT = "claim-closed";
-
   private static final long BATCH_MICROS = 100_000;
   private static final long GONE_MICROS_MAX = 10_000_000;
   private static final double UNCHECKED_SHARE_MAX = 0.001;
@@ -77,7 +70,7 @@ final class VerifyLostNode {
 
   @Option(
       names = "--machine-lost",
-      description = "With --killed: its records were lost too, so three rules may give suspects.")
+      description = "With --killed: its records were lost too, so four rules may give suspects.")
   boolean machineLost;
 
   private final Map<Long, Flow> flows = new HashMap<>();
@@ -108,6 +101,7 @@ final class VerifyLostNode {
     if (goneAt - killedAt > Math.max(GONE_MICROS_MAX, removedAt - killedAt)) {
       throw Refusal.badInput("'nodes gone' came over 10 s after the death, which excuses too much");
     }
+    var lost = new LostRecords(Objects.requireNonNull(name), watermark, removedAt);
     long exempt = verdicts.stream().filter(verdict -> isExempt(verdict, watermark, goneAt)).count();
     List<Verdict.Violated> planted = planted(verdicts);
     List<Verdict.Violated> decidable =
@@ -129,19 +123,13 @@ final class VerifyLostNode {
                     flow.first <= killedAt
                         && (flow.last > killedAt || flow.undelivered > 0)
                         && !flow.onDeadNode,
-                it ->
-                    it.reported()
-                        || (machineLost
-                            && it.suspected()
-                            && it.rule().equals(MAY_BE_SUSPECT_IN_FLIGHT)),
+                it -> it.reported() || (machineLost && lost.mayHoldStopOf(it)),
                 IN_FLIGHT_SHARE_MIN),
             reported(
                 "planted violations in flows begun after the removal are reports",
                 decidable,
                 flow -> flow.first > removedAt,
-                it ->
-                    it.reported()
-                        || (machineLost && it.suspected() && MAY_BE_SUSPECTS.contains(it.rule())),
+                it -> it.reported() || (machineLost && lost.mayHoldEarlierEventOf(it)),
                 1),
             limit(
                 "violations are reports",
