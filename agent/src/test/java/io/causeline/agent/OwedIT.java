@@ -86,6 +86,22 @@ class OwedIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"watcher, 1", "postStop, 0"})
+  void aKillKeepsAStopThatAWatcherHasSeen(String scene, int stops) throws Exception {
+    var named = List.of(new Capture(EventKind.STOP, null, null, List.of()));
+    var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), named);
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
+      var options = List.of(App.agent(monitor, scene));
+      try (App app = new App(options, App.classPath(), "StoppingApp", scene)) {
+        assertThat(app.ask("")).isEqualTo("reached");
+      }
+      assertThat(monitor.records().of(RecordKind.STOP))
+          .filteredOn(entry -> entry.actorId().equals("leaver"))
+          .hasSize(stops);
+    }
+  }
+
   private static App replyInHand(FakeMonitor monitor, String scene) throws Exception {
     return new App(List.of(App.agent(monitor, scene)), App.classPath(), "ReplyInHandApp", scene);
   }
