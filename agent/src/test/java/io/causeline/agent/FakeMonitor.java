@@ -142,17 +142,17 @@ final class FakeMonitor implements AutoCloseable {
                   List.of(address()))));
       out.write(AgentMessages.encode(new AgentMessage.Plan(plan.encode(), false, 0)));
       while (true) {
-        AgentMessage frame = AgentMessages.read(in);
-        if (frame instanceof AgentMessage.Ping ping) {
+        AgentMessage message = AgentMessages.read(in);
+        if (message instanceof AgentMessage.Ping ping) {
           out.write(AgentMessages.encode(new AgentMessage.Pong(ping.nonce(), now(), 0)));
-        } else if (frame instanceof AgentMessage.Batch batch) {
+        } else if (message instanceof AgentMessage.Batch batch) {
           if (manner == Manner.STALLS) {
             return;
           }
           out.write(AgentMessages.encode(new AgentMessage.Ack(store(node, batch.bytes()))));
-        } else if (frame instanceof AgentMessage.Seen seen) {
+        } else if (message instanceof AgentMessage.Seen seen) {
           sightings.add(Sighting.decode(seen.sighting()));
-        } else if (frame instanceof AgentMessage.Goodbye) {
+        } else if (message instanceof AgentMessage.Goodbye) {
           socket.close();
         }
       }

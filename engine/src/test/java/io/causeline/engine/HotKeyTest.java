@@ -62,7 +62,7 @@ class HotKeyTest {
   /** The key has let go of the ack by then, and only the slices still have it. */
   @ParameterizedTest
   @ValueSource(strings = {"caused", "preceded"})
-  void anEventThatTheCrowdHasPushedOutStillCounts(String relation) throws RuleException {
+  void anEventThatABusyKeyHasDroppedStillCounts(String relation) throws RuleException {
     Scene scene =
         new Scene(
             "rule r { when Dock sends Release must be "

@@ -105,9 +105,10 @@ class IncarnationsTest {
 
   @ParameterizedTest
   @CsvSource({"short, 64", "long, 64", "short, 1"})
-  void anIncarnationThatNeverStoppedIsNotTakenForNone(String past, int crowd) throws RuleException {
+  void anIncarnationThatNeverStoppedIsNotTakenForNone(String past, int busyKeyEvents)
+      throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.crowd = crowd;
+    config.busyKeyEvents = busyKeyEvents;
     scene = running(PAID, config);
     Entity old = scene.west.start("Order", 7);
     scene.pass(ofSeconds(5));
@@ -184,7 +185,7 @@ class IncarnationsTest {
   @Test
   void aWalkInAHotKeyFollowsARecoveryToo() throws RuleException {
     var config = new EngineConfig(256 << 20);
-    config.crowd = 1;
+    config.busyKeyEvents = 1;
     scene = running(PAID, config);
     paid(scene.east.start("Order", 7, SHOP)).writes(71, 5);
     scene.pass(ofSeconds(1));

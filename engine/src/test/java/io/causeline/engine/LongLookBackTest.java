@@ -208,16 +208,16 @@ class LongLookBackTest {
   }
 
   @Test
-  void aLateMessageInACrowdStillLeadsToTheActor() throws RuleException {
+  void aLateMessageAmongManyStillLeadsToTheActor() throws RuleException {
     Scene scene = new Scene(CONFIRMED.replace("5 steps or 1h", "5m"));
     Entity dock = scene.east.start("Dock", 1);
     Sent unconfirmed = dock.wakes().sends(new Release(7));
     Sent confirmed = dock.wakes().sends(new Release(8));
-    List<Sent> crowd = Stream.generate(() -> dock.wakes().sends("late")).limit(3_000).toList();
+    List<Sent> many = Stream.generate(() -> dock.wakes().sends("late")).limit(3_000).toList();
     scene.pass(ofSeconds(290));
     scene.west.start("Truck", 7).receives(unconfirmed);
     scene.west.start("Truck", 8).receives(confirmed).sends(new Confirm(8));
-    crowd.forEach(scene.west.start("Yard", 1)::receives);
+    many.forEach(scene.west.start("Yard", 1)::receives);
     scene.pass(ofSeconds(20));
 
     assertThat(shipments(scene.reports())).containsExactly(7L);

@@ -59,8 +59,8 @@ class QuickJudgeGuardsTest {
   }
 
   @Test
-  void aThinnedCrowdMayShrinkToOneEvent() throws RuleException {
-    config.crowd = 1;
+  void aThinnedBusyKeyMayShrinkToOneEvent() throws RuleException {
+    config.busyKeyEvents = 1;
     Scene scene =
         scene(
             """

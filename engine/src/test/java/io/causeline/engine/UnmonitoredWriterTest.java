@@ -141,7 +141,7 @@ class UnmonitoredWriterTest {
       throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "1s");
     scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 5);
-    fillPrints(scene);
+    fillFingerprints(scene);
     if (event.endsWith("restart")) {
       scene.pass(ofSeconds(5));
       scene.checkpoint(true);
@@ -209,7 +209,7 @@ class UnmonitoredWriterTest {
   void aTimestampSoonAfterARestartOfAllMonitorsTellsWhoWrote(String writer, int unchecked)
       throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "1s");
-    fillPrints(scene);
+    fillFingerprints(scene);
     Instant written = scene.now();
     scene.east.start("Order", 1).wakes().writes(writer.endsWith("restart") ? FOREIGN : 1, 5);
     scene.pass(ofSeconds(2));
@@ -251,7 +251,7 @@ class UnmonitoredWriterTest {
     scene.pass(ofMinutes(15));
     Instant written = scene.now();
     scene.east.start("Order", 3).wakes().writes(writer.endsWith("one") ? FOREIGN : 3, 0);
-    fillPrints(scene);
+    fillFingerprints(scene);
     scene.pass(ofMinutes(3));
     scene.checkpoint(true);
     if (write.endsWith("archive")) {
@@ -280,7 +280,7 @@ class UnmonitoredWriterTest {
     Scene scene = scene("must be preceded by" + ACK + "1s");
     scene.west.canPersist();
     scene.east.start("Order", 1).wakes().writes(writer.endsWith("one") ? FOREIGN : 1, 0);
-    fillPrints(scene);
+    fillFingerprints(scene);
     scene.west.declaresLoss("a hook failed");
     scene.pass(ofSeconds(20));
     scene.east.start("Dock", 7).recovers(FOREIGN, 0).wakes().sends(new Release(7));
@@ -311,7 +311,7 @@ class UnmonitoredWriterTest {
   void slowArchivesDoNotLeaveCheckingBehind() throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "10m");
     scene.east.start("Order", 1).wakes().writes(FOREIGN, 0);
-    fillPrints(scene);
+    fillFingerprints(scene);
     scene.checkpoint(true);
     scene.restartMonitors();
     scene.delayMessages(ofMillis(400));
@@ -325,8 +325,8 @@ class UnmonitoredWriterTest {
     assertThat(scene.gaps()).isEmpty();
   }
 
-  /** Writes states that take up every short print. */
-  private static void fillPrints(Scene scene) {
+  /** Writes states that take up every short fingerprint. */
+  private static void fillFingerprints(Scene scene) {
     write(scene, 70_000);
   }
 

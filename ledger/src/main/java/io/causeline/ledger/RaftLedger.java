@@ -85,8 +85,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private final Outbox outbox = new Outbox(new ToLeader(), events, System::nanoTime);
   private final Pauses pauses = new Pauses(System::nanoTime);
 
-  /** The life that has seen a write of its own come back, and so has caught up. */
-  private @Nullable RaftInstance provenLife;
+  /** The instance that has seen a write of its own come back, and so has caught up. */
+  private @Nullable RaftInstance provenInstance;
 
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> roomTold = CompletableFuture.completedFuture(null);
@@ -443,7 +443,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private boolean supervise() {
     supervisor.step();
     if (renewal != null) {
-      renewal.follow(peers, supervisor.life());
+      renewal.follow(peers, supervisor.instance());
     }
     expire();
     return supervisor.problem() == null;
@@ -451,10 +451,10 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** Runs on the supervisor's thread, since it reads the disk. */
   private void expire() {
-    RaftInstance life = supervisor.life();
+    RaftInstance instance = supervisor.instance();
     View view = view();
-    if (life != null
-        && life.leading()
+    if (instance != null
+        && instance.leading()
         && expiry.isDone()
         && !view.storage().retention().equals(Retention.EVERYTHING)) {
       Command.Expire expired = replica.expired(view);
@@ -480,12 +480,12 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
   /** Returns whether all is well. */
   private boolean tick() {
-    RaftInstance life = supervisor.life();
+    RaftInstance instance = supervisor.instance();
     String problem = supervisor.problem();
-    if (problem == null && !Objects.equals(life, provenLife)) {
+    if (problem == null && !Objects.equals(instance, provenInstance)) {
       problem = "this monitor is catching up";
       if (proof.isDone()) {
-        proof = enqueue(Outbox.BARRIER, Urgency.NOW).thenRun(() -> provenLife = life);
+        proof = enqueue(Outbox.BARRIER, Urgency.NOW).thenRun(() -> provenInstance = instance);
       }
     } else if (problem == null && outbox.stalledMillis() > READ_MILLIS) {
       problem = "the leader is not storing this monitor's writes";
@@ -529,8 +529,8 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
 
     @Override
     public CompletableFuture<byte[]> send(Voter leader, byte[] batch, Urgency urgency) {
-      RaftInstance life = supervisor.life();
-      if (life == null || !leader.equals(life.self())) {
+      RaftInstance instance = supervisor.instance();
+      if (instance == null || !leader.equals(instance.self())) {
         return peers.call(
             leader.address(),
             switch (urgency) {

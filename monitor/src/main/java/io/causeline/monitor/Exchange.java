@@ -49,7 +49,7 @@ public final class Exchange {
   private final Peers peers;
   private final ClusterClock clock;
   private final Staffing staffing = new Staffing();
-  private final UnreachableMembers absences = new UnreachableMembers();
+  private final UnreachableMembers unreachableMembers = new UnreachableMembers();
   private final Overload overload = new Overload();
   private final Silence silence;
   private final OldGaps oldGaps;
@@ -135,9 +135,9 @@ public final class Exchange {
     peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
     // After a pause every peer looks dead, until its heartbeats have been read.
     if (!peers.justPaused()) {
-      absences.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
-      stages.reassign(view, live, absences.givenUp());
-      wholeCopies.follow(view, live, absences, machine.monotonic());
+      unreachableMembers.follow(peers.members(), live, oneMayLeave(live), machine.monotonic());
+      stages.reassign(view, live, unreachableMembers.givenUp());
+      wholeCopies.follow(view, live, unreachableMembers, machine.monotonic());
     }
     stages.relay.tick();
     // A monitor that has lost its disk learns from the others where the agents should go on.

@@ -20,12 +20,12 @@ final class Figures {
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  private final Sockets transport;
+  private final Sockets sockets;
   private final File dir;
   private final @Nullable RenewedCredentials credentials;
 
-  Figures(Path dir, @Nullable RenewedCredentials credentials, Sockets transport) {
-    this.transport = transport;
+  Figures(Path dir, @Nullable RenewedCredentials credentials, Sockets sockets) {
+    this.sockets = sockets;
     this.dir = dir.toFile();
     this.credentials = credentials;
   }
@@ -42,7 +42,7 @@ final class Figures {
     if (credentials != null) {
       figures.put("certificateSecondsLeft", secondsUntil(credentials.expiry()));
     }
-    transport
+    sockets
         .agentCertificateExpiry()
         .ifPresent(expiry -> figures.put("agentCertificateSecondsLeft", secondsUntil(expiry)));
     return figures;

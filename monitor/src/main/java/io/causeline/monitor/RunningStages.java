@@ -55,7 +55,7 @@ final class RunningStages implements AutoCloseable {
     this.counters = counters;
     workers = new Workers(counters);
     try {
-      Sockets transport =
+      Sockets sockets =
           keep(new Sockets(tls, Sockets.defaultThreads(), workers.pool("handshakes", 1), counters));
       Peers peers =
           new Peers(
@@ -64,13 +64,13 @@ final class RunningStages implements AutoCloseable {
               RealMachine::monotonicMicros);
       PeerNetwork network =
           new PeerNetwork(
-              transport, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
+              sockets, peers.self(), Topic.PROTOCOL_VERSION, workers.pool("names", 2), counters);
       PeerLinks links = links(network);
       var around =
           new Surroundings(RealMachine::monotonicMicros, clock, ledger, peers, links, counters);
-      var figures = new Figures(config.dir(), tls, transport);
+      var figures = new Figures(config.dir(), tls, sockets);
       var machine =
-          keep(new RealMachine(config, memory, workers, transport, wallClock, figures, counters));
+          keep(new RealMachine(config, memory, workers, sockets, wallClock, figures, counters));
       Stages stages = new Stages(around, machine, limits());
 
       stories =
@@ -78,14 +78,14 @@ final class RunningStages implements AutoCloseable {
               stages.tellStories(
                   workers.pool("stories", Stories.TELLERS), workers.pool("story-reader", 1)));
       String host = config.bindHost();
-      AgentConnection.listen(transport, host, config.self().agentPort(), stages.intake());
+      AgentConnection.listen(sockets, host, config.self().agentPort(), stages.intake());
       network.listen(host, config.self().peerPort(), receiver(stages));
-      transport.repeat(
+      sockets.repeat(
           Exchange.TICK_MICROS,
           () -> {
             network.follow(peers.members(), peer -> peers.live(peer) != null);
             stages.tick();
-            transport.readInRounds(stages.mayReadInRounds(), clock.now());
+            sockets.readInRounds(stages.mayReadInRounds(), clock.now());
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
@@ -173,7 +173,7 @@ final class RunningStages implements AutoCloseable {
     return new PeerLinks() {
       @Override
       public void send(String peer, Topic topic, byte[] body) {
-        network.send(peer, topic.type(), body, delivery(topic));
+        network.send(peer, topic.type(), body, timing(topic));
       }
 
       @Override
@@ -183,7 +183,7 @@ final class RunningStages implements AutoCloseable {
     };
   }
 
-  private static SendTiming delivery(Topic topic) {
+  private static SendTiming timing(Topic topic) {
     return switch (topic) {
       case HEARTBEAT, PIECES_HELD -> SendTiming.AHEAD;
       case PIECE, FETCHED_PIECE -> SendTiming.GATHERED;

@@ -234,13 +234,13 @@ class MonitorTest extends WithMonitors {
   void aConnectedAgentHearsOfANewMonitor() throws IOException {
     ApiClient client = start(1);
     try (Socket agent = connect(addresses.get(0).agentPort(), Access.AGENT)) {
-      AgentMessage frame =
+      AgentMessage message =
           ask(agent, AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0)));
       client.addMonitor(unusedAddress().toString());
-      while (!(frame instanceof AgentMessage.Members)) {
-        frame = ask(agent, new byte[0]);
+      while (!(message instanceof AgentMessage.Members)) {
+        message = ask(agent, new byte[0]);
       }
-      assertThat(((AgentMessage.Members) frame).monitors()).hasSize(2);
+      assertThat(((AgentMessage.Members) message).monitors()).hasSize(2);
     }
   }
 

@@ -94,7 +94,7 @@ final class EarlyRecords {
     if (start == null || start.identity == actor.identity) {
       return start != null || actor.identity == 0;
     }
-    RoleReader role = start.role.catalog.readerOf(actor);
+    RoleReader role = start.role.appliedPlan.readerOf(actor);
     boolean inTime = start.hold.identify(actor, role, actor.identity);
     if (inTime) {
       start.role = role;
@@ -147,6 +147,6 @@ final class EarlyRecords {
   /** What it did before it became persistent stays apart from its earlier incarnations. */
   private RoleReader finalRole(Held record) {
     Role was = record.role.role;
-    return record.role.catalog.readerOf(actor, was.nature(), was.home());
+    return record.role.appliedPlan.readerOf(actor, was.nature(), was.home());
   }
 }

@@ -118,7 +118,7 @@ public final class RecordWriter {
     } else {
       activity.clock = Math.max(activity.clock, sentAt);
     }
-    RoleReader role = current.catalog().readerOf(actor);
+    RoleReader role = current.appliedPlan().readerOf(actor);
     Reading reading =
         kind == RecordKind.STEP && message != null
             ? role.receive(Snapshot.messageOf(message))
@@ -189,7 +189,7 @@ public final class RecordWriter {
       return;
     }
     Registration node = current.registration();
-    Reading reading = current.catalog().readerOf(actor).send(message);
+    Reading reading = current.appliedPlan().readerOf(actor).send(message);
     boolean root =
         activity.ofThread && !(message instanceof BuiltIn && isFresh(activity, activity.latest));
     if (isAdrift(node, activity, actor)
@@ -216,12 +216,12 @@ public final class RecordWriter {
   /** Whether a rule names this event. */
   boolean watches(ActorState actor, EventKind event, Object message) {
     Recording current = recordingOrMiss();
-    return current != null && current.catalog().readerOf(actor).note(event, message).watched();
+    return current != null && current.appliedPlan().readerOf(actor).note(event, message).watched();
   }
 
   boolean watchesSend(ActorState sender, Object message) {
     Recording current = recording;
-    return current != null && current.catalog().readerOf(sender).send(message).watched();
+    return current != null && current.appliedPlan().readerOf(sender).send(message).watched();
   }
 
   /** Whether a rule may need the time of the actor's step, or with no message, of its start. */
@@ -230,7 +230,7 @@ public final class RecordWriter {
     if (current == null) {
       return false;
     }
-    RoleReader role = current.catalog().readerOf(actor);
+    RoleReader role = current.appliedPlan().readerOf(actor);
     return message == null
         ? role.start(false).watched()
         : role.stepsCount || role.receive(message).watched();
@@ -239,7 +239,8 @@ public final class RecordWriter {
   /** The message itself if none of its fields is read. */
   Object snapshot(Context context, ActorState actor, Object message) {
     Recording current = recording;
-    Reading reading = current == null ? null : current.catalog().readerOf(actor).receive(message);
+    Reading reading =
+        current == null ? null : current.appliedPlan().readerOf(actor).receive(message);
     if (reading == null || reading.fields().length == 0) {
       return message;
     }
@@ -258,7 +259,7 @@ public final class RecordWriter {
   void note(Context context, Activity activity, ActorState actor, EventKind event, Object message) {
     Recording current = recordingOrMiss();
     if (current != null) {
-      Reading reading = current.catalog().readerOf(actor).note(event, message);
+      Reading reading = current.appliedPlan().readerOf(actor).note(event, message);
       writeWithin(current, context, activity, RecordKind.SEND, reading, message);
     }
   }
@@ -267,7 +268,7 @@ public final class RecordWriter {
   boolean watchesOmitted(ActorState standIn, ActorState actor, EventKind event, Class<?> type) {
     Recording current = recording;
     return current != null
-        && current.catalog().readerOf(actor).unrecorded.reading(standIn, event, type).watched();
+        && current.appliedPlan().readerOf(actor).unrecorded.reading(standIn, event, type).watched();
   }
 
   /** Says that such an event has happened, by a root of the activity's stand-in. */
@@ -275,7 +276,8 @@ public final class RecordWriter {
     Recording current = recordingOrMiss();
     if (current != null) {
       ActorState standIn = Objects.requireNonNull(activity.actor);
-      Reading reading = current.catalog().readerOf(actor).unrecorded.reading(standIn, event, type);
+      Reading reading =
+          current.appliedPlan().readerOf(actor).unrecorded.reading(standIn, event, type);
       if (reading.watched()) {
         writeWithin(current, context, activity, RecordKind.ROOT, reading, type);
       }
@@ -285,9 +287,9 @@ public final class RecordWriter {
   /** Records a journal's mark. With no rules, nobody has said whether its code may leave. */
   void mark(Context context, Activity activity, Mark mark, JournalState state) {
     Recording current = recordingOrMiss();
-    if (current != null && !current.catalog().noRules) {
+    if (current != null && !current.appliedPlan().noRules) {
       Reading reading =
-          current.catalog().readerOf(Objects.requireNonNull(activity.actor)).mark(mark, true);
+          current.appliedPlan().readerOf(Objects.requireNonNull(activity.actor)).mark(mark, true);
       writeWithin(current, context, activity, RecordKind.ASIDE, reading, state);
     }
   }
@@ -295,8 +297,8 @@ public final class RecordWriter {
   /** The same for a mark that a query needs. */
   void mark(Context context, Activity activity, Marked message) {
     Recording current = recordingOrMiss();
-    if (current != null && !current.catalog().noRules) {
-      RoleReader role = current.catalog().readerOf(Objects.requireNonNull(activity.actor));
+    if (current != null && !current.appliedPlan().noRules) {
+      RoleReader role = current.appliedPlan().readerOf(Objects.requireNonNull(activity.actor));
       Reading reading = role.mark(message.mark, message.fromIds);
       writeWithin(current, context, activity, RecordKind.ASIDE, reading, message);
     }

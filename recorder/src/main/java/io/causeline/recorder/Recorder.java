@@ -130,7 +130,7 @@ public final class Recorder implements AutoCloseable {
   public boolean watchesReply(@Nullable ActorState owner, Object reply) {
     Recording current = recordWriter.recording();
     return current != null
-        && current.catalog().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
+        && current.appliedPlan().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
   }
 
   /**
@@ -230,7 +230,7 @@ public final class Recorder implements AutoCloseable {
   /** False if {@link #omit} would record nothing for this message's class, whatever the event. */
   public boolean mayWatchOmitted(Object message) {
     Recording current = recordWriter.recording();
-    return current != null && current.catalog().mayNameUnrecorded.of(message) != 0;
+    return current != null && current.appliedPlan().mayNameUnrecorded.of(message) != 0;
   }
 
   /**

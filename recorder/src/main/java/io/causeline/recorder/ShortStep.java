@@ -54,7 +54,7 @@ public abstract class ShortStep {
       Recorder recorder, ActorState actor, Object message, long id, long bits, boolean tentative) {
     Recording current = recorder.recordWriter.recording();
     RoleReader role = actor.reader;
-    if (current == null || role == null || role.catalog != current.catalog()) {
+    if (current == null || role == null || role.appliedPlan != current.appliedPlan()) {
       return false;
     }
     Reading reading = admitted(role.knownReceive(message), role, message, false);
@@ -77,7 +77,7 @@ public abstract class ShortStep {
     RoleReader role = actor.reader;
     if (current == null
         || role == null
-        || role.catalog != current.catalog()
+        || role.appliedPlan != current.appliedPlan()
         || role.kindOpen
         || !enter(current.registration(), actor, id, bits)) {
       return false;
@@ -142,11 +142,11 @@ public abstract class ShortStep {
     if (current == null
         || current.registration() != node
         || role == null
-        || role.catalog != current.catalog()) {
+        || role.appliedPlan != current.appliedPlan()) {
       return false;
     }
     recordWriter.ties.hostEntity();
-    return role.catalog.noRules
+    return role.appliedPlan.noRules
         || write(recordWriter, ASIDE_FLAGS, actor, role.mark(mark, true), state, head, Stamp.OWN);
   }
 
@@ -176,7 +176,7 @@ public abstract class ShortStep {
     Recording current = recordWriter.recording();
     if (current == null
         || current.registration() != node
-        || reading.role.catalog != current.catalog()) {
+        || reading.role.appliedPlan != current.appliedPlan()) {
       return false;
     } else if (reading.watched()) {
       Reading located = recordWriter.located(current.registration(), reading, null);

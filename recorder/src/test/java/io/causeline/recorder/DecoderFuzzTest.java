@@ -31,7 +31,7 @@ class DecoderFuzzTest {
           1,
           List.of(new CapturePlan.Kind("Gate", CapturePlan.By.NAME, "D-*")),
           new Capture(EventKind.SEND, "Gate", "Order", List.of("id", "name", "price", "absent")));
-  private static final List<AgentMessage> FRAMES =
+  private static final List<AgentMessage> MESSAGES =
       List.of(
           new AgentMessage.Hello("dock-1", 1, 2, 3, 4, 5, 0, 0, 0),
           new AgentMessage.Welcome(1, 2, 3, 4, 5, List.of("a:1", "b:2")),
@@ -54,11 +54,11 @@ class DecoderFuzzTest {
   }
 
   @Test
-  void framesSurviveARoundTrip() throws IOException {
-    for (AgentMessage frame : FRAMES) {
-      assertThat(readFrame(AgentMessages.encode(frame)))
+  void messagesSurviveARoundTrip() throws IOException {
+    for (AgentMessage message : MESSAGES) {
+      assertThat(readMessage(AgentMessages.encode(message)))
           .usingRecursiveComparison()
-          .isEqualTo(frame);
+          .isEqualTo(message);
     }
   }
 
@@ -85,19 +85,19 @@ class DecoderFuzzTest {
 
   @Test
   void anotherVersionOrAHugeFrameIsRefusedByName() {
-    byte[] hello = AgentMessages.encode(FRAMES.get(0));
+    byte[] hello = AgentMessages.encode(MESSAGES.get(0));
     hello[10] = 9;
     assertThatExceptionOfType(ProtocolException.class)
-        .isThrownBy(() -> readFrame(hello))
+        .isThrownBy(() -> readMessage(hello))
         .withMessageContaining("protocol 9");
     assertThatExceptionOfType(ProtocolException.class)
-        .isThrownBy(() -> readFrame(new byte[] {'G', 'E', 'T', ' '}))
+        .isThrownBy(() -> readMessage(new byte[] {'G', 'E', 'T', ' '}))
         .withMessageContaining("outside the limits");
   }
 
   @Test
   void damagedFrames() throws IOException {
-    fuzz(FRAMES.stream().map(AgentMessages::encode).toList(), DecoderFuzzTest::readFrame);
+    fuzz(MESSAGES.stream().map(AgentMessages::encode).toList(), DecoderFuzzTest::readMessage);
   }
 
   @Test
@@ -148,7 +148,7 @@ class DecoderFuzzTest {
     return bytes;
   }
 
-  private static AgentMessage readFrame(byte[] bytes) throws IOException {
+  private static AgentMessage readMessage(byte[] bytes) throws IOException {
     return AgentMessages.read(new DataInputStream(new ByteArrayInputStream(bytes)));
   }
 

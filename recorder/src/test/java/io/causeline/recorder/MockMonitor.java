@@ -86,10 +86,10 @@ public final class MockMonitor implements AutoCloseable {
   }
 
   /** Passes over a node that has just died, as a real monitor does. */
-  public synchronized void sendToAll(AgentMessage frame) {
+  public synchronized void sendToAll(AgentMessage message) {
     for (Socket socket : List.copyOf(connectedNodes.keySet())) {
       try {
-        send(socket, frame);
+        send(socket, message);
       } catch (IOException closed) {
         connectedNodes.remove(socket);
       }
@@ -163,14 +163,14 @@ public final class MockMonitor implements AutoCloseable {
       connectedNodes.put(socket, node);
     }
     while (true) {
-      AgentMessage frame = next(socket, in);
-      if (frame instanceof AgentMessage.Ping ping) {
+      AgentMessage message = next(socket, in);
+      if (message instanceof AgentMessage.Ping ping) {
         send(socket, new AgentMessage.Pong(ping.nonce(), cluster.now(), 0));
-      } else if (frame instanceof AgentMessage.Batch batch && fault == Fault.NONE) {
+      } else if (message instanceof AgentMessage.Batch batch && fault == Fault.NONE) {
         long number = BatchHeader.read(batch.bytes()).number();
         held.put(number, batch.bytes());
         send(socket, new AgentMessage.Ack(number));
-      } else if (frame instanceof AgentMessage.Goodbye goodbye) {
+      } else if (message instanceof AgentMessage.Goodbye goodbye) {
         if (goodbyesToDrop.getAndDecrement() <= 0) {
           cluster.goodbyes.put(node, goodbye);
         }
@@ -180,15 +180,15 @@ public final class MockMonitor implements AutoCloseable {
   }
 
   private AgentMessage next(Socket socket, DataInputStream in) throws IOException {
-    AgentMessage frame = AgentMessages.read(in);
+    AgentMessage message = AgentMessages.read(in);
     while (fault == Fault.PAUSED && !socket.isClosed()) {
       LockSupport.parkNanos(5_000_000);
     }
-    return frame;
+    return message;
   }
 
-  private synchronized void send(Socket socket, AgentMessage frame) throws IOException {
-    socket.getOutputStream().write(AgentMessages.encode(frame));
+  private synchronized void send(Socket socket, AgentMessage message) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(message));
   }
 
   private interface Task {

@@ -102,8 +102,8 @@ public final class AbsenceHooks {
   public static final class EndAdapters {
     @OnMethodEnter
     public static void enter(@This Object actorCell) {
-      if (((Holder) actorCell).causelineHeld() instanceof TracedActor cell) {
-        Deaths.endAdapters(cell);
+      if (((Holder) actorCell).causelineHeld() instanceof TracedActor traced) {
+        Deaths.endAdapters(traced);
       }
     }
   }

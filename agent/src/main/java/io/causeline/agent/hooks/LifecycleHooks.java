@@ -42,22 +42,22 @@ public final class LifecycleHooks {
     @OnMethodExit
     public static void exit(
         @This Holder actorCell, @Argument(1) Object self, @Argument(4) Object parent) {
-      TracedActor cell =
+      TracedActor traced =
           self instanceof Holder spawned
               ? (TracedActor) Objects.requireNonNull(spawned.causelineHeld())
               : new TracedActor(self, Frames.current().top());
-      actorCell.causelineHold(cell);
-      cell.setParent(cellOf(parent));
+      actorCell.causelineHold(traced);
+      traced.setParent(tracedActorOf(parent));
       if (Framework.nameOf(parent.getClass()).equals("remote.RemoteActorRef")) {
-        cell.setParentElsewhere();
+        traced.setParentElsewhere();
       }
     }
 
-    private static @Nullable TracedActor cellOf(Object reference) {
+    private static @Nullable TracedActor tracedActorOf(Object reference) {
       boolean local = Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef");
       Object holder = local ? Reflect.call(reference, "underlying") : reference;
-      return holder instanceof Holder it && it.causelineHeld() instanceof TracedActor cell
-          ? cell
+      return holder instanceof Holder it && it.causelineHeld() instanceof TracedActor traced
+          ? traced
           : null;
     }
   }
@@ -66,8 +66,8 @@ public final class LifecycleHooks {
   public static final class Signal extends LeavesActor {
     @OnMethodEnter
     public static Frame enter(@This Holder actorCell, @Argument(0) Object message) {
-      TracedActor cell = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
-      return Arrivals.signal(actorCell, cell, message);
+      TracedActor traced = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+      return Arrivals.signal(actorCell, traced, message);
     }
   }
 
@@ -77,10 +77,10 @@ public final class LifecycleHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object actor) {
       Frame frame = Frames.current().top();
-      TracedActor cell = frame.cell();
-      if (cell != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
-        cell.identify(actor.getClass());
-        Arrivals.identified(frame, cell);
+      TracedActor traced = frame.traced();
+      if (traced != null && !Framework.nameOf(actor.getClass()).equals(TypedActor.ADAPTER)) {
+        traced.identify(actor.getClass());
+        Arrivals.identified(frame, traced);
       }
     }
   }
@@ -92,10 +92,10 @@ public final class LifecycleHooks {
     @OnMethodExit
     public static void exit(@Argument(0) Object behavior) {
       Frame frame = Frames.current().top();
-      TracedActor cell = frame.cell();
-      if (cell != null) {
-        cell.identifyTyped(behavior);
-        Arrivals.identified(frame, cell);
+      TracedActor traced = frame.traced();
+      if (traced != null) {
+        traced.identifyTyped(behavior);
+        Arrivals.identified(frame, traced);
       }
     }
   }
@@ -107,9 +107,9 @@ public final class LifecycleHooks {
   public static final class BehaviorMade {
     @OnMethodExit
     public static void exit(@This Object behavior) {
-      TracedActor cell = Lane.runningCell();
-      if (cell != null) {
-        cell.refine(behavior.getClass());
+      TracedActor traced = Lane.runningTraced();
+      if (traced != null) {
+        traced.refine(behavior.getClass());
       }
     }
   }
@@ -191,9 +191,9 @@ public final class LifecycleHooks {
   public static final class SetUpAgain {
     @OnMethodEnter
     public static void enter() {
-      TracedActor cell = Frames.current().top().cell();
-      if (cell != null) {
-        cell.beginSetUp();
+      TracedActor traced = Frames.current().top().traced();
+      if (traced != null) {
+        traced.beginSetUp();
       }
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
@@ -239,7 +239,7 @@ public final class LifecycleHooks {
         activation.reached();
       }
       // Naming the sender lets an actor that stops itself see that this is no message.
-      request.causelineCarry(request.causelineRecord(), request.causelineTick(), frame.cell());
+      request.causelineCarry(request.causelineRecord(), request.causelineTick(), frame.traced());
     }
   }
 

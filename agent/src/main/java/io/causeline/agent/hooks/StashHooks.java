@@ -52,9 +52,9 @@ public final class StashHooks {
   public static final class StashMade {
     @OnMethodExit
     public static void exit() {
-      TracedActor cell = Frames.current().top().cell();
-      if (cell != null) {
-        cell.noteStash();
+      TracedActor traced = Frames.current().top().traced();
+      if (traced != null) {
+        traced.noteStash();
       }
     }
   }

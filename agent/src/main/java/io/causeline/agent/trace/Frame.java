@@ -58,7 +58,7 @@ public final class Frame extends OwnCarrier {
 
   public Mode mode = Mode.THREAD;
   public Relays relays = Relays.NOTHING;
-  public @Nullable TracedActor cell;
+  public @Nullable TracedActor traced;
 
   /** The latest set-up that others may share. */
   private @Nullable SetUp lastSetUp;
@@ -154,9 +154,9 @@ public final class Frame extends OwnCarrier {
 
   /** Starts on such work inside a framework actor, which stays the parent of what it spawns. */
   public static Frame originateInActor() {
-    TracedActor running = Frames.current().top().cell;
+    TracedActor running = Frames.current().top().traced;
     Frame frame = originate();
-    frame.cell = running;
+    frame.traced = running;
     return frame;
   }
 
@@ -196,8 +196,8 @@ public final class Frame extends OwnCarrier {
   }
 
   /** The actor that is running, whether the application's or the framework's. */
-  public @Nullable TracedActor cell() {
-    return cell;
+  public @Nullable TracedActor traced() {
+    return traced;
   }
 
   /** What the application actor is doing, or null if none is running. */
@@ -259,7 +259,7 @@ public final class Frame extends OwnCarrier {
 
   /** The actor for which continuations are set up here. */
   public @Nullable ActorState owner() {
-    return mode == Mode.ACTOR ? cell : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
+    return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
@@ -385,8 +385,8 @@ public final class Frame extends OwnCarrier {
     if (stashReads != null) {
       stashReads.record();
     }
-    if (absences != null && cell != null) {
-      absences.record(this, cell);
+    if (absences != null && traced != null) {
+      absences.record(this, traced);
     }
   }
 
@@ -568,9 +568,9 @@ public final class Frame extends OwnCarrier {
 
   void clear() {
     startAfresh();
-    if (cell != null) {
+    if (traced != null) {
       activation.clear();
-      cell = null;
+      traced = null;
       stashReads = null;
       absences = null;
     }

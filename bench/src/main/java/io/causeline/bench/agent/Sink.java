@@ -102,12 +102,12 @@ public final class Sink implements AutoCloseable {
       long wanted = nextBatches.getOrDefault(node, 0L);
       send(socket, new AgentMessage.Welcome(1, node, now(), 0, wanted, List.of(address())));
       send(socket, plan);
-      for (AgentMessage frame = next(in);
-          !(frame instanceof AgentMessage.Goodbye);
-          frame = next(in)) {
-        if (frame instanceof AgentMessage.Ping ping) {
+      for (AgentMessage message = next(in);
+          !(message instanceof AgentMessage.Goodbye);
+          message = next(in)) {
+        if (message instanceof AgentMessage.Ping ping) {
           send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
-        } else if (frame instanceof AgentMessage.Batch batch) {
+        } else if (message instanceof AgentMessage.Batch batch) {
           BatchHeader header = BatchHeader.read(batch.bytes());
           records.addAndGet(header.records());
           losses.addAndGet(header.notices().stream().filter(Notice.Loss.class::isInstance).count());
@@ -127,8 +127,8 @@ public final class Sink implements AutoCloseable {
     return AgentMessages.decode(in.readNBytes(length));
   }
 
-  private static void send(Socket socket, AgentMessage frame) throws IOException {
-    socket.getOutputStream().write(AgentMessages.encode(frame));
+  private static void send(Socket socket, AgentMessage message) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(message));
   }
 
   private static long now() {

@@ -34,7 +34,7 @@ public final class EngineConfig {
   public int chainEventsPerSecond = 600_000;
 
   /** With so many of a clause's events in one key, triggers are no longer held against each. */
-  public int crowd = 64;
+  public int busyKeyEvents = 64;
 
   /** Whether usual triggers take the short path. Tests turn it off, and demand equal findings. */
   public boolean judgesQuickly = true;

@@ -30,7 +30,7 @@ final class Agendas {
 
   Agendas(Key key, ClauseAllowances limits) {
     this.key = key;
-    usesMax = Math.min(USES_MAX, limits.crowd - 1);
+    usesMax = Math.min(USES_MAX, limits.busyKeyEvents - 1);
   }
 
   /** For the row at hand. Null if that is unusual. */

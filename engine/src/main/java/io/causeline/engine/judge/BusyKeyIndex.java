@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * few that witnesses may tie to a trigger. It is good for one visit.
  */
 final class BusyKeyIndex {
-  /** A key keeps this many crowds of a clause's events, and the slices keep the rest. */
-  private static final int CROWDS_KEPT = 64;
+  /**
+   * A key keeps this many times the events of a clause that make it busy, and the slices keep the
+   * rest.
+   */
+  private static final int KEPT_MULTIPLE = 64;
 
   /**
    * Where a report or a count needs the events themselves, it keeps as many as there is room for.
    */
-  private static final int CROWDS_KEPT_IF_NEEDED = 400;
+  private static final int KEPT_MULTIPLE_IF_NEEDED = 400;
 
   private static final long RECENT_MICROS = 2 * Slices.MICROS;
   private static final int SMALL = 256;
@@ -59,9 +62,10 @@ final class BusyKeyIndex {
   }
 
   /** Lets go of old events. The oldest that stays is marked, and expires when they would have. */
-  void thin(int crowd) {
+  void thin(int busyKeyEvents) {
     int surplus =
-        uses.size() - crowd * (check.isHeldByOneEvent ? CROWDS_KEPT : CROWDS_KEPT_IF_NEEDED);
+        uses.size()
+            - busyKeyEvents * (check.isHeldByOneEvent ? KEPT_MULTIPLE : KEPT_MULTIPLE_IF_NEEDED);
     long recent = key.moment.previousFrontier() - RECENT_MICROS;
     int dropped = 0;
     for (; dropped < surplus && clock(uses.getInt(dropped + 1)) < recent; dropped++) {
@@ -82,7 +86,7 @@ final class BusyKeyIndex {
     return uses.intStream().noneMatch(use -> row.useIs(use, Use.THINNED));
   }
 
-  /** The use of a cell in this crowd, or -1. */
+  /** The use of a cell in this index, or -1. */
   int useOf(int cell) {
     int use = 0;
     for (int end = row.useCount; use < end; ) {

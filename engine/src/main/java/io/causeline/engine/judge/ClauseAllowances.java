@@ -30,8 +30,8 @@ public final class ClauseAllowances {
   private final int chainEventsPerSecond;
   private final LongSupplier stopwatch;
 
-  /** As {@link EngineConfig#crowd}. */
-  final int crowd;
+  /** As {@link EngineConfig#busyKeyEvents}. */
+  final int busyKeyEvents;
 
   /** As {@link EngineConfig#judgesQuickly}. */
   final boolean judgesQuickly;
@@ -125,7 +125,7 @@ public final class ClauseAllowances {
   }
 
   public ClauseAllowances(EngineConfig config) {
-    crowd = config.crowd;
+    busyKeyEvents = config.busyKeyEvents;
     misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;

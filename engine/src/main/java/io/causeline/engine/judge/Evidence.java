@@ -103,18 +103,18 @@ final class Evidence {
       return shown;
     }
     ruling.mayCount.intStream().limit(trial.check.clause.count()).forEach(shown::add);
-    BusyKeyIndex crowd = key.crowd(trial.check);
-    if (crowd != null) {
-      shown.addAll(nearestInCrowd(crowd, trial, ruling, false));
+    BusyKeyIndex busyIndex = key.busyIndex(trial.check);
+    if (busyIndex != null) {
+      shown.addAll(nearestInIndex(busyIndex, trial, ruling, false));
       if (trial.check.relation.backward()
           && shown.intStream().anyMatch(ruling.mayBeRelated::contains)) {
-        nearestInCrowd(crowd, trial, ruling, false, ruling.mayBeRelated)
+        nearestInIndex(busyIndex, trial, ruling, false, ruling.mayBeRelated)
             .intStream()
             .filter(cell -> !shown.contains(cell))
             .forEach(shown::add);
       }
-      if (growsFully(crowd)) {
-        nearestInCrowd(crowd, trial, ruling, true)
+      if (growsFully(busyIndex)) {
+        nearestInIndex(busyIndex, trial, ruling, true)
             .intStream()
             .filter(cell -> !shown.contains(cell))
             .forEach(shown::add);
@@ -150,24 +150,25 @@ final class Evidence {
   }
 
   /**
-   * A large crowd is mostly other requests' events, so only the very nearest are shown. But a first
-   * pass may have lacked those from before the verdict, and its stored report cannot gain them.
+   * A very busy key has mostly other requests' events, so only the very nearest are shown. But a
+   * first pass may have lacked those from before the verdict, and its stored report cannot gain
+   * them.
    */
-  private boolean growsFully(BusyKeyIndex crowd) {
-    return key.scope.isLate || crowd.isSmall();
+  private boolean growsFully(BusyKeyIndex busyIndex) {
+    return key.scope.isLate || busyIndex.isSmall();
   }
 
   /** For a missing later event, those are the first that came too late. */
-  private IntArrayList nearestInCrowd(
-      BusyKeyIndex crowd, Trial trial, Ruling ruling, boolean onlyLate) {
-    return nearestInCrowd(crowd, trial, ruling, onlyLate, IntSet.of());
+  private IntArrayList nearestInIndex(
+      BusyKeyIndex busyIndex, Trial trial, Ruling ruling, boolean onlyLate) {
+    return nearestInIndex(busyIndex, trial, ruling, onlyLate, IntSet.of());
   }
 
-  private IntArrayList nearestInCrowd(
-      BusyKeyIndex crowd, Trial trial, Ruling ruling, boolean onlyLate, IntSet skipped) {
+  private IntArrayList nearestInIndex(
+      BusyKeyIndex busyIndex, Trial trial, Ruling ruling, boolean onlyLate, IntSet skipped) {
     long earliest =
         trial.check.relation.backward() && !onlyLate ? trial.from : ruling.settledAt + 1;
-    return crowd.nearest(
+    return busyIndex.nearest(
         trial,
         ruling.settledAt,
         MATCHES_SHOWN,
@@ -367,13 +368,13 @@ final class Evidence {
   private boolean mayBeOrderedOutside(
       Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
     Relation relation = trial.check.relation;
-    BusyKeyIndex crowd = key.crowd(trial.check);
+    BusyKeyIndex busyIndex = key.busyIndex(trial.check);
     IntArrayList matches =
         !relation.backward()
             ? shown
-            : crowd == null
+            : busyIndex == null
                 ? matching(trial, ruling.settledAt)
-                : crowd.nearest(
+                : busyIndex.nearest(
                     trial, triggersRoot, TRIED_BEFORE_A_ROOT, 0, triggersRoot - 1, cell -> false);
     for (int match : matches) {
       if ((row.clock(match) < triggersRoot
@@ -430,9 +431,11 @@ final class Evidence {
     if (mayYetGainUndecided(trial, until)) {
       return key.moment.frontier() + Timing.RETRY;
     }
-    BusyKeyIndex crowd = key.crowd(trial.check);
+    BusyKeyIndex busyIndex = key.busyIndex(trial.check);
     IntArrayList nearest =
-        crowd == null ? IntArrayList.of() : nearestInCrowd(crowd, trial, ruling, growsFully(crowd));
+        busyIndex == null
+            ? IntArrayList.of()
+            : nearestInIndex(busyIndex, trial, ruling, growsFully(busyIndex));
     return nearest.size() < MATCHES_SHOWN
         ? until
         : Math.min(

@@ -84,7 +84,7 @@ final class Key {
   private long work;
 
   /** By the check's index. */
-  private final Int2ObjectMap<BusyKeyIndex> crowds = new Int2ObjectArrayMap<>();
+  private final Int2ObjectMap<BusyKeyIndex> busyIndexes = new Int2ObjectArrayMap<>();
 
   /** What the row shows of one history. */
   static final class Lifetime {
@@ -137,8 +137,8 @@ final class Key {
     hasWaited = fetched != null;
 
     watched.clear();
-    if (!crowds.isEmpty()) {
-      crowds.clear();
+    if (!busyIndexes.isEmpty()) {
+      busyIndexes.clear();
     }
     visit++;
     row.parse();
@@ -451,7 +451,7 @@ final class Key {
   }
 
   /** Finds the clauses that have too many events here for each to be tried, and thins those out. */
-  void noteCrowds(int crowd) {
+  void indexIfBusy(int busyKeyEvents) {
 
     int[] counts = new int[plan.checksEver().size()];
     for (int use = 0; use < row.useCount; use++) {
@@ -460,19 +460,21 @@ final class Key {
           && slot.part == Slot.Part.TARGET
           && slot.check != null
           && slot.check.mayWalk) {
-        counts[slot.check.index] += row.useIs(use, Use.THINNED) ? crowd : 1;
+        counts[slot.check.index] += row.useIs(use, Use.THINNED) ? busyKeyEvents : 1;
       }
     }
     for (Check check : plan.checksEver()) {
-      if (counts[check.index] >= crowd) {
-        crowds.computeIfAbsent(check.index, unused -> new BusyKeyIndex(this, check)).thin(crowd);
+      if (counts[check.index] >= busyKeyEvents) {
+        busyIndexes
+            .computeIfAbsent(check.index, unused -> new BusyKeyIndex(this, check))
+            .thin(busyKeyEvents);
       }
     }
   }
 
   /** Null if the clause has few events here. */
-  @Nullable BusyKeyIndex crowd(Check check) {
-    return crowds.isEmpty() ? null : crowds.get(check.index);
+  @Nullable BusyKeyIndex busyIndex(Check check) {
+    return busyIndexes.isEmpty() ? null : busyIndexes.get(check.index);
   }
 
   /** Whether history leaves it in doubt that a trigger can see all of its key's earlier events. */

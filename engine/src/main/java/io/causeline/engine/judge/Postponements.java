@@ -54,7 +54,9 @@ final class Postponements {
 
   /** A hot key would fill up with them, and thins out the events that they need. */
   private boolean mayKeep(Check check, long until) {
-    return key.moment.frontier() < until && row.useCount < limits.crowd && key.crowd(check) == null;
+    return key.moment.frontier() < until
+        && row.useCount < limits.busyKeyEvents
+        && key.busyIndex(check) == null;
   }
 
   private long code(Check check, int use) {

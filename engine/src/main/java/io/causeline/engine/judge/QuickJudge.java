@@ -122,7 +122,7 @@ final class QuickJudge {
       }
       use = index.previous(use);
     }
-    return use == UseIndex.NO_USE && key.crowd(trial.check) == null ? found : -1;
+    return use == UseIndex.NO_USE && key.busyIndex(trial.check) == null ? found : -1;
   }
 
   /** Whether the last event of each part of a {@code when} sequence leads on to the trigger. */

@@ -74,18 +74,18 @@ final class RelationCounter {
    * that doubt. For concurrency every event that counts is listed.
    */
   boolean count(Trial trial, Ruling ruling) {
-    BusyKeyIndex crowd = key.crowd(trial.check);
-    if (crowd != null) {
-      return countInCrowd(crowd, trial, ruling);
+    BusyKeyIndex busyIndex = key.busyIndex(trial.check);
+    if (busyIndex != null) {
+      return countInIndex(busyIndex, trial, ruling);
     }
     gather(trial);
     return countCandidates(trial, ruling);
   }
 
   /** Witnesses settle most triggers. The others are walked from, once their window has closed. */
-  private boolean countInCrowd(BusyKeyIndex crowd, Trial trial, Ruling ruling) {
+  private boolean countInIndex(BusyKeyIndex busyIndex, Trial trial, Ruling ruling) {
     candidates.clear();
-    crowd.addWitnessed(trial, candidates);
+    busyIndex.addWitnessed(trial, candidates);
     if (countCandidates(trial, ruling)) {
       return true;
     }
@@ -97,13 +97,13 @@ final class RelationCounter {
     }
     // A handler can hang for longer than the walk's slices are kept.
     long onlyCode = trial.code(Trial.NoteKind.ONLY_RELATED, trial.valuesCode());
-    if (row.notes.get(onlyCode) != Notes.ABSENT && crowd.isWhole()) {
+    if (row.notes.get(onlyCode) != Notes.ABSENT && busyIndex.isWhole()) {
       candidates.clear();
-      candidates.add(crowd.useOf(row.find(row.notes.get(onlyCode))));
+      candidates.add(busyIndex.useOf(row.find(row.notes.get(onlyCode))));
       candidates.removeIf((int use) -> use < 0);
       return countCandidates(trial, ruling);
     }
-    var search = new CrowdSearch(key, crowd, trials.withValues(trial));
+    var search = new BusyKeySearch(key, busyIndex, trials.withValues(trial));
     search.run();
     if (search.onlyAwaited != Stamp.NONE) {
       row.notes.put(trial.record, onlyCode, search.onlyAwaited);
@@ -114,7 +114,7 @@ final class RelationCounter {
       return true;
     } else if (search.doubt == null && search.candidates.isEmpty()) {
       row.notes.put(trial.record, code, 0);
-    } else if (search.doubt != null && crowd.isSmall()) {
+    } else if (search.doubt != null && busyIndex.isSmall()) {
       // What a walk could not see may lie where no path from any of these events does.
       gather(trial);
       return countCandidates(trial, ruling);

@@ -39,7 +39,7 @@ public final class Visit {
   public final Row row;
   public final HistoriesAhead historiesAhead;
   private final Key key;
-  private final int crowd;
+  private final int busyKeyEvents;
   private final TriggerLifecycle lifecycle;
   private final UseIndex index = new UseIndex();
   private final @Nullable QuickJudge quick;
@@ -72,7 +72,7 @@ public final class Visit {
     key = new Key(plan, types, graphs, limits.misses);
     row = key.row;
     historiesAhead = new HistoriesAhead(plan);
-    crowd = limits.crowd;
+    busyKeyEvents = limits.busyKeyEvents;
     tidying = new Tidying(key, limits);
     lifecycle = new TriggerLifecycle(key, limits);
     quick = limits.judgesQuickly ? new QuickJudge(key, index, limits, lifecycle) : null;
@@ -108,8 +108,8 @@ public final class Visit {
       return finish(follow(agenda, byAgenda));
     }
     noteNews();
-    if (index.isThinned || row.useCount >= crowd) {
-      key.noteCrowds(crowd);
+    if (index.isThinned || row.useCount >= busyKeyEvents) {
+      key.indexIfBusy(busyKeyEvents);
     }
     if (fetched != null && !fetched.findOutcomes()) {
       keepAll();

@@ -81,7 +81,7 @@ final class Ways {
             trial,
             ruling,
             count == null
-                ? key.crowd(trial.check) == null ? STEPS_SHOWN_FOR_A_DEADLINE : 1
+                ? key.busyIndex(trial.check) == null ? STEPS_SHOWN_FOR_A_DEADLINE : 1
                 : count.doubt() == null ? count.steps() : trial.check.clause.withinSteps());
     if (count == null) {
       return byEffects;

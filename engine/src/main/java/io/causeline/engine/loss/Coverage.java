@@ -175,7 +175,7 @@ public final class Coverage {
    */
   public void followRemovals(
       long start, List<Announcement> announcements, IntPredicate isLive, IntPredicate hasEnded) {
-    long withdrawn = known.removals.take(start, announcements, isLive, hasEnded);
+    long withdrawn = known.cutOffNodes.take(start, announcements, isLive, hasEnded);
     if (withdrawn != CutOffNodes.NEVER) {
       noteNewLoss(withdrawn);
     }
@@ -186,7 +186,7 @@ public final class Coverage {
    * heard, or {@code Long.MAX_VALUE}. No record of it that has been seen is later.
    */
   public long cutOffAt(int node) {
-    return known.removals.cutOffAt(node);
+    return known.cutOffNodes.cutOffAt(node);
   }
 
   private boolean wasCutOffBefore(int node, long time) {
@@ -206,7 +206,7 @@ public final class Coverage {
     // A loss that is no longer told by its node counts for all, whatever their ties.
     IntPredicate forgotten = node -> gone.test(node) && !known.losses.namesNode(node);
     known.ties.drop(forgotten);
-    known.removals.drop(forgotten);
+    known.cutOffNodes.drop(forgotten);
     known.clusters.drop(gone);
     known.withUnseenStarts.removeIf(gone);
     known.ableToPersist.removeIf((int node) -> gone.test(node) && !known.ties.hasSpoken(node));
@@ -369,7 +369,7 @@ public final class Coverage {
   public void skip(long from, long to) {
     // A node may have begun to host entities meanwhile. One that was silent could not have said so.
     known.ties.doubt(node -> !known.lacking.contains(node));
-    known.removals.skip();
+    known.cutOffNodes.skip();
     addLoss(Loss.of(Hidden.SLICES, from, to));
   }
 

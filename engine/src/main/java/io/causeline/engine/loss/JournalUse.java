@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the monitored nodes have done with their journals. A recovery of a state that none of them
- * reached shows that something unmonitored has written there. Only a short print of each state is
- * kept, so this notices ever less, and never takes a monitored write for another's. {@link
+ * reached shows that something unmonitored has written there. Only a short fingerprint of each
+ * state is kept, so this notices ever less, and never takes a monitored write for another's. {@link
  * RecentStates} notices more, but is in no checkpoint.
  */
 final class JournalUse {
-  private static final int PRINTS = 1 << 16;
+  private static final int FINGERPRINTS = 1 << 16;
 
-  /** Null once it has every print. */
+  /** Null once it has every fingerprint. */
   private @Nullable BitSet reached = new BitSet(0);
 
   private long firstReachedAt = Long.MAX_VALUE;
@@ -27,14 +27,15 @@ final class JournalUse {
   void addReached(Announcement announcement) {
     firstReachedAt = Math.min(firstReachedAt, announcement.from());
     lastUsedAt = Math.max(lastUsedAt, announcement.to());
-    BitSet prints = reached;
-    if (prints != null) {
+    BitSet fingerprints = reached;
+    if (fingerprints != null) {
       for (int at = 0; at < announcement.key().size(); at++) {
-        prints.set(printOf(announcement.numberAt(at)));
+        fingerprints.set(fingerprintOf(announcement.numberAt(at)));
       }
       boolean full =
-          announcement.number() > announcement.key().size() || prints.nextClearBit(0) >= PRINTS;
-      reached = full ? null : prints;
+          announcement.number() > announcement.key().size()
+              || fingerprints.nextClearBit(0) >= FINGERPRINTS;
+      reached = full ? null : fingerprints;
     }
   }
 
@@ -45,7 +46,7 @@ final class JournalUse {
     for (Recovered recovery : Recovered.in(announcement)) {
       long writtenBy = recovery.writtenBy();
       if (writtenBy < firstReachedAt
-          || (reached != null && !reached.get(printOf(recovery.state())))) {
+          || (reached != null && !reached.get(fingerprintOf(recovery.state())))) {
         // Whoever wrote that may have gone on until the monitored nodes took over.
         long takenOverAt = Math.min(firstReachedAt, announcement.from());
         until = Math.max(until, Math.max(writtenBy, takenOverAt));
@@ -54,8 +55,8 @@ final class JournalUse {
     return until;
   }
 
-  private static int printOf(long state) {
-    return (int) state & (PRINTS - 1);
+  private static int fingerprintOf(long state) {
+    return (int) state & (FINGERPRINTS - 1);
   }
 
   boolean wasUsedSince(long time) {

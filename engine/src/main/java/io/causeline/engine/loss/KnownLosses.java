@@ -16,7 +16,7 @@ final class KnownLosses {
   final ClockErrors clocks = new ClockErrors();
   final NodeClocks nodeClocks = new NodeClocks(clocks);
   final TiedNodes ties = new TiedNodes();
-  final CutOffNodes removals = new CutOffNodes(ties);
+  final CutOffNodes cutOffNodes = new CutOffNodes(ties);
   final Clusters clusters = new Clusters();
   final JournalUse journals = new JournalUse();
   final CrossingUse crossings = new CrossingUse();
@@ -53,7 +53,7 @@ final class KnownLosses {
     nodeClocks.write(out);
     losses.write(out);
     ties.write(out);
-    removals.write(out);
+    cutOffNodes.write(out);
     clusters.write(out);
     journals.write(out);
     crossings.write(out);
@@ -76,7 +76,7 @@ final class KnownLosses {
     nodeClocks.read(in);
     losses.read(in);
     ties.read(in);
-    removals.read(in);
+    cutOffNodes.read(in);
     clusters.read(in);
     journals.read(in);
     crossings.read(in);

@@ -2,8 +2,8 @@ package io.causeline.engine.loss;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.Fingerprints;
 import io.causeline.engine.protocol.Outline;
-import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Recovered;
 import io.causeline.engine.protocol.Span;
 import io.causeline.wire.JournalAge;
@@ -30,7 +30,7 @@ public final class RecentStates {
   private static final int SLICES_OF_SKEW = 20;
 
   private static final class Generation {
-    final IntSet prints = new IntOpenHashSet();
+    final IntSet fingerprints = new IntOpenHashSet();
     long through;
   }
 
@@ -47,7 +47,7 @@ public final class RecentStates {
   private final long generationMax;
   private final Deque<Generation> generations = new ArrayDeque<>();
   private final UnseenSlices unseen = new UnseenSlices();
-  private final PrintLog log;
+  private final FingerprintLog log;
 
   /** There was no room for some states that were reached up to this time. 0 while there is. */
   private long droppedThrough;
@@ -55,7 +55,7 @@ public final class RecentStates {
   public RecentStates(EngineConfig config) {
     generationMax = Math.max(1, config.sliceBytes / 32 / GENERATIONS / BYTES_PER_STATE);
     // What a monitor borrows must not push out what it has seen since.
-    log = new PrintLog(generationMax * GENERATIONS / 2);
+    log = new FingerprintLog(generationMax * GENERATIONS / 2);
   }
 
   /**
@@ -93,7 +93,7 @@ public final class RecentStates {
   }
 
   /** The latest of what another monitor wants, or nothing if it has none of that. */
-  public List<Prints> lend(List<Span> wanted) {
+  public List<Fingerprints> lend(List<Span> wanted) {
     long first = Math.max(log.firstSlice, Slices.of(droppedThrough) + 1);
     for (Span span : wanted) {
       Span seen = unseen.lastSeenOf(Math.max(first, span.first()), span.last());
@@ -105,44 +105,44 @@ public final class RecentStates {
   }
 
   /** Returns whether it lacked any of them. */
-  public boolean borrow(List<Prints> lent) {
+  public boolean borrow(List<Fingerprints> lent) {
     boolean any = false;
-    for (Prints part : lent) {
+    for (Fingerprints part : lent) {
       if (unseen.fill(part.slices())) {
         any = true;
-        add(part.slices().first(), part.prints(), Slices.lastMicro(part.slices().last()));
+        add(part.slices().first(), part.fingerprints(), Slices.lastMicro(part.slices().last()));
       }
     }
     return any;
   }
 
   private void add(long slice, Announcement reached, boolean isNew) {
-    IntList prints = new IntArrayList();
+    IntList fingerprints = new IntArrayList();
     for (int at = 0; at < reached.key().size(); at++) {
       long state = reached.numberAt(at);
-      // An older generation may have the same print for another state, and is dropped sooner.
+      // An older generation may have the same fingerprint for another state, and is dropped sooner.
       if (isNew || !has(state)) {
-        prints.add(printOf(state));
+        fingerprints.add(fingerprintOf(state));
       }
     }
     long through = Math.max(reached.to(), Slices.firstMicro(slice));
-    add(slice, prints, through);
+    add(slice, fingerprints, through);
     if (reached.number() > reached.key().size()) {
       droppedThrough = Math.max(droppedThrough, through);
     }
   }
 
-  private void add(long slice, IntList prints, long through) {
-    for (int at = 0; at < prints.size(); at++) {
+  private void add(long slice, IntList fingerprints, long through) {
+    for (int at = 0; at < fingerprints.size(); at++) {
       Generation newest = withRoom();
-      newest.prints.add(prints.getInt(at));
+      newest.fingerprints.add(fingerprints.getInt(at));
       newest.through = Math.max(newest.through, through);
     }
-    log.add(slice, prints);
+    log.add(slice, fingerprints);
   }
 
   private Generation withRoom() {
-    if (generations.isEmpty() || generations.getLast().prints.size() >= generationMax) {
+    if (generations.isEmpty() || generations.getLast().fingerprints.size() >= generationMax) {
       generations.addLast(new Generation());
     }
     if (generations.size() > GENERATIONS) {
@@ -153,15 +153,15 @@ public final class RecentStates {
 
   private boolean has(long state) {
     for (Generation generation : generations) {
-      if (generation.prints.contains(printOf(state))) {
+      if (generation.fingerprints.contains(fingerprintOf(state))) {
         return true;
       }
     }
     return false;
   }
 
-  /** The low bits are the print of {@link JournalUse}. */
-  private static int printOf(long state) {
+  /** The low bits are the fingerprint of {@link JournalUse}. */
+  private static int fingerprintOf(long state) {
     return (int) (state >>> Integer.SIZE);
   }
 

@@ -19,7 +19,7 @@ final class Delivery {
   /** A partition has first receives, cells and edges. */
   private static final int ARRAYS = 3;
 
-  private static final int REMARK_BYTES = 200;
+  private static final int ANNOUNCEMENT_BYTES = 200;
 
   final Request.Purpose purpose;
   final Outline outline;
@@ -30,10 +30,10 @@ final class Delivery {
   final long noFallWithin;
 
   final byte[] message;
-  private final byte[] legendBytes;
+  private final byte[] renumberingBytes;
   private final int[] offsets = new int[Keys.PARTITIONS];
-  private @Nullable Renumbering legend;
-  private @Nullable Definitions<RecordType> legendReader;
+  private @Nullable Renumbering renumbering;
+  private @Nullable Definitions<RecordType> renumberedFor;
   private @Nullable SteppedActors stepped;
 
   /** Until when its recoveries show a writer with no agent, or 0. */
@@ -56,7 +56,7 @@ final class Delivery {
     message = in.bytes();
     purpose = in.oneOf(Request.Purpose.values());
     outline = names.resolve(Outline.read(in));
-    legendBytes = in.blob();
+    renumberingBytes = in.blob();
     noFallWithin = in.signed();
     partitions = in.int64();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
@@ -86,30 +86,30 @@ final class Delivery {
 
   /** What it takes on the heap. */
   int bytes() {
-    return message.length + REMARK_BYTES * outline.announcements().size();
+    return message.length + ANNOUNCEMENT_BYTES * outline.announcements().size();
   }
 
   /**
    * Call it on the owner's thread, once that has the slice's rules. Returns true the first time.
    */
-  boolean readLegend(Definitions<RecordType> types, Plan plan) {
-    boolean first = legend == null;
-    if (!types.equals(legendReader)) {
-      legendReader = types;
-      legend = Renumbering.read(new ByteReader(legendBytes), types, plan);
+  boolean readRenumbering(Definitions<RecordType> types, Plan plan) {
+    boolean first = renumbering == null;
+    if (!types.equals(renumberedFor)) {
+      renumberedFor = types;
+      renumbering = Renumbering.read(new ByteReader(renumberingBytes), types, plan);
     }
     return first;
   }
 
-  Renumbering legend() {
-    return Objects.requireNonNull(legend);
+  Renumbering renumbering() {
+    return Objects.requireNonNull(renumbering);
   }
 
   ByteReader cellsOf(int partition) {
     return new ByteReader(message).reset(message, offsets[partition]);
   }
 
-  /** The prints of the actors that have stepped. Any thread may ask. */
+  /** The fingerprints of the actors that have stepped. Any thread may ask. */
   synchronized SteppedActors stepped() {
     if (stepped == null) {
       stepped = new SteppedActors(outline.stepped());

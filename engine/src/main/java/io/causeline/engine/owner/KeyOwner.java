@@ -390,7 +390,7 @@ public final class KeyOwner {
         || Slices.lastMicro(next.outline.extent().lastSlice()) > situation.rosterTime()) {
       return null;
     }
-    if (next.readLegend(typeSweep.reader(), plan)) {
+    if (next.readRenumbering(typeSweep.reader(), plan)) {
       directory.add(next.outline.extent(), next.from);
       directory.writes.add(next.outline.extent(), next.outline.writes());
     }

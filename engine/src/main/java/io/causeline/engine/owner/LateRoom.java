@@ -17,7 +17,7 @@ final class LateRoom {
 
   private final EngineConfig config;
   private final Chunks memory;
-  private final List<KeptBytes> stashes = new ArrayList<>();
+  private final List<KeptBytes> snapshots = new ArrayList<>();
 
   LateRoom(EngineConfig config, Chunks memory) {
     this.config = config;
@@ -28,30 +28,31 @@ final class LateRoom {
     return fitsHeap(bytes) || memory.canSpare(bytes);
   }
 
-  /** The stash is lost if there is no room for it. */
+  /** The result is lost if there is no room for it. */
   KeptBytes keep(Pages snapshot) {
-    KeptBytes stash = new KeptBytes(snapshot);
-    if (!fitsHeap(stash.length())) {
-      stash.leaveHeap(memory);
+    KeptBytes one = new KeptBytes(snapshot);
+    if (!fitsHeap(one.length())) {
+      one.leaveHeap(memory);
     }
-    stashes.add(stash);
-    return stash;
+    snapshots.add(one);
+    return one;
   }
 
   boolean fitsHeap(long bytes) {
-    return stashes.stream().mapToLong(KeptBytes::heapBytes).sum() + bytes <= config.sliceBytes / 2;
+    return snapshots.stream().mapToLong(KeptBytes::heapBytes).sum() + bytes
+        <= config.sliceBytes / 2;
   }
 
   /** Frees what no partition's copy holds any more. */
   void tidy(List<Partition> all) {
-    if (!stashes.isEmpty()) {
+    if (!snapshots.isEmpty()) {
       Set<KeptBytes> held =
           all.stream()
               .flatMap(partition -> partition.copies().stream())
               .map(copy -> copy.snapshot)
               .collect(Collectors.toSet());
-      stashes.stream().filter(stash -> !held.contains(stash)).forEach(KeptBytes::drop);
-      stashes.removeIf(KeptBytes::isLost);
+      snapshots.stream().filter(one -> !held.contains(one)).forEach(KeptBytes::drop);
+      snapshots.removeIf(KeptBytes::isLost);
     }
   }
 
@@ -73,8 +74,8 @@ final class LateRoom {
   /** Copies that leave no room for any late pass are of no use, so the latest give theirs up. */
   private boolean makeRoom(long bytes, KeptBytes kept) {
     List<KeptBytes> others =
-        stashes.stream()
-            .filter(stash -> !stash.equals(kept) && !stash.isLost() && stash.heapBytes() == 0)
+        snapshots.stream()
+            .filter(one -> !one.equals(kept) && !one.isLost() && one.heapBytes() == 0)
             .toList();
     if (memory.canSpare(bytes - others.stream().mapToLong(KeptBytes::length).sum())) {
       for (int at = others.size() - 1; at >= 0 && !memory.canSpare(bytes); at--) {

@@ -326,7 +326,7 @@ final class Pass {
     ByteReader in = delivery.cellsOf(scope.partition);
     int receiveWords = worker.read(in);
     setFirstReceives(worker.words, receiveWords / 4);
-    int cellWords = worker.group(in, delivery.legend());
+    int cellWords = worker.group(in, delivery.renumbering());
     worker.visit.historiesAhead.read(worker.words, cellWords, scope.ended);
     addNews(worker, woken);
     int edgeWords = worker.read(in);

@@ -104,10 +104,10 @@ final class Snapshots {
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
     Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
     for (ByteReader in : readers) {
-      Renumbering legend = Renumbering.read(in, types.newReader(), plan);
+      Renumbering renumbering = Renumbering.read(in, types.newReader(), plan);
       pass.scope.output.counts.read(in, plan);
       in.count(); // The length of the rows, which say themselves where they end.
-      pass.rows.read(in, scratch, row -> row.translate(legend, removed), lost);
+      pass.rows.read(in, scratch, row -> row.translate(renumbering, removed), lost);
       pass.residences.read(in);
       pass.scope.ended.read(in);
       pass.scope.suspects.read(in);

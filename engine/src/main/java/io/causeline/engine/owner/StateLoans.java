@@ -4,9 +4,9 @@ import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.RecentStates;
+import io.causeline.engine.protocol.Fingerprints;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Messages;
-import io.causeline.engine.protocol.Prints;
 import io.causeline.engine.protocol.Span;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
@@ -68,13 +68,13 @@ final class StateLoans {
   }
 
   void asked(String by, ByteReader in) {
-    List<Prints> lent = states.lend(in.list(Span::read));
+    List<Fingerprints> lent = states.lend(in.list(Span::read));
     ByteWriter out = toKeys.begin(by, Messages.Part.STATES).varint(lent.size());
     lent.forEach(part -> part.write(out));
   }
 
   void answered(String by, ByteReader in, long now) {
-    List<Prints> lent = in.list(Prints::read);
+    List<Fingerprints> lent = in.list(Fingerprints::read);
     if (lent.isEmpty()) {
       awaited.remove(by);
     } else if (states.borrow(lent)) {

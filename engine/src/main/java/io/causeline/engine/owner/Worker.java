@@ -57,7 +57,7 @@ final class Worker {
    * Reads the cells, and groups them by key. They come latest first, and each list earliest first.
    * Returns how many words they take.
    */
-  int group(ByteReader in, Renumbering legend) {
+  int group(ByteReader in, Renumbering renumbering) {
     int end = read(in);
     int most = end / (1 + Cell.USES) + 1;
     if (keys.length < most) {
@@ -70,7 +70,7 @@ final class Worker {
     Arrays.fill(table, 0, size, 0);
     keyCount = 0;
     for (int cell = 1; cell < end; cell += Cell.length(words[cell]) + 1) {
-      legend.translate(words, cell, (rule, clock) -> {});
+      renumbering.translate(words, cell, (rule, clock) -> {});
       long key = words[cell - 1];
       int slot = (int) key & size - 1;
       while (table[slot] != 0 && keys[table[slot] - 1] != key) {

@@ -46,7 +46,7 @@ public final class Messages {
     CELLS,
     /** From one key's owner to another: a list of the {@link Span}s whose states it lacks. */
     STATES_WANTED,
-    /** The reply to that: a list of {@link Prints}, which is empty if it has none of them. */
+    /** The reply to that: a list of {@link Fingerprints}, which is empty if it has none of them. */
     STATES,
     /**
      * From one key's owner to all: as bits, its partitions in which a verdict waits for an outcome.

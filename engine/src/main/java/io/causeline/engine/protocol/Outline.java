@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param rulesVersion the version that its events were matched against
  * @param retentionMicros how long its owner expects to keep it
- * @param stepped a {@link #print} of the address of each actor that took a step which a window
- *     could count, two to a word
+ * @param stepped a {@link #fingerprint} of the address of each actor that took a step which a
+ *     window could count, two to a word
  * @param writes its {@link WriteWitness}es
  * @param fates its undecided records, and its outcomes
  */
@@ -24,8 +24,8 @@ public record Outline(
     long[] writes,
     List<Fate> fates) {
 
-  /** Two addresses may share a print, which only wakes a trigger for nothing. */
-  public static int print(long address) {
+  /** Two addresses may share a fingerprint, which only wakes a trigger for nothing. */
+  public static int fingerprint(long address) {
     return (int) address;
   }
 

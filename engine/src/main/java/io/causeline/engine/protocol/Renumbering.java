@@ -35,24 +35,24 @@ public final class Renumbering {
   }
 
   public static Renumbering read(ByteReader in, Definitions<RecordType> known, Plan plan) {
-    Renumbering legend = new Renumbering();
+    Renumbering renumbering = new Renumbering();
     for (int left = in.count(); left > 0; left--) {
       int number = Cell.type(in.count());
-      if (number >= legend.types.length) {
-        legend.types = Arrays.copyOf(legend.types, 2 * number + 1);
+      if (number >= renumbering.types.length) {
+        renumbering.types = Arrays.copyOf(renumbering.types, 2 * number + 1);
       }
-      legend.types[number] = known.get(known.read(in)).number;
+      renumbering.types[number] = known.get(known.read(in)).number;
     }
-    legend.slots = new int[Math.min(in.count(), in.remaining()) + 1];
-    for (int id = 1; id < legend.slots.length; id++) {
+    renumbering.slots = new int[Math.min(in.count(), in.remaining()) + 1];
+    for (int id = 1; id < renumbering.slots.length; id++) {
       Slot slot = plan.named(in.text());
       String rule = in.text();
-      legend.slots[id] = slot == null ? 0 : slot.id;
+      renumbering.slots[id] = slot == null ? 0 : slot.id;
       if (slot == null && !rule.isEmpty()) {
-        legend.triggerRules.put(id, rule);
+        renumbering.triggerRules.put(id, rule);
       }
     }
-    return legend;
+    return renumbering;
   }
 
   /**

@@ -107,9 +107,9 @@ final class Copies {
   }
 
   /** Has the archive's thread do something when it has nothing else to do. Null if that fails. */
-  <T> @Nullable T ofArchive(OldSlices.Errand<T> errand) {
+  <T> @Nullable T ofArchive(OldSlices.Task<T> task) {
     spare.awaitTurn();
-    return spare.await(old.whenIdle(errand));
+    return spare.await(old.whenIdle(task));
   }
 
   /** The batches of the first few of these slices. One that cannot be read has none. */

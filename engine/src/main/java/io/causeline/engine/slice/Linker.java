@@ -305,7 +305,7 @@ final class Linker {
     for (long kind : handlings.of(records.typeNumber(position)).steppedKindCodes) {
       long address = RecordType.address(kind, records.idCode(position));
       index.add(RecordIndex.stepsKey(address), position);
-      stepped.add(Outline.print(address));
+      stepped.add(Outline.fingerprint(address));
     }
   }
 
@@ -319,9 +319,9 @@ final class Linker {
         routed.add(handling.type);
       }
     }
-    long[] prints = new long[(stepped.size() + 1) / 2];
+    long[] fingerprints = new long[(stepped.size() + 1) / 2];
     for (int at = 0; at < stepped.size(); at++) {
-      prints[at / 2] |= Integer.toUnsignedLong(stepped.getInt(at)) << at % 2 * Integer.SIZE;
+      fingerprints[at / 2] |= Integer.toUnsignedLong(stepped.getInt(at)) << at % 2 * Integer.SIZE;
     }
     var extent =
         new Extent(
@@ -338,7 +338,7 @@ final class Linker {
             StatedErrors.of(announcements.clockErrors),
             retentionMicros,
             announcements.all(),
-            prints,
+            fingerprints,
             announcements.crossings.writes.words(records),
             fates)
         .write(out);

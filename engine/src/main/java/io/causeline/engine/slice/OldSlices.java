@@ -54,7 +54,7 @@ public final class OldSlices {
       Archive archive, SliceLayout layout, ArchiveAnswerer answerer, ArchiveRepair repair) {}
 
   /** A short piece of work on the archive, for another thread. */
-  interface Errand<T> {
+  interface Task<T> {
     T run(Archive archive) throws IOException;
   }
 
@@ -72,7 +72,7 @@ public final class OldSlices {
       new ArrayBlockingQueue<>(REPAIRS_QUEUED_MAX);
 
   /** Each is given the archive, or null if that cannot be opened. */
-  private final Queue<Consumer<@Nullable Archive>> errands = new ConcurrentLinkedQueue<>();
+  private final Queue<Consumer<@Nullable Archive>> tasks = new ConcurrentLinkedQueue<>();
 
   private final Queue<Queued> unsent = new ConcurrentLinkedQueue<>();
   private long unstoredBytes;
@@ -149,13 +149,13 @@ public final class OldSlices {
     wake.run();
   }
 
-  /** Runs an errand in a turn that has no question to answer. It gives null if the disk fails. */
-  <T> CompletableFuture<@Nullable T> whenIdle(Errand<T> errand) {
+  /** Runs an task in a turn that has no question to answer. It gives null if the disk fails. */
+  <T> CompletableFuture<@Nullable T> whenIdle(Task<T> task) {
     CompletableFuture<@Nullable T> result = new CompletableFuture<>();
-    errands.add(
+    tasks.add(
         archive -> {
           try {
-            result.complete(archive == null ? null : errand.run(archive));
+            result.complete(archive == null ? null : task.run(archive));
           } catch (IOException failure) {
             warn.accept("cannot read old slices: " + failure);
             result.complete(null);
@@ -239,11 +239,11 @@ public final class OldSlices {
     }
     if (question != null) {
       answer(open, question.getKey(), question.getValue());
-    } else if (!errands.isEmpty()) {
-      errands.remove().accept(open == null ? null : open.archive);
+    } else if (!tasks.isEmpty()) {
+      tasks.remove().accept(open == null ? null : open.archive);
     }
     opened = open;
-    return question != null || !errands.isEmpty();
+    return question != null || !tasks.isEmpty();
   }
 
   /**
@@ -261,7 +261,7 @@ public final class OldSlices {
         && now - Slices.firstMicro(oldest.slice.head().slice()) < searchedMicros / 3
         && unstoredBytes < config.sliceBytes / 16
         && questions.isEmpty()
-        && errands.isEmpty();
+        && tasks.isEmpty();
   }
 
   /** A backup whose link is full is tried again. It would otherwise fetch the whole slice later. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chunks {
   private final StateMemory memory;
   private final NavigableMap<Integer, ArrayDeque<LongBuffer>> spareBySize = new TreeMap<>();
-  private final Set<KeptBytes> stashes = new LinkedHashSet<>();
+  private final Set<KeptBytes> borrowers = new LinkedHashSet<>();
   private long words;
   private long spareWords;
   private boolean hostIsOut;
@@ -57,22 +57,22 @@ public final class Chunks {
     return chunk.slice(0, wanted);
   }
 
-  /** As {@link #take}, but stashes are dropped if there is no other room. */
+  /** As {@link #take}, but {@link KeptBytes} are dropped if there is no other room. */
   synchronized @Nullable LongBuffer claim(int wanted, int least) {
     LongBuffer chunk = take(wanted, least);
-    while (chunk == null && !stashes.isEmpty()) {
-      stashes.iterator().next().drop();
+    while (chunk == null && !borrowers.isEmpty()) {
+      borrowers.iterator().next().drop();
       chunk = take(wanted, least);
     }
     return chunk;
   }
 
-  synchronized void lentTo(KeptBytes stash) {
-    stashes.add(stash);
+  synchronized void lentTo(KeptBytes borrower) {
+    borrowers.add(borrower);
   }
 
-  synchronized void returnedBy(KeptBytes stash) {
-    stashes.remove(stash);
+  synchronized void returnedBy(KeptBytes borrower) {
+    borrowers.remove(borrower);
   }
 
   private @Nullable LongBuffer fromHost(int wanted) {

@@ -276,12 +276,12 @@ public final class Row {
   }
 
   /** Rewrites the numbers of types and slots in a row that another engine has written. */
-  public void translate(Renumbering legend, BiConsumer<String, Long> droppedTrigger) {
+  public void translate(Renumbering renumbering, BiConsumer<String, Long> droppedTrigger) {
     for (int at = 0;
         at < length;
         at += Notes.isNote(words[at]) ? Notes.length(words[at]) : Cell.length(words[at])) {
       if (!Notes.isNote(words[at])) {
-        legend.translate(words, at, droppedTrigger);
+        renumbering.translate(words, at, droppedTrigger);
       }
     }
   }

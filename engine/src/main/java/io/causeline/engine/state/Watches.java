@@ -8,30 +8,36 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.function.Supplier;
 
-/** The keys to wake when an actor takes its next step, by the print of its address. */
+/** The keys to wake when an actor takes its next step, by the fingerprint of its address. */
 public final class Watches {
-  private final Int2ObjectMap<LongArrayList> keysByPrint = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<LongArrayList> keysByFingerprint = new Int2ObjectOpenHashMap<>();
 
   public void add(long address, long key) {
-    keysByPrint.computeIfAbsent(Outline.print(address), unused -> new LongArrayList(1)).add(key);
+    keysByFingerprint
+        .computeIfAbsent(Outline.fingerprint(address), unused -> new LongArrayList(1))
+        .add(key);
   }
 
   /** Moves the keys of the actors that have stepped to a list. */
   public void wake(Supplier<SteppedActors> stepped, LongCollection woken) {
-    if (keysByPrint.isEmpty()) {
+    if (keysByFingerprint.isEmpty()) {
       return;
     }
     SteppedActors actors = stepped.get();
-    // Most watchers are ruled out by the filter, and most of the prints then by their low bits.
-    long lowBits = keysByPrint.size() < actors.count() ? 0 : -1;
-    for (IntIterator all = keysByPrint.keySet().iterator(); lowBits != -1 && all.hasNext(); ) {
-      int print = all.nextInt();
-      lowBits |= actors.mayHave(print) ? 1L << (print & 63) : 0;
+    // Most watchers are ruled out by the filter, and most of the fingerprints then by their low
+    // bits.
+    long lowBits = keysByFingerprint.size() < actors.count() ? 0 : -1;
+    for (IntIterator all = keysByFingerprint.keySet().iterator();
+        lowBits != -1 && all.hasNext(); ) {
+      int fingerprint = all.nextInt();
+      lowBits |= actors.mayHave(fingerprint) ? 1L << (fingerprint & 63) : 0;
     }
     for (int at = 0;
-        lowBits != 0 && !keysByPrint.isEmpty() && (at = actors.next(at, lowBits)) < actors.count();
+        lowBits != 0
+            && !keysByFingerprint.isEmpty()
+            && (at = actors.next(at, lowBits)) < actors.count();
         at++) {
-      LongArrayList keys = keysByPrint.remove(actors.print(at));
+      LongArrayList keys = keysByFingerprint.remove(actors.fingerprint(at));
       if (keys != null) {
         woken.addAll(keys);
       }
@@ -39,7 +45,7 @@ public final class Watches {
   }
 
   public void wakeAll(LongCollection woken) {
-    keysByPrint.values().forEach(woken::addAll);
-    keysByPrint.clear();
+    keysByFingerprint.values().forEach(woken::addAll);
+    keysByFingerprint.clear();
   }
 }

@@ -43,7 +43,7 @@ public final class Telling {
   private final Scan scan;
   private final Plan plan = new Plan();
   private final NodesById roster = new NodesById();
-  private final StoryCaveats advice;
+  private final StoryCaveats caveats;
   private final long lastSlice;
 
   /**
@@ -51,7 +51,7 @@ public final class Telling {
    */
   public Telling(StoryQuery query, Situation situation, CapturePlan captured, long reported) {
     this.query = query;
-    advice = new StoryCaveats(query, captured);
+    caveats = new StoryCaveats(query, captured);
     plan.install(situation.rules());
     roster.set(situation.roster());
     roster.setForgotten(situation.forgottenNodes());
@@ -121,8 +121,8 @@ public final class Telling {
     }
     notes.addAll(
         matches.isEmpty()
-            ? advice.onNoMatch(found.recordsFrom() < from)
-            : advice.onMatches(matches, scan, plan));
+            ? caveats.onNoMatch(found.recordsFrom() < from)
+            : caveats.onMatches(matches, scan, plan));
 
     verdicts.expect(matches);
     ChainBuilder chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
@@ -146,7 +146,7 @@ public final class Telling {
         verdicts.all().stream().filter(it -> shown.contains(it.trigger())).toList(),
         missing.between(begins, to, sources),
         notes,
-        matches.isEmpty() && !advice.hashed().isEmpty(),
+        matches.isEmpty() && !caveats.hashed().isEmpty(),
         next == null ? null : next.toString(),
         null);
   }

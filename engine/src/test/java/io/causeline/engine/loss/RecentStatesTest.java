@@ -51,7 +51,7 @@ class RecentStatesTest {
   }
 
   @Test
-  void aPrintThatTwoStatesShareLastsAsLongAsTheLaterOne() {
+  void aFingerprintThatTwoStatesShareLastsAsLongAsTheLaterOne() {
     RecentStates monitor = new RecentStates(new EngineConfig(WRITES << 10));
     for (long slice = FIRST; slice < FIRST + 6; slice++) {
       monitor.take(outline(slice, slice == FIRST + 3 ? FIRST : slice), Slices.firstMicro(FIRST));

@@ -137,7 +137,7 @@ final class Monitors {
     config.missesTolerated = config.slicesAhead > 1 ? 0 : config.missesTolerated;
     config.stepCountsInVain = config.slicesAhead > 2 ? 0 : config.stepCountsInVain;
     if (twists.contains(Twist.CROWDED)) {
-      config.crowd = List.of(1, 2, 8).get((config.slicesAhead + monitors) % 3);
+      config.busyKeyEvents = List.of(1, 2, 8).get((config.slicesAhead + monitors) % 3);
     }
     // A flood of reports is overload, which only a twist may bring.
     config.chainEventsPerSecond = Integer.MAX_VALUE;

@@ -170,7 +170,7 @@ class EngineAgreesWithVerifierTest {
         130005006828L,
         140005002582L
       })
-  void onRareCrowdsThatOnceFailed(long seed) {
+  void onRareBusyKeysThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
 }

@@ -45,12 +45,12 @@ final class IntakeStub implements AutoCloseable {
       int node = hello.node() != 0 ? hello.node() : lastNode.incrementAndGet();
       send(socket, new AgentMessage.Welcome(1, node, now(), 0, hello.oldestBatch(), addresses()));
       send(socket, new AgentMessage.Plan(plan.encode(), false, 0));
-      for (AgentMessage frame = AgentMessages.read(in);
-          !(frame instanceof AgentMessage.Goodbye);
-          frame = AgentMessages.read(in)) {
-        if (frame instanceof AgentMessage.Ping ping) {
+      for (AgentMessage message = AgentMessages.read(in);
+          !(message instanceof AgentMessage.Goodbye);
+          message = AgentMessages.read(in)) {
+        if (message instanceof AgentMessage.Ping ping) {
           send(socket, new AgentMessage.Pong(ping.nonce(), now(), 0));
-        } else if (frame instanceof AgentMessage.Batch batch) {
+        } else if (message instanceof AgentMessage.Batch batch) {
           send(socket, new AgentMessage.Ack(BatchHeader.read(batch.bytes()).number()));
         }
       }
@@ -60,8 +60,8 @@ final class IntakeStub implements AutoCloseable {
     }
   }
 
-  private static void send(Socket socket, AgentMessage frame) throws IOException {
-    socket.getOutputStream().write(AgentMessages.encode(frame));
+  private static void send(Socket socket, AgentMessage message) throws IOException {
+    socket.getOutputStream().write(AgentMessages.encode(message));
   }
 
   private static long now() {

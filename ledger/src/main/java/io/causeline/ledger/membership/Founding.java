@@ -16,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One life's part in founding a new group, when no monitor leads. That takes the acceptance of
- * every life in the group, and a life accepts only once. The supervisor's thread drives it.
+ * One instance's part in founding a new group, when no monitor leads. That takes the acceptance of
+ * every instance in the group, and an instance accepts only once. The supervisor's thread drives
+ * it.
  */
 final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
@@ -48,7 +49,7 @@ final class Founding {
     reach = replica.reach();
   }
 
-  /** How far the store and the log reached when this life began. */
+  /** How far the store and the log reached when this instance began. */
   Replica.Reach reach() {
     return reach;
   }
@@ -61,7 +62,7 @@ final class Founding {
     return proposal != null && proposal.equals(accepted);
   }
 
-  /** Another's proposal that names this life, or else its own if it is the one to propose. */
+  /** Another's proposal that names this instance, or else its own if it is the one to propose. */
   static Optional<Proposal> offered(Voter self, Recovery plan, List<ReplicaStatus> answers) {
     return answers.stream()
         .map(ReplicaStatus::accepted)
@@ -91,7 +92,7 @@ final class Founding {
         bound.stream()
             .filter(one -> one.position().generation() == proposal.generation())
             .findAny();
-    boolean allAccepted = bound.size() == proposal.voters().size() - proposal.emptySeats();
+    boolean allAccepted = bound.size() == proposal.voters().size() - proposal.vacancies();
     Replica.Tail tail = allAccepted ? tailOf(proposal) : null;
     if (tail != null) {
       replica.found(proposal, tail, config.founders(), config.clock().getAsLong());
@@ -120,7 +121,7 @@ final class Founding {
     return false;
   }
 
-  /** Answers a monitor that has accepted this life's proposal. Any thread may call it. */
+  /** Answers a monitor that has accepted this instance's proposal. Any thread may call it. */
   byte[] tailFor(TailTransfer.Request request) throws IOException {
     if (!hasAccepted(request.proposal()) || !proposed) {
       throw new IOException("this monitor has not proposed that");

@@ -38,11 +38,11 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
   public Membership admit(Member monitor, @Nullable String replaces) {
     String name = monitor.name();
     // A successor that is itself replaced hands on the vote that it was waiting for.
-    String seat =
+    String predecessor =
         replaces == null || names(voters).contains(replaces)
             ? replaces
             : replacing.getOrDefault(replaces, replaces);
-    boolean takesAVote = seat != null && names(voters).contains(seat);
+    boolean takesAVote = predecessor != null && names(voters).contains(predecessor);
     // A member without a vote may be chosen to take one.
     if (admits(name)
         && (!takesAVote || names(voters).contains(name) || replacing.containsKey(name))) {
@@ -58,7 +58,7 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
         throw new RefusedException(
             replaces + " is already being replaced; remove its replacement first");
       }
-      next.put(name, seat);
+      next.put(name, predecessor);
     }
     List<Member> more = new ArrayList<>(without(Set.of(name)).members);
     more.add(monitor);
@@ -69,24 +69,24 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
   }
 
   /** The names of those among these voters that are still members. */
-  Set<String> seated(List<Voter> among) {
-    Set<String> seated = names(among);
-    seated.removeIf(name -> !admits(name));
-    return seated;
+  Set<String> admittedNames(List<Voter> among) {
+    Set<String> admitted = names(among);
+    admitted.removeIf(name -> !admits(name));
+    return admitted;
   }
 
   /** Whether a monitor is a member for which no vote is waiting. */
   boolean leavesWithoutVote(String name) {
-    Set<String> seated = seated(voters);
+    Set<String> admitted = admittedNames(voters);
     return admits(name)
-        && !seated.contains(name)
+        && !admitted.contains(name)
         && !replacing.containsKey(name)
-        && seated.size() >= VOTERS_MAX;
+        && admitted.size() >= VOTERS_MAX;
   }
 
   public Membership dismiss(String name) {
     requireMember(name);
-    Set<String> voting = seated(voters);
+    Set<String> voting = admittedNames(voters);
     if (voting.contains(name) && voting.size() == 1) {
       throw new RefusedException(name + " is the only monitor that votes");
     }
@@ -99,13 +99,13 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
     return without(Set.of(name));
   }
 
-  /** Refuses to take a running voter's seat away if most of the other seats are silent. */
+  /** Refuses to take a running voter's vote away if most of the other voters are silent. */
   void requireMajorityWithout(String name, Set<String> running) {
-    Set<String> silent = seated(voters);
+    Set<String> silent = admittedNames(voters);
     silent.remove(name);
-    int seats = silent.size();
+    int others = silent.size();
     silent.removeAll(running);
-    if (running.contains(name) && seats > 0 && seats - silent.size() <= seats / 2) {
+    if (running.contains(name) && others > 0 && others - silent.size() <= others / 2) {
       throw new RefusedException(
           "without %s there would be no majority; first start, remove or replace %s"
               .formatted(name, String.join(", ", silent)));
@@ -131,27 +131,27 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
         members.stream().filter(member -> !names.contains(member.name())).toList(), next, voters);
   }
 
-  /** The voters that there should be, given the present ones and the lives that ask to join. */
+  /** The voters that there should be, given the present ones and the instances that ask to join. */
   List<Voter> target(List<Voter> current, List<Voter> candidates) {
-    Map<String, Voter> seats = new TreeMap<>();
-    current.forEach(voter -> seats.put(voter.name(), voter));
-    seats.keySet().removeIf(name -> !admits(name));
+    Map<String, Voter> byName = new TreeMap<>();
+    current.forEach(voter -> byName.put(voter.name(), voter));
+    byName.keySet().removeIf(name -> !admits(name));
     for (Voter voter : candidates) {
       String name = voter.name();
       if (admits(name)
-          && (seats.containsKey(name)
+          && (byName.containsKey(name)
               || replacing.containsKey(name)
-              || seats.size() < VOTERS_MAX)) {
-        seats.put(name, voter);
+              || byName.size() < VOTERS_MAX)) {
+        byName.put(name, voter);
       }
     }
     replacing.forEach(
         (replacement, replaced) -> {
-          if (seats.containsKey(replacement)) {
-            seats.remove(replaced);
+          if (byName.containsKey(replacement)) {
+            byName.remove(replaced);
           }
         });
-    return List.copyOf(seats.values());
+    return List.copyOf(byName.values());
   }
 
   public static Set<String> names(List<Voter> voters) {

@@ -85,7 +85,7 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
     ReplicaStatus best = best(answers);
     Map<String, Voter> absent = new TreeMap<>();
     best.voters().forEach(voter -> absent.put(voter.name(), voter));
-    int seats = absent.size();
+    int votes = absent.size();
     List<ReplicaStatus> present = new ArrayList<>(answers);
     present.removeIf(one -> !absent.containsKey(one.self().name()));
     present.forEach(one -> absent.remove(one.self().name()));
@@ -104,28 +104,28 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
       present.remove(Collections.min(present, REACH));
     }
     // While a majority of the disks is intact, the lost monitors keep their places.
-    boolean needsOthers = fromOutside || intact(present, best) <= seats / 2;
+    boolean needsOthers = fromOutside || intact(present, best) <= votes / 2;
     List<ReplicaStatus> enlisted =
         answers.stream()
             .filter(one -> !Membership.names(best.voters()).contains(one.self().name()))
             .filter(one -> one.clusterId() == 0 || one.position().equals(best.position()))
             .sorted(REACH.reversed())
-            .limit(needsOthers ? seats - present.size() : 0)
+            .limit(needsOthers ? votes - present.size() : 0)
             .toList();
     List<ReplicaStatus> founding = Stream.concat(present.stream(), enlisted.stream()).toList();
-    if (founding.size() <= seats / 2) {
+    if (founding.size() <= votes / 2) {
       return waiting(
           "a report must reach %d disks, and %d are left; first start empty monitors, at the lost addresses or new ones"
-              .formatted(seats / 2 + 1, founding.size()));
+              .formatted(votes / 2 + 1, founding.size()));
     }
     if (!founding.stream().allMatch(ReplicaStatus::idle)) {
       return new Recovery(true, null, "there is no leader; the monitors are regrouping");
     }
-    // Empty seats keep a majority at three disks, and let the lost monitors return.
-    Stream<Voter> emptySeats =
+    // Vacancies keep a majority at three disks, and let the lost monitors return.
+    Stream<Voter> vacancies =
         absent.values().stream()
             .skip(enlisted.size())
-            .map(seat -> new Voter(seat.name(), "lost", seat.address()));
+            .map(vacant -> new Voter(vacant.name(), "lost", vacant.address()));
     ReplicaStatus source = best(founding);
     long promised = answers.stream().mapToLong(ReplicaStatus::promised).max().orElse(0);
     Proposal proposal =
@@ -135,12 +135,12 @@ record Recovery(boolean possible, @Nullable Proposal proposal, String problem) {
                 : ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
             Math.max(Math.max(promised, best.position().generation()) + 1, wallMillis),
             source.self(),
-            Stream.concat(founding.stream().map(ReplicaStatus::self), emptySeats).toList(),
-            seats - founding.size(),
+            Stream.concat(founding.stream().map(ReplicaStatus::self), vacancies).toList(),
+            votes - founding.size(),
             absent.keySet().stream().limit(enlisted.size()).collect(Collectors.toSet()),
             enlisted.stream().map(ReplicaStatus::member).toList(),
             givenUp != null,
-            givenUp != null && source.clusterId() != 0 && intact(present, source) <= seats / 2);
+            givenUp != null && source.clusterId() != 0 && intact(present, source) <= votes / 2);
     return new Recovery(
         true, proposal, "the monitors are starting from the data of " + source.self().name());
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param promised the highest generation that this disk has accepted; 0 for a blank disk
  * @param damaged whether its database was set aside or put back, and has yet to catch up
  * @param held how far this disk is known to have reached, now or earlier
- * @param accepted the proposal that this life has bound itself to
+ * @param accepted the proposal that this instance has bound itself to
  * @param outage random, and new each time that this process has found a leader or a group
  * @param consent what the operator has told it, if asked to recover
  */

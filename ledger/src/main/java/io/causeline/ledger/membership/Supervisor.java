@@ -43,13 +43,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this monitor in the cluster's Raft group, through as many lives as it takes. One that the
- * leader gives no seat stays idle, and its {@link Observer} follows a voter.
+ * Keeps this monitor in the cluster's Raft group, through as many instances as it takes. One that
+ * the leader gives no vote stays idle, and its {@link Observer} follows a voter.
  *
- * <p>A life begins idle. If some monitor leads, the life catches up with it and asks for the vote
- * of its earlier self. If none does, {@link Recovery} says when a new group may be founded, and
- * {@link Founding} does that. Whatever goes wrong, the cure is to end the life, which to the others
- * is just a crash.
+ * <p>An instance begins idle. If some monitor leads, the instance catches up with it and asks for
+ * the vote of its earlier self. If none does, {@link Recovery} says when a new group may be
+ * founded, and {@link Founding} does that. Whatever goes wrong, the cure is to end the instance,
+ * which to the others is just a crash.
  */
 public final class Supervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -60,7 +60,7 @@ public final class Supervisor implements AutoCloseable {
   /** How long a wait may last that nothing shows to be hopeless. */
   static final long PATIENCE_MILLIS = 10_000;
 
-  /** Spaces out lives that fail before they get anywhere. */
+  /** Spaces out instances that fail before they get anywhere. */
   private static final long RETRY_MILLIS = 1_000;
 
   private final LedgerConfig config;
@@ -70,7 +70,7 @@ public final class Supervisor implements AutoCloseable {
   private final Survey survey;
   private final StoreTransfer transfer;
   private final Leadership leadership;
-  private final VoterSelection seats;
+  private final VoterSelection voterSelection;
   private final Callers callers;
   private final LongSupplier stalledMillis;
   private final Observer observer;
@@ -78,7 +78,7 @@ public final class Supervisor implements AutoCloseable {
   private final LedgerSizes limits;
   private final DiskRoom room;
 
-  private volatile @Nullable RaftInstance life;
+  private volatile @Nullable RaftInstance instance;
   private volatile @Nullable Founding founding;
   private volatile @Nullable Contact contact;
   private volatile @Nullable Consent consent;
@@ -86,7 +86,7 @@ public final class Supervisor implements AutoCloseable {
   private volatile @Nullable String problem = Views.STARTING.problem();
   private volatile long promised;
 
-  /** Set when this life is about to act in a group. From then on its position may move. */
+  /** Set when this instance is about to act in a group. From then on its position may move. */
   private volatile boolean committed;
 
   private boolean voted;
@@ -118,13 +118,13 @@ public final class Supervisor implements AutoCloseable {
     this.limits = limits;
     room = new DiskRoom(config.dir(), limits);
     transfer = new StoreTransfer(replica, folder, peers);
-    leadership = new Leadership(() -> life, config, timers);
-    seats = new VoterSelection(() -> life, replica::membership, this::isLowOnDisk);
+    leadership = new Leadership(() -> instance, config, timers);
+    voterSelection = new VoterSelection(() -> instance, replica::membership, this::isLowOnDisk);
     survey = new Survey(peers, config.founders());
   }
 
-  public @Nullable RaftInstance life() {
-    return life;
+  public @Nullable RaftInstance instance() {
+    return instance;
   }
 
   public boolean lowOnDisk() {
@@ -137,7 +137,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   public Succession succession() {
-    return seats.succession;
+    return voterSelection.succession;
   }
 
   public Leadership leadership() {
@@ -150,13 +150,13 @@ public final class Supervisor implements AutoCloseable {
   }
 
   public @Nullable Voter leader() {
-    RaftInstance current = life;
+    RaftInstance current = instance;
     Voter own = current == null ? null : current.leader();
     return own == null ? observer.leader() : own;
   }
 
   public void resign() {
-    RaftInstance current = life;
+    RaftInstance current = instance;
     try {
       if (current != null) {
         current.resign();
@@ -207,7 +207,7 @@ public final class Supervisor implements AutoCloseable {
       ledAtNanos = System.nanoTime();
     }
     try {
-      RaftInstance current = life;
+      RaftInstance current = instance;
       // A monitor without a vote stores nothing here, so its disk may be full.
       if (current != null
           && !current.entered()
@@ -232,7 +232,7 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
-  /** Begins the first life. On a disk that is too full, a later step does. */
+  /** Begins the first instance. On a disk that is too full, a later step does. */
   public void open() throws IOException {
     try {
       room.check();
@@ -262,7 +262,7 @@ public final class Supervisor implements AutoCloseable {
         callers.handlers(
             () -> problem != null || stalledMillis.getAsLong() > Callers.STALLED_MILLIS));
     handlers.putAll(transfer.handlers());
-    handlers.putAll(seats.handlers());
+    handlers.putAll(voterSelection.handlers());
     handlers.put(
         Call.WATCH, new StateFeed(replica, () -> problem == null ? leader() : null)::answer);
     handlers.put(Call.QUERY, question -> RemoteArchive.answer(question, replica));
@@ -273,7 +273,7 @@ public final class Supervisor implements AutoCloseable {
     RaftInstance next =
         new RaftInstance(config, folder, tls, PeerCalls.service(handlers), limits.entriesKept());
     contact = new Contact(next, peers);
-    life = next;
+    instance = next;
   }
 
   @Override
@@ -316,9 +316,9 @@ public final class Supervisor implements AutoCloseable {
       return;
     }
     problem = "this monitor is catching up";
-    Boolean seated = askForSeat(leader).exceptionally(silent -> null).join();
-    if (!Boolean.TRUE.equals(seated)) {
-      if (seated != null) {
+    Boolean granted = askToVote(leader).exceptionally(silent -> null).join();
+    if (!Boolean.TRUE.equals(granted)) {
+      if (granted != null) {
         observer.follow(leader.voters());
       }
       return;
@@ -328,14 +328,14 @@ public final class Supervisor implements AutoCloseable {
       transfer.copyFrom(
           leader.self().address(),
           () -> {
-            var unused = askForSeat(leader);
+            var unused = askToVote(leader);
           });
     }
     folder.promise(replica.applied().generation());
     enter(current, List.of());
   }
 
-  private CompletableFuture<Boolean> askForSeat(ReplicaStatus leader) {
+  private CompletableFuture<Boolean> askToVote(ReplicaStatus leader) {
     return peers
         .call(leader.self().address(), Call.SEAT, Codec.write(config.self().name()))
         .thenApply(json -> Codec.read(json, Boolean.class));
@@ -379,7 +379,7 @@ public final class Supervisor implements AutoCloseable {
         if (contact().isSuperseded(replica.clusterId(), replica.applied().generation())) {
           throw new IOException("the cluster was recovered without this monitor");
         }
-        seats.reconcile(current);
+        voterSelection.reconcile(current);
         Voter successor = callers.successorOf(current).orElse(null);
         if (successor != null) {
           LOG.warn(
@@ -433,7 +433,7 @@ public final class Supervisor implements AutoCloseable {
             ? "this monitor does not hear from the leader, " + leader.self().name()
             : "this monitor is catching up";
     if (!votes) {
-      if (!askForSeat(leader).exceptionally(silent -> true).join()) {
+      if (!askToVote(leader).exceptionally(silent -> true).join()) {
         throw new IOException("another monitor has taken the vote");
       }
       var unused = peers.call(leader.self().address(), Call.JOIN, Codec.write(current.self()));
@@ -466,12 +466,12 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private void end(@Nullable String reason) {
-    RaftInstance ended = life;
+    RaftInstance ended = instance;
     if (reason != null && !reason.equals(problem)) {
       LOG.warn("{}", reason);
     }
     problem = reason == null ? "this monitor is stopping" : reason;
-    life = null;
+    instance = null;
     try {
       if (ended != null) {
         ended.close();
@@ -481,7 +481,10 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
-  /** The next life tells the others where its store stands, so a copy must end with its life. */
+  /**
+   * The next instance tells the others where its store stands, so a copy must end with its
+   * instance.
+   */
   private CompletableFuture<?> copyInBackground(String address, RaftInstance owner) {
     return CompletableFuture.runAsync(
         () -> {
@@ -489,7 +492,7 @@ public final class Supervisor implements AutoCloseable {
             transfer.copyFrom(
                 address,
                 () -> {
-                  if (!owner.equals(life)) {
+                  if (!owner.equals(instance)) {
                     throw new CancellationException("its life has ended");
                   }
                 });
@@ -501,7 +504,7 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private ReplicaStatus standing() {
-    RaftInstance current = life;
+    RaftInstance current = instance;
     Founding own = founding;
     if (current == null || own == null) {
       throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));

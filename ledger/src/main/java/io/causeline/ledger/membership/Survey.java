@@ -36,7 +36,7 @@ final class Survey {
    */
   List<ReplicaStatus> take(ReplicaStatus own) {
     learnFrom(own);
-    // A monitor says where it is, so that a recovery can give it a lost one's seat.
+    // A monitor says where it is, so that a recovery can give it a lost one's vote.
     byte[] question = Codec.write(own.self().address());
     Set<String> mismatches = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<ReplicaStatus>> asked =
@@ -76,7 +76,7 @@ final class Survey {
     return answers;
   }
 
-  /** The names of those of these voters that answer, in the life that has the vote. */
+  /** The names of those of these voters that answer, in the instance that has the vote. */
   static CompletableFuture<Set<String>> running(List<Voter> voters, PeerCalls peers) {
     Set<String> running = ConcurrentHashMap.newKeySet();
     return CompletableFuture.allOf(
@@ -86,7 +86,8 @@ final class Survey {
                         peers
                             .call(voter.address(), Call.STANDING, PeerCalls.NOTHING)
                             .thenApply(json -> Codec.read(json, ReplicaStatus.class).self())
-                            .thenApply(life -> life.equals(voter) && running.add(life.name())))
+                            .thenApply(
+                                instance -> instance.equals(voter) && running.add(instance.name())))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((all, someSilent) -> running);
   }

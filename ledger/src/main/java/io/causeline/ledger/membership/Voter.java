@@ -2,6 +2,7 @@ package io.causeline.ledger.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Comparator;
@@ -14,20 +15,20 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
- * One life of a monitor in Raft. Its id is never used again, so a vote or an acknowledgement is
+ * One instance of a monitor in Raft. Its id is never used again, so a vote or an acknowledgement is
  * never given by a process that may have forgotten an earlier one.
  *
- * @param life random
+ * @param instanceId random
  */
-public record Voter(String name, String life, String address) {
+public record Voter(String name, @JsonProperty("life") String instanceId, String address) {
 
   public static Voter of(RaftPeer peer) {
     String id = peer.getId().toString();
     return new Voter(nameOf(peer.getId()), id.substring(0, id.indexOf('@')), peer.getAddress());
   }
 
-  public static String nameOf(RaftPeerId life) {
-    String id = life.toString();
+  public static String nameOf(RaftPeerId instance) {
+    String id = instance.toString();
     return URLDecoder.decode(id.substring(id.indexOf('@') + 1), UTF_8);
   }
 
@@ -42,7 +43,7 @@ public record Voter(String name, String life, String address) {
 
   /** Encoded, because Ratis puts it in a JMX name, which allows no colon. */
   public RaftPeerId id() {
-    return RaftPeerId.valueOf(life + "@" + URLEncoder.encode(name, UTF_8));
+    return RaftPeerId.valueOf(instanceId + "@" + URLEncoder.encode(name, UTF_8));
   }
 
   public RaftPeer peer() {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's duty of giving out the five votes. A monitor first asks for a seat, so that of many
+ * The leader's duty of giving out the five votes. A monitor first asks for a vote, so that of many
  * only one copies the database for a vacancy. It asks to join once it is ready for entries.
  */
 final class VoterSelection {
@@ -37,7 +37,7 @@ final class VoterSelection {
   private record Candidate(Voter voter, long askedAtNanos) {}
 
   final Succession succession = new Succession();
-  private final Supplier<@Nullable RaftInstance> life;
+  private final Supplier<@Nullable RaftInstance> instance;
   private final Supplier<Membership> membership;
   private final Predicate<String> isLowOnDisk;
   private final Map<String, Candidate> candidates = new HashMap<>();
@@ -51,11 +51,11 @@ final class VoterSelection {
   private long changingSinceNanos;
 
   VoterSelection(
-      Supplier<@Nullable RaftInstance> life,
+      Supplier<@Nullable RaftInstance> instance,
       Supplier<Membership> membership,
       Predicate<String> isLowOnDisk) {
     this.isLowOnDisk = isLowOnDisk;
-    this.life = life;
+    this.instance = instance;
     this.membership = membership;
   }
 
@@ -117,22 +117,22 @@ final class VoterSelection {
   }
 
   private synchronized boolean grant(String name) throws IOException {
-    RaftInstance current = life.get();
+    RaftInstance current = instance.get();
     // An empty disk that copied a deposed leader's would pass for one that has lost nothing.
     if (current == null || !current.leading() || !current.senders().areBackedBy(current.voters())) {
       throw new IOException("not the leader");
     }
     Membership members = membership.get();
-    Set<String> seated = members.seated(current.voters());
-    if (seated.contains(name) || members.replacing().containsKey(name)) {
+    Set<String> admitted = members.admittedNames(current.voters());
+    if (admitted.contains(name) || members.replacing().containsKey(name)) {
       return !mustWait(name, current);
     }
     long now = System.nanoTime();
     vacancyAskedAtNanos
         .entrySet()
-        .removeIf(held -> seated.contains(held.getKey()) || now - held.getValue() > HELD_NANOS);
+        .removeIf(held -> admitted.contains(held.getKey()) || now - held.getValue() > HELD_NANOS);
     vacancyAskedAtNanos.remove(name);
-    boolean granted = seated.size() + vacancyAskedAtNanos.size() < Membership.VOTERS_MAX;
+    boolean granted = admitted.size() + vacancyAskedAtNanos.size() < Membership.VOTERS_MAX;
     if (granted) {
       vacancyAskedAtNanos.put(name, now);
     }
@@ -151,7 +151,7 @@ final class VoterSelection {
   }
 
   private synchronized boolean mayLeave(String name) throws IOException {
-    RaftInstance current = life.get();
+    RaftInstance current = instance.get();
     if (current == null || !current.leading()) {
       throw new IOException("not the leader");
     }

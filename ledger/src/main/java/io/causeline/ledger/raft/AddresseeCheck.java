@@ -13,8 +13,8 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Refuses Raft messages meant for an earlier life at this address. Ratis does not look at whom a
- * request names, so a new life would acknowledge entries in the name of the old one.
+ * Refuses Raft messages meant for an earlier instance at this address. Ratis does not look at whom
+ * a request names, so a new instance would acknowledge entries in the name of the old one.
  */
 final class AddresseeCheck implements ServerInterceptor {
   private final RaftPeerId self;

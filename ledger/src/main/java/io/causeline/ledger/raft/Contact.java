@@ -11,22 +11,22 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Mends one life's connections to other voters. Only {@link #answer} is for any thread. */
+/** Mends one instance's connections to other voters. Only {@link #answer} is for any thread. */
 public final class Contact {
   /** Long enough for the leader to close its old connection and use the new one. */
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int COMPLAINTS_MAX = 4;
 
-  private final RaftInstance life;
+  private final RaftInstance instance;
   private final PeerCalls peers;
   private List<Voter> answering = List.of();
   private long complaintDueNanos = System.nanoTime();
   private int complaints;
   private final Map<Voter, CompletableFuture<ReplicaStatus>> silent = new HashMap<>();
 
-  public Contact(RaftInstance life, PeerCalls peers) {
-    this.life = life;
+  public Contact(RaftInstance instance, PeerCalls peers) {
+    this.instance = instance;
     this.peers = peers;
   }
 
@@ -40,19 +40,19 @@ public final class Contact {
     complaints = 0;
     List<Voter> before = answering;
     answering = answers.stream().map(ReplicaStatus::self).toList();
-    answering.stream().filter(one -> !before.contains(one)).forEach(life::reconnect);
+    answering.stream().filter(one -> !before.contains(one)).forEach(instance::reconnect);
   }
 
   /**
    * Asks a leader that sends nothing to connect again. Returns true once that has failed several
-   * times though the leader could call this monitor, so that only a new life can help. A monitor
-   * that cannot be called keeps its vote, since it could not get a new one.
+   * times though the leader could call this monitor, so that only a new instance can help. A
+   * monitor that cannot be called keeps its vote, since it could not get a new one.
    */
   public boolean isIgnoredBy(Voter leader) {
     if (System.nanoTime() - complaintDueNanos >= 0) {
       boolean called =
           peers
-              .call(leader.address(), Call.UNHEARD, Codec.write(life.self()))
+              .call(leader.address(), Call.UNHEARD, Codec.write(instance.self()))
               .handle((reply, failure) -> failure == null)
               .join();
       complaints = called ? complaints + 1 : 0;
@@ -67,8 +67,8 @@ public final class Contact {
    */
   public boolean isSuperseded(long clusterId, long generation) {
     List<Voter> unheard =
-        life.voters().stream()
-            .filter(one -> !one.equals(life.self()) && !life.senders().hears(one))
+        instance.voters().stream()
+            .filter(one -> !one.equals(instance.self()) && !instance.senders().hears(one))
             .toList();
     silent.keySet().retainAll(unheard);
     for (Voter voter : unheard) {
@@ -93,11 +93,11 @@ public final class Contact {
 
   /** The leader's side. It fails unless the voter can be called. */
   public byte[] answer(Voter unheard) throws IOException {
-    if (!life.leading()) {
+    if (!instance.leading()) {
       throw new IOException("not the leader");
     }
     peers.call(unheard.address(), Call.STANDING, PeerCalls.NOTHING).join();
-    life.reconnect(unheard);
+    instance.reconnect(unheard);
     return PeerCalls.NOTHING;
   }
 }

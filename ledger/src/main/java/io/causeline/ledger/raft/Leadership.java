@@ -48,7 +48,7 @@ public final class Leadership {
   static final byte[] TOO_LATE = {1};
 
   public final LateGaps lateGaps = new LateGaps();
-  private final Supplier<@Nullable RaftInstance> life;
+  private final Supplier<@Nullable RaftInstance> instance;
   private final LongSupplier clock;
   private final LongSupplier listeningSince;
   private final DelayedTasks timers;
@@ -62,8 +62,8 @@ public final class Leadership {
   private volatile long restNanos;
 
   public Leadership(
-      Supplier<@Nullable RaftInstance> life, LedgerConfig config, DelayedTasks timers) {
-    this.life = life;
+      Supplier<@Nullable RaftInstance> instance, LedgerConfig config, DelayedTasks timers) {
+    this.instance = instance;
     clock = config.clock();
     listeningSince = config.listeningSince();
     this.timers = timers;
@@ -79,7 +79,7 @@ public final class Leadership {
   /** Takes a batch. Its sender learns of success by applying it, and otherwise sends it again. */
   public synchronized byte[] write(byte[] batch, Urgency urgency) throws IOException {
     boolean urgent = urgency.compareTo(Urgency.NOW) >= 0;
-    RaftInstance current = life.get();
+    RaftInstance current = instance.get();
     if (current == null || !current.leading() || waiting.size() >= WAITING_MAX) {
       throw new IOException("not the leader, or too busy");
     } else if (lateGaps.areLate(Entries.goodThrough(batch), clock.getAsLong())) {
@@ -139,7 +139,7 @@ public final class Leadership {
   }
 
   private void append(List<byte[]> batches) {
-    RaftInstance current = life.get();
+    RaftInstance current = instance.get();
     try {
       if (current != null && current.leading()) {
         long began = System.nanoTime();

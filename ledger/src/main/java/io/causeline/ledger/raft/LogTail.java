@@ -17,8 +17,9 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 
 /**
- * The entries of a dead life's Raft log that continue the store. Some may have been acknowledged
- * without this monitor hearing of it. Reading stops at the first hole or damaged entry.
+ * The entries of a dead instance's Raft log that continue the store. Some may have been
+ * acknowledged without this monitor hearing of it. Reading stops at the first hole or damaged
+ * entry.
  */
 final class LogTail {
   private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_[0-9]+-([0-9]+)");

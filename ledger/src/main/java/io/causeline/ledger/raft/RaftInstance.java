@@ -95,8 +95,8 @@ public final class RaftInstance implements AutoCloseable {
       ServerServiceDefinition service,
       int entriesKept)
       throws IOException {
-    String life = Long.toHexString(ThreadLocalRandom.current().nextLong());
-    self = new Voter(config.self().name(), life, config.self().ledgerAddress());
+    String instanceId = Long.toHexString(ThreadLocalRandom.current().nextLong());
+    self = new Voter(config.self().name(), instanceId, config.self().ledgerAddress());
     Parameters parameters = new Parameters();
     parameters.put(GuardedGrpc.SENDERS, senders, Senders.class);
     GrpcConfigKeys.Server.setServicesCustomizer(
@@ -154,7 +154,7 @@ public final class RaftInstance implements AutoCloseable {
     return division != null;
   }
 
-  /** Why this life can do no more; null while it can. */
+  /** Why this instance can do no more; null while it can. */
   public @Nullable String ending() {
     RaftMachine state = machine;
     Throwable failure = state == null ? null : state.failure();
@@ -193,7 +193,7 @@ public final class RaftInstance implements AutoCloseable {
     }
   }
 
-  /** If this life leads, and another voter could, the next by name takes over. */
+  /** If this instance leads, and another voter could, the next by name takes over. */
   public void resign() throws IOException {
     RaftPeerId successor =
         leading() ? senders.nextAfter(self().name(), voters()).orElse(null) : null;
@@ -257,7 +257,7 @@ public final class RaftInstance implements AutoCloseable {
   @Override
   public void close() throws IOException {
     // The server closes its groups in the background, but the log must stand still before a new
-    // life reads it.
+    // instance reads it.
     RaftServer.Division group = division;
     if (group != null) {
       group.close();

@@ -53,7 +53,7 @@ public final class RaftMachine extends BaseStateMachine {
     resumeFromStore();
   }
 
-  /** What has stopped this life from writing to disk, if anything. */
+  /** What has stopped this instance from writing to disk, if anything. */
   @Nullable Throwable failure() {
     return failure;
   }

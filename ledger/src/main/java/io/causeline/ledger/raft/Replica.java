@@ -38,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This monitor's copy of the ledger, across its lives. The store is only ever exchanged for one
+ * This monitor's copy of the ledger, across its instances. The store is only ever exchanged for one
  * that reaches further, and only once that one is safely on disk.
  */
 public final class Replica implements AutoCloseable {
@@ -117,7 +117,7 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /** Only while no life is writing a log. */
+  /** Only while no instance is writing a log. */
   public Reach reach() throws IOException {
     Reach best = new Reach(applied(), membership().voters(), null);
     for (Path log : folder.logsOf(group())) {

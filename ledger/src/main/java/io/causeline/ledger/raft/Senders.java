@@ -9,7 +9,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 
-/** The senders of a life's latest term as leader, one for each follower. */
+/** The senders of an instance's latest term as leader, one for each follower. */
 public final class Senders {
   /** Nearly three heartbeats. */
   private static final long SILENCE_MILLIS = 1_400;
@@ -61,9 +61,9 @@ public final class Senders {
   }
 
   /** Stops sending to the newcomers, so that they fall silent. */
-  public void abandonNewcomers(List<Voter> seated) {
+  public void abandonNewcomers(List<Voter> voters) {
     for (LogAppender sender : newcomers()) {
-      if (sender.isRunning() && !seated.contains(Voter.of(sender.getFollower().getPeer()))) {
+      if (sender.isRunning() && !voters.contains(Voter.of(sender.getFollower().getPeer()))) {
         var unused = sender.stopAsync();
       }
     }

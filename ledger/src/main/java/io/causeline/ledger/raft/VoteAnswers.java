@@ -67,10 +67,10 @@ final class VoteAnswers {
   }
 
   /**
-   * Lets a voter vote for a life that joined while it was away. Raft allows that, and needs it: the
-   * voter's own log is too short to win, and only a leader can tell it of the change. But Ratis
-   * refuses a candidate that its configuration lacks. So such a one is shown under another's id,
-   * and since an id stands for one candidate in each term, there is still one vote in each.
+   * Lets a voter vote for an instance that joined while it was away. Raft allows that, and needs
+   * it: the voter's own log is too short to win, and only a leader can tell it of the change. But
+   * Ratis refuses a candidate that its configuration lacks. So such a one is shown under another's
+   * id, and since an id stands for one candidate in each term, there is still one vote in each.
    */
   private synchronized RequestVoteRequestProto admit(
       RequestVoteRequestProto request, RaftServer.Division voter) throws IOException {

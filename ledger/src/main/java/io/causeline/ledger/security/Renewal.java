@@ -29,7 +29,7 @@ public final class Renewal implements AutoCloseable {
   }
 
   /** Call it often. It may block for as long as a call takes. */
-  public void follow(PeerCalls peers, @Nullable RaftInstance life) {
+  public void follow(PeerCalls peers, @Nullable RaftInstance instance) {
     X509Certificate present = credentials.certificate();
     if (present.equals(inUse) || !works()) {
       return;
@@ -38,8 +38,8 @@ public final class Renewal implements AutoCloseable {
     inUse = present;
     trial.hangUp();
     peers.hangUp();
-    if (life != null) {
-      life.voters().forEach(life::reconnect);
+    if (instance != null) {
+      instance.voters().forEach(instance::reconnect);
     }
   }
 

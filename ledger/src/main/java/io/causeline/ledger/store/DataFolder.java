@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * store-N/          the database; the highest N counts, and appears whole or not at all
  * damaged/          a store that failed its checks, kept until the monitor has caught up
  * replaced-N/       a ledger's folder with what a forced recovery gave up of generation N
- * logs/LIFE/GROUP/  one life's Raft log, kept until a later life has caught up
+ * logs/LIFE/GROUP/  one instance's Raft log, kept until a later instance has caught up
  * scratch/          copies on their way in or out
  * </pre>
  */
@@ -208,19 +208,19 @@ public final class DataFolder implements AutoCloseable {
     return Files.exists(dir.resolve("damaged")) || Files.exists(dir.resolve(SET_BACK));
   }
 
-  public Path logOf(Voter life) {
-    return dir.resolve("logs").resolve(life.life());
+  public Path logOf(Voter instance) {
+    return dir.resolve("logs").resolve(instance.instanceId());
   }
 
   /** Makes the folders that Ratis has created for a log survive a power loss. */
-  public void syncLogOf(Voter life, UUID group) throws IOException {
-    Path at = segments(logOf(life), group);
+  public void syncLogOf(Voter instance, UUID group) throws IOException {
+    Path at = segments(logOf(instance), group);
     for (; !at.equals(dir); at = at.resolve("..").normalize()) {
       sync(at);
     }
   }
 
-  /** The segment folders that any life has kept for a group. */
+  /** The segment folders that any instance has kept for a group. */
   public List<Path> logsOf(UUID group) throws IOException {
     return list(dir.resolve("logs")).stream()
         .map(log -> segments(log, group))
@@ -228,9 +228,9 @@ public final class DataFolder implements AutoCloseable {
         .toList();
   }
 
-  /** Deletes what only mattered until this life had caught up. */
-  public void forgetAllBut(Voter life) throws IOException {
-    deleteAllBut(dir.resolve("logs"), "", life.life());
+  /** Deletes what only mattered until this instance had caught up. */
+  public void forgetAllBut(Voter instance) throws IOException {
+    deleteAllBut(dir.resolve("logs"), "", instance.instanceId());
     forgetHarm();
   }
 

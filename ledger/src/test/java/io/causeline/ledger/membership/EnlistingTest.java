@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Whether a member without a vote takes a seat when the cluster recovers without "d" and "e". */
+/** Whether a member without a vote takes a vote when the cluster recovers without "d" and "e". */
 class EnlistingTest {
   private static final List<Voter> VOTERS =
       Stream.of("a", "b", "c", "d", "e").map(name -> new Voter(name, "1", "")).toList();

@@ -82,7 +82,7 @@ class RecoveryTest {
   }
 
   @Test
-  void ofSevenFoundersTwoDoNotVoteAndTakeTheSeatsOfALostMajority() throws Exception {
+  void ofSevenFoundersTwoDoNotVoteAndTakeTheVotesOfALostMajority() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 7).startAll()) {
       assertThat(cluster.get(6).view().health().voters())
           .containsExactly("m0", "m1", "m2", "m3", "m4");

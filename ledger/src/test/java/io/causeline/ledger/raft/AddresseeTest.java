@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AddresseeTest {
   @Test
-  void aMonitorDoesNotAnswerForAnEarlierLifeAtItsAddress(@TempDir Path dir) throws Exception {
+  void aMonitorDoesNotAnswerForAnEarlierInstanceAtItsAddress(@TempDir Path dir) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll();
         PeerCalls peers = new PeerCalls(null, Format.CURRENT)) {
       String address = cluster.member(0).ledgerAddress();

@@ -55,19 +55,19 @@ class SlowFollowerTest {
         NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
     try (DataFolder folder = new DataFolder(dir);
         Replica replica = new Replica(folder, stored -> {});
-        RaftInstance life =
+        RaftInstance instance =
             new RaftInstance(config, folder, null, PeerCalls.service(Map.of()), 4096)) {
-      stallDiskOf(life.self());
+      stallDiskOf(instance.self());
       new Store(Files.createDirectories(folder.store()), true).close();
       replica.reopen();
-      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
+      instance.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
 
-      CompletableFuture<Long> first = append(channel, life.self(), 1);
+      CompletableFuture<Long> first = append(channel, instance.self(), 1);
       while (diskQueue.get().getNumElements() == 0) {
         Thread.sleep(10);
       }
       // The leader has reconnected, and sends the same entry again with two later ones.
-      CompletableFuture<Long> again = append(channel, life.self(), 3);
+      CompletableFuture<Long> again = append(channel, instance.self(), 3);
       assertThat(again.copy().completeOnTimeout(Long.MIN_VALUE, 2, TimeUnit.SECONDS).get())
           .as("it is neither acknowledged nor refused meanwhile")
           .isEqualTo(Long.MIN_VALUE);
@@ -75,7 +75,7 @@ class SlowFollowerTest {
       assertThat(first.get()).isZero();
       long acknowledged = again.get();
 
-      Path segments = folder.logOf(life.self()).resolve(GROUP + "/current");
+      Path segments = folder.logOf(instance.self()).resolve(GROUP + "/current");
       Position onDisk = LogTail.read(segments, new Position(0, 0, -1), entry -> {});
       assertThat(acknowledged).isEqualTo(2);
       assertThat(onDisk.index()).isEqualTo(acknowledged);
@@ -95,17 +95,18 @@ class SlowFollowerTest {
     Map<PeerCalls.Call, PeerCalls.Handler> echo = Map.of(PeerCalls.Call.OFFER, asked -> asked);
     try (DataFolder folder = new DataFolder(dir);
         Replica replica = new Replica(folder, stored -> {});
-        RaftInstance life = new RaftInstance(config, folder, null, PeerCalls.service(echo), 4096);
+        RaftInstance instance =
+            new RaftInstance(config, folder, null, PeerCalls.service(echo), 4096);
         PeerCalls others = new PeerCalls(null, Format.CURRENT)) {
       new Store(Files.createDirectories(folder.store()), true).close();
       replica.reopen();
-      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
+      instance.enter(GROUP, List.of(), new RaftMachine(replica, from -> new CompletableFuture<>()));
       CompletableFuture<Boolean> waits = new CompletableFuture<>();
       CodeInjectionForTesting.put(
           "RaftServerImpl.appendEntries",
           (local, remote, arguments) ->
-              life.self().id().equals(local) && waits.complete(true) && diskWakes.join());
-      CompletableFuture<Long> appended = append(channel, life.self(), 1);
+              instance.self().id().equals(local) && waits.complete(true) && diskWakes.join());
+      CompletableFuture<Long> appended = append(channel, instance.self(), 1);
       try {
         waits.get();
         assertThat(
@@ -131,15 +132,15 @@ class SlowFollowerTest {
         NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
     try (DataFolder folder = new DataFolder(dir);
         Replica replica = new Replica(folder, stored -> {});
-        RaftInstance life =
+        RaftInstance instance =
             new RaftInstance(config, folder, null, PeerCalls.service(Map.of()), 4096)) {
       new Store(Files.createDirectories(folder.store()), true).close();
       replica.reopen();
       CompletableFuture<?> copied = new CompletableFuture<>();
-      life.enter(GROUP, List.of(), new RaftMachine(replica, from -> copied));
+      instance.enter(GROUP, List.of(), new RaftMachine(replica, from -> copied));
       var notice =
           InstallSnapshotRequestProto.newBuilder()
-              .setServerRequest(fromLeaderTo(life.self()))
+              .setServerRequest(fromLeaderTo(instance.self()))
               .setLeaderTerm(1);
       notice.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setTerm(1).setIndex(2);
       CompletableFuture<InstallSnapshotReplyProto> reply = new CompletableFuture<>();
@@ -154,7 +155,7 @@ class SlowFollowerTest {
 
       var next =
           AppendEntriesRequestProto.newBuilder()
-              .setServerRequest(fromLeaderTo(life.self()))
+              .setServerRequest(fromLeaderTo(instance.self()))
               .setLeaderTerm(2);
       next.getPreviousLogBuilder().setTerm(1).setIndex(2);
       next.addEntriesBuilder()
@@ -180,7 +181,7 @@ class SlowFollowerTest {
         NettyChannelBuilder.forAddress(config.listenAddress()).usePlaintext().build();
     try (DataFolder folder = new DataFolder(dir);
         Replica replica = new Replica(folder, stored -> {});
-        RaftInstance life =
+        RaftInstance instance =
             new RaftInstance(config, folder, null, PeerCalls.service(Map.of()), 4096)) {
       new Store(Files.createDirectories(folder.store()), true).close();
       replica.reopen();
@@ -188,16 +189,16 @@ class SlowFollowerTest {
       Voter first = new Voter("first", "life", nowhere);
       Voter second = new Voter("second", "life", nowhere);
       List<Voter> voters =
-          List.of(life.self(), new Voter("leader", "its-life", nowhere), first, second);
-      life.enter(GROUP, voters, new RaftMachine(replica, from -> new CompletableFuture<>()));
-      assertThat(append(channel, life.self(), 1).get()).isZero();
+          List.of(instance.self(), new Voter("leader", "its-life", nowhere), first, second);
+      instance.enter(GROUP, voters, new RaftMachine(replica, from -> new CompletableFuture<>()));
+      assertThat(append(channel, instance.self(), 1).get()).isZero();
 
-      while (!grantsPreVote(channel, life.self(), first, 0)) {
+      while (!grantsPreVote(channel, instance.self(), first, 0)) {
         Thread.sleep(5);
       }
 
-      assertThat(grantsPreVote(channel, life.self(), second, 0)).isTrue();
-      assertThat(grantsPreVote(channel, life.self(), second, -1)).as("a shorter log").isFalse();
+      assertThat(grantsPreVote(channel, instance.self(), second, 0)).isTrue();
+      assertThat(grantsPreVote(channel, instance.self(), second, -1)).as("a shorter log").isFalse();
     } finally {
       channel.shutdownNow();
     }

@@ -36,7 +36,7 @@ class RenewalTest {
       cluster.credentials = monitor;
       List<Gate> gates = List.of(cluster.gate(0), cluster.gate(1), cluster.gate(2));
       cluster.startAll();
-      List<Voter> lives = voters(cluster, monitor);
+      List<Voter> instances = voters(cluster, monitor);
       List<Socket> old = connections(gates);
 
       Files.write(monitor.resolve("ca.pem"), Files.readAllBytes(fresh.resolve("ca.pem")), APPEND);
@@ -53,7 +53,7 @@ class RenewalTest {
       cluster.get(0).submit(Samples.reports(1, 2)).get(60, TimeUnit.SECONDS);
       cluster.awaitReady();
       cluster.assertAllServe(2);
-      assertThat(voters(cluster, monitor)).as("none has had to rejoin").isEqualTo(lives);
+      assertThat(voters(cluster, monitor)).as("none has had to rejoin").isEqualTo(instances);
     }
   }
 

@@ -56,10 +56,10 @@ public final class KeyStage {
   private final Supplier<KeyOwner> owners;
   private final IntSupplier loadPercent;
   private final Mailbox mailbox;
-  private final FindingsQueue outbox;
+  private final FindingsQueue findingsQueue;
   private final Partitions partitions;
   private final GapReview gapReview;
-  private final Queue<Runnable> errands = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private @Nullable KeyOwner owner;
   private int failures;
   private long failedAt;
@@ -90,10 +90,10 @@ public final class KeyStage {
     this.loadPercent = loadPercent;
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
-    outbox = new FindingsQueue(around.ledger(), bufferBytes);
+    findingsQueue = new FindingsQueue(around.ledger(), bufferBytes);
     gapReview = new GapReview(around.ledger(), ledgerReader);
     var suspects = new StoredSuspects(around.ledger(), ledgerReader);
-    partitions = new Partitions(keeper, suspects, outbox, around.counters(), bufferBytes);
+    partitions = new Partitions(keeper, suspects, findingsQueue, around.counters(), bufferBytes);
   }
 
   /** Any thread may call it, as it may the getters that follow. */
@@ -136,23 +136,23 @@ public final class KeyStage {
   /** {@link KeyOwner#decidedBy}, before the next turn. It gives null if no keys are judged here. */
   public CompletableFuture<@Nullable List<Long>> decidedBy(List<FiledTrigger> triggers) {
     return CompletableFuture.supplyAsync(
-        () -> owner == null ? null : owner.decidedBy(triggers), errands::add);
+        () -> owner == null ? null : owner.decidedBy(triggers), tasks::add);
   }
 
   /** Takes one turn, and returns the microseconds until the next is due. */
   public long tick() {
-    for (Runnable errand = errands.poll(); errand != null; errand = errands.poll()) {
-      errand.run();
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.run();
     }
     View view = around.ledger().view();
     Situation situation = situations.now();
     boolean idle = Surroundings.isIdle(view);
     boolean more = false;
     boolean mayRest = false;
-    if (outbox.isRefused()) {
+    if (findingsQueue.isRefused()) {
       LOG.warn("findings were too long on their way to the ledger, and are made again");
       dropEngine();
-      outbox.startAfresh();
+      findingsQueue.startAfresh();
       partitions.dropUnsaved();
     }
     // Out of touch, it would go on with partitions that have moved, and flag what others check.
@@ -171,9 +171,9 @@ public final class KeyStage {
       mailbox.drainTo((from, message) -> {});
     }
     long now = around.monotonic().getAsLong();
-    outbox.send(now, idle);
+    findingsQueue.send(now, idle);
     // While the ledger is slow for all, moving partitions would only add to the work.
-    stuck = outbox.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
+    stuck = findingsQueue.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
     rests = mayRest;
     return mayRest ? RESTING_TURN_MICROS : more ? 0 : situations.microsToNextTurn();
@@ -190,13 +190,13 @@ public final class KeyStage {
           .peers()
           .live()
           .forEach(peer -> engine.anotherSkippedTo(peer.standing().judging().skippedTo()));
-      engine.storeIsBehind(outbox.isFull());
-      engine.storeHasRoomFor(outbox.room());
+      engine.storeIsBehind(findingsQueue.isFull());
+      engine.storeHasRoomFor(findingsQueue.room());
       Findings findings = engine.tick(situation);
-      outbox.add(findings, around.ledger().view().promisedThrough());
+      findingsQueue.add(findings, around.ledger().view().promisedThrough());
       reviewGaps(engine, view, now);
       partitions.checkpoint(engine, now, idle, Surroundings.isLate(view), loadPercent.getAsInt());
-      outbox.follow(now, view.overallCheckedThrough());
+      findingsQueue.follow(now, view.overallCheckedThrough());
     }
     for (; skipsCounted < engine.skips(); skipsCounted++) {
       skippedAt = now;
@@ -225,7 +225,7 @@ public final class KeyStage {
     List<Gap> checked = gapReview.follow(engine.storedGaps(), partitions.judged(engine), view, now);
     if (!checked.isEmpty()) {
       var findings = new Findings(List.of(), checked, List.of(), Map.of(), Map.of());
-      outbox.add(findings, view.promisedThrough());
+      findingsQueue.add(findings, view.promisedThrough());
     }
   }
 

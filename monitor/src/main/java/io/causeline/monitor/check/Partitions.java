@@ -26,7 +26,7 @@ final class Partitions {
 
   private final Keeper keeper;
   private final StoredSuspects suspects;
-  private final FindingsQueue outbox;
+  private final FindingsQueue findingsQueue;
   private final Counters counters;
   private final long bytesMax;
   private final List<Partition> all =
@@ -66,12 +66,12 @@ final class Partitions {
   Partitions(
       Keeper keeper,
       StoredSuspects suspects,
-      FindingsQueue outbox,
+      FindingsQueue findingsQueue,
       Counters counters,
       long bytesMax) {
     this.keeper = keeper;
     this.suspects = suspects;
-    this.outbox = outbox;
+    this.findingsQueue = findingsQueue;
     this.counters = counters;
     this.bytesMax = bytesMax;
   }
@@ -85,7 +85,7 @@ final class Partitions {
         // With a last checkpoint, the next owner has next to nothing to take again.
         if (unwrittenBytes < bytesMax) {
           take(engine, List.of(partition.number));
-          outbox.hurry();
+          findingsQueue.hurry();
         }
         engine.release(partition.number);
       } else if (!owned && partition.restored != null) {
@@ -136,7 +136,7 @@ final class Partitions {
   void saveStored() {
     for (Partition partition : all) {
       Unwritten first = partition.unwritten.peek();
-      if (first != null && first.saved == null && outbox.hasStored(first.write)) {
+      if (first != null && first.saved == null && findingsQueue.hasStored(first.write)) {
         first.saved = keeper.save(first.checkpoint);
       }
       if (first != null && first.saved != null && first.saved.isDone()) {
@@ -210,7 +210,7 @@ final class Partitions {
     partition.needsWhole = false;
     partition.wholeBytes = checkpoint.whole() ? bytes : partition.wholeBytes;
     partition.changeBytes = checkpoint.whole() ? 0 : partition.changeBytes + bytes;
-    partition.unwritten.add(new Unwritten(checkpoint, outbox.writeOfAllSoFar()));
+    partition.unwritten.add(new Unwritten(checkpoint, findingsQueue.writeOfAllSoFar()));
     unwrittenBytes += bytes;
   }
 

@@ -106,28 +106,30 @@ public final class Intake implements FetchServer.Spools {
     return startingTime;
   }
 
-  public void received(AgentLink link, AgentMessage frame) {
+  public void received(AgentLink link, AgentMessage message) {
     Session session = sessions.get(link);
-    if (frame instanceof AgentMessage.Hello hello && session == null) {
+    if (message instanceof AgentMessage.Hello hello && session == null) {
       greet(link, hello);
-    } else if (frame instanceof AgentMessage.Ping ping && session != null) {
+    } else if (message instanceof AgentMessage.Ping ping && session != null) {
       answer(session, ping);
-    } else if (frame instanceof AgentMessage.Batch batch && session != null && session.node != 0) {
+    } else if (message instanceof AgentMessage.Batch batch
+        && session != null
+        && session.node != 0) {
       take(session, batch.bytes());
-    } else if (frame instanceof AgentMessage.Goodbye goodbye
+    } else if (message instanceof AgentMessage.Goodbye goodbye
         && session != null
         && session.node != 0) {
       session.goodbye = goodbye;
       catalog.flush();
       acknowledge(session);
-    } else if (frame instanceof AgentMessage.Seen seen && session != null && session.node != 0) {
+    } else if (message instanceof AgentMessage.Seen seen && session != null && session.node != 0) {
       try {
         catalog.add(seen.sighting());
       } catch (WireException e) {
         reject(link, "a malformed name for the catalog: " + e.getMessage());
       }
     } else {
-      reject(link, "did not expect " + frame.getClass().getSimpleName());
+      reject(link, "did not expect " + message.getClass().getSimpleName());
     }
   }
 

@@ -18,7 +18,7 @@ public final class Overload {
   /** After waiting for a node, monitors are saturated for a moment by what has piled up. */
   private static final long BRIEF_MICROS = Timing.AGENT_RESENDS;
 
-  private final LagTrend pace = new LagTrend();
+  private final LagTrend lagTrend = new LagTrend();
   private long saturatedSince;
   private long saturatedAt;
   private long ledgerWasSlowAt;
@@ -53,7 +53,7 @@ public final class Overload {
     } else if (overloaded && now - view.rosterTime() > Timing.RETRY) {
       ledgerWasSlowAt = now;
     }
-    double growth = pace.lagGrowth(now, workers.stream().map(MonitorState::judging).toList());
+    double growth = lagTrend.lagGrowth(now, workers.stream().map(MonitorState::judging).toList());
     if (!overloaded) {
       lagMax = Long.MAX_VALUE;
     } else if (skipping) {

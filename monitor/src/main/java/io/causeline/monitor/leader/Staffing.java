@@ -43,7 +43,7 @@ public final class Staffing {
   private static final int BUSY_PERCENT = 75;
   private static final int STARVED_PERCENT = 90;
 
-  private final LagTrend pace = new LagTrend();
+  private final LagTrend lagTrend = new LagTrend();
   private final SlowWorkers slow = new SlowWorkers();
   private final Map<String, Long> fitSince = new HashMap<>();
   private final Map<String, Long> unfitSince = new HashMap<>();
@@ -101,7 +101,7 @@ public final class Staffing {
   private Strain strain(View view, Map<String, MonitorState> live) {
     long time = view.rosterTime();
     boolean gains =
-        pace.gains(
+        lagTrend.gains(
             time,
             view.workers().stream()
                 .map(live::get)

@@ -29,22 +29,22 @@ public final class WholeCopies {
 
   /** {@code live} has this monitor too, and {@code now} is on the monotonic clock. */
   public void follow(
-      View view, Map<String, MonitorState> live, UnreachableMembers absences, long now) {
+      View view, Map<String, MonitorState> live, UnreachableMembers unreachableMembers, long now) {
     // One that has left may have had copies though it was dead, or had only just joined.
     boolean oneLeft = !view.members().containsAll(members);
-    if (!members.equals(view.members()) || !givenUp.equals(absences.givenUp())) {
+    if (!members.equals(view.members()) || !givenUp.equals(unreachableMembers.givenUp())) {
       members = view.members();
-      givenUp = absences.givenUp();
+      givenUp = unreachableMembers.givenUp();
       changedAt = now;
     }
     // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
     Map<String, MonitorState> able = new HashMap<>(live);
     able.values().removeIf(standing -> !standing.able());
     if (now - changedAt >= SETTLED_MICROS
-        && !absences.twoAreAwaited()
+        && !unreachableMembers.twoAreAwaited()
         && CopyCounts.areWhole(view, able.values())) {
       ledger.copiesAreWholeOn(Set.copyOf(able.keySet()));
-    } else if (oneLeft || absences.twoLackTheirCopies()) {
+    } else if (oneLeft || unreachableMembers.twoLackTheirCopies()) {
       ledger.copiesAreWholeOn(Set.of());
     }
   }

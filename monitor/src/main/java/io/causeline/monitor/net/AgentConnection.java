@@ -12,44 +12,44 @@ import java.net.ProtocolException;
 
 /** Joins one agent's socket to the intake. It is used only on the exchange thread. */
 public final class AgentConnection implements AgentLink, FrameListener {
-  private final Sockets transport;
+  private final Sockets sockets;
   private final Intake intake;
   private final Channel channel;
   private boolean ended;
 
-  private AgentConnection(Sockets transport, Intake intake, Channel channel) {
-    this.transport = transport;
+  private AgentConnection(Sockets sockets, Intake intake, Channel channel) {
+    this.sockets = sockets;
     this.intake = intake;
     this.channel = channel;
     channel.config().setWriteBufferHighWaterMark(AgentMessages.MAX_BODY_BYTES);
   }
 
   /** Opens the port for agents. */
-  public static void listen(Sockets transport, String host, int port, Intake intake)
+  public static void listen(Sockets sockets, String host, int port, Intake intake)
       throws IOException {
-    transport.listen(
+    sockets.listen(
         host,
         port,
         Access.AGENT,
         AgentMessages.MAX_BODY_BYTES,
-        channel -> new AgentConnection(transport, intake, channel));
+        channel -> new AgentConnection(sockets, intake, channel));
   }
 
   @Override
-  public void send(AgentMessage... frames) {
+  public void send(AgentMessage... messages) {
     if (ended || !channel.isActive()) {
       return;
     }
     // An agent that does not read is dropped, so that what waits for it stays small.
-    if (channel.isWritable() || frames[0] instanceof AgentMessage.Refused) {
+    if (channel.isWritable() || messages[0] instanceof AgentMessage.Refused) {
       ByteBuf bytes = channel.alloc().directBuffer();
-      for (AgentMessage frame : frames) {
-        bytes.writeBytes(AgentMessages.encode(frame));
+      for (AgentMessage message : messages) {
+        bytes.writeBytes(AgentMessages.encode(message));
       }
-      transport.write(channel, bytes);
+      sockets.write(channel, bytes);
 
     } else {
-      transport.fail(channel, new IOException("the agent does not read"));
+      sockets.fail(channel, new IOException("the agent does not read"));
       ended = true;
     }
   }
@@ -62,7 +62,7 @@ public final class AgentConnection implements AgentLink, FrameListener {
   @Override
   public void close() {
     if (!ended) {
-      transport.closeAfterWrites(channel);
+      sockets.closeAfterWrites(channel);
       ended = true;
     }
   }

@@ -18,7 +18,7 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
   /** Roughly what a frame's objects take beside its body. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
-  private final Sockets transport;
+  private final Sockets sockets;
 
   private final AtomicLong waitingBytes;
   private final FrameListener listener;
@@ -27,8 +27,8 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
 
   private volatile boolean failed;
 
-  Handover(Sockets transport, AtomicLong waitingBytes, FrameListener listener) {
-    this.transport = transport;
+  Handover(Sockets sockets, AtomicLong waitingBytes, FrameListener listener) {
+    this.sockets = sockets;
 
     this.waitingBytes = waitingBytes;
     this.listener = listener;
@@ -54,12 +54,12 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     handOver(context.channel());
-    transport.execute(listener::closed);
+    sockets.execute(listener::closed);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    transport.fail(context.channel(), cause);
+    sockets.fail(context.channel(), cause);
   }
 
   private void handOver(Channel channel) {
@@ -74,7 +74,7 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
     if (pause) {
       channel.config().setAutoRead(false);
     }
-    transport.execute(
+    sockets.execute(
         () -> {
           waitingBytes.addAndGet(-size);
           if (pause) {
@@ -96,6 +96,6 @@ final class Handover extends SimpleChannelInboundHandler<FrameReader.Frame> {
 
   private void fail(Channel channel, Throwable cause) {
     failed = true;
-    transport.fail(channel, cause);
+    sockets.fail(channel, cause);
   }
 }

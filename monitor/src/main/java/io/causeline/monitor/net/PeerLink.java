@@ -37,7 +37,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   /** Used only on the exchange thread. */
   long answeredAtNanos = System.nanoTime();
 
-  private final Sockets transport;
+  private final Sockets sockets;
   private final EventLoop thread;
   private final Counters counters;
   private final AtomicLong allBacklogBytes;
@@ -55,21 +55,21 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private @Nullable Frame beingWritten;
   private int written;
 
-  PeerLink(Sockets transport, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
-    this.transport = transport;
+  PeerLink(Sockets sockets, Frame greeting, AtomicLong allBacklogBytes, Counters counters) {
+    this.sockets = sockets;
     this.allBacklogBytes = allBacklogBytes;
     this.counters = counters;
-    thread = transport.nextNetworkThread();
+    thread = sockets.nextNetworkThread();
     count(size(greeting));
     ahead.add(greeting);
   }
 
   void connect(InetSocketAddress address) {
-    transport.execute(
+    sockets.execute(
         thread,
         0,
         () -> {
-          Channel opened = closed ? null : transport.connect(thread, address, this).channel();
+          Channel opened = closed ? null : sockets.connect(thread, address, this).channel();
           // Out of file descriptors, Netty returns a stand-in that throws when it is closed.
           if (opened != null && opened.isRegistered()) {
             socket = opened;
@@ -78,12 +78,12 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
         });
   }
 
-  boolean send(Frame frame, SendTiming delivery) {
+  boolean send(Frame frame, SendTiming timing) {
     if (!proven || closed) {
       return false;
     }
     long size = size(frame);
-    if (delivery != SendTiming.AHEAD && !hasRoomFor(size)) {
+    if (timing != SendTiming.AHEAD && !hasRoomFor(size)) {
       counters.add(Count.RELAYS_DROPPED);
       return false;
     }
@@ -91,9 +91,9 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
     if (backlog == size) {
       emptyAtNanos = System.nanoTime();
     }
-    (delivery == SendTiming.AHEAD ? ahead : delivery == SendTiming.PROMPT ? prompt : ordinary)
+    (timing == SendTiming.AHEAD ? ahead : timing == SendTiming.PROMPT ? prompt : ordinary)
         .add(frame);
-    if (delivery == SendTiming.GATHERED && backlog < 2 * WRITE_BYTES) {
+    if (timing == SendTiming.GATHERED && backlog < 2 * WRITE_BYTES) {
       wake(writeDueSoon, GATHER_MILLIS);
     } else {
       wake(writeDueNow, 0);
@@ -112,7 +112,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   }
 
   void close() {
-    transport.execute(thread, 0, this::closeOnThread);
+    sockets.execute(thread, 0, this::closeOnThread);
   }
 
   @Override
@@ -124,7 +124,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    transport.moreFollows();
+    sockets.moreFollows();
     if (context.channel().isWritable()) {
       wake(writeDueNow, 0);
     }
@@ -132,7 +132,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    transport.fail(context.channel(), cause);
+    sockets.fail(context.channel(), cause);
   }
 
   /** A link with little waiting takes any frame, so one slow peer cannot starve the others. */
@@ -145,7 +145,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
 
   private void wake(AtomicBoolean due, long delayMillis) {
     if (!due.get() && due.compareAndSet(false, true)) {
-      transport.execute(
+      sockets.execute(
           thread,
           delayMillis,
           () -> {
@@ -166,7 +166,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
           return;
         }
         int wanted = (int) Math.min(WRITE_BYTES, backlogBytes.get());
-        transport.write(channel, fill(channel.alloc().directBuffer(wanted)));
+        sockets.write(channel, fill(channel.alloc().directBuffer(wanted)));
       }
     }
   }

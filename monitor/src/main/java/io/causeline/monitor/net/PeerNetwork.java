@@ -46,7 +46,7 @@ public final class PeerNetwork {
     }
   }
 
-  private final Sockets transport;
+  private final Sockets sockets;
   private final String self;
   private final int version;
   private final Executor resolver;
@@ -58,8 +58,8 @@ public final class PeerNetwork {
 
   /** {@code resolver} runs host name look-ups, which may block. */
   public PeerNetwork(
-      Sockets transport, String self, int version, Executor resolver, Counters counters) {
-    this.transport = transport;
+      Sockets sockets, String self, int version, Executor resolver, Counters counters) {
+    this.sockets = sockets;
     this.self = self;
     this.version = version;
     this.resolver = resolver;
@@ -67,7 +67,7 @@ public final class PeerNetwork {
   }
 
   public void listen(String host, int port, Receiver receiver) throws IOException {
-    transport.listen(
+    sockets.listen(
         host, port, Access.MONITOR, BODY_BYTES_MAX + 1, channel -> new Inbound(receiver));
   }
 
@@ -79,12 +79,12 @@ public final class PeerNetwork {
    * @return false if the frame is dropped, since the peer is down or too far behind. One that is
    *     queued may still be lost with its connection
    */
-  public boolean send(String peer, int type, byte[] body, SendTiming delivery) {
+  public boolean send(String peer, int type, byte[] body, SendTiming timing) {
     if (body.length > BODY_BYTES_MAX) {
       throw new IllegalArgumentException("a frame of " + body.length + " bytes is too large");
     }
     PeerLink link = links.get(peer);
-    return link != null && link.send(new FrameReader.Frame(type, body), delivery);
+    return link != null && link.send(new FrameReader.Frame(type, body), timing);
   }
 
   /** Whether frames have been waiting for the peer for 300 ms without a break. */
@@ -116,7 +116,7 @@ public final class PeerNetwork {
         });
     for (String peer : names) {
       if (!peer.equals(self) && !links.containsKey(peer)) {
-        PeerLink link = new PeerLink(transport, greeting(), allBacklogBytes, counters);
+        PeerLink link = new PeerLink(sockets, greeting(), allBacklogBytes, counters);
         links.put(peer, link);
         resolver.execute(() -> open(link, peer));
       }
@@ -129,7 +129,7 @@ public final class PeerNetwork {
     if (address.isUnresolved()) {
       return;
     }
-    if (transport.mayConnectTo(address)) {
+    if (sockets.mayConnectTo(address)) {
       link.connect(address);
     } else {
       counters.warn(Count.BAD_CONNECTIONS, Loopback.refusal(peer));

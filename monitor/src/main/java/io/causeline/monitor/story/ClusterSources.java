@@ -23,24 +23,24 @@ final class ClusterSources implements Sources {
   private final Surroundings around;
   private final StoryPost post;
   private final GapTimes gaps;
-  private final StoryThrottle pace;
+  private final StoryThrottle throttle;
   private @Nullable StoredFindings proven;
   private long waitsUntil = Long.MAX_VALUE;
 
   /** Any thread may read it. */
   volatile long searchedBackTo = Long.MAX_VALUE;
 
-  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, StoryThrottle pace) {
+  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, StoryThrottle throttle) {
     this.around = around;
     this.post = post;
     this.gaps = gaps;
-    this.pace = pace;
+    this.throttle = throttle;
   }
 
   @Override
   public List<byte[]> askAll(byte[] message) {
     try {
-      List<byte[]> answers = post.askAll(message, pace::requireWanted);
+      List<byte[]> answers = post.askAll(message, throttle::requireWanted);
       if (answers.isEmpty()) {
         throw Refusal.unavailable("no monitor can read its records now");
       }
@@ -68,7 +68,7 @@ final class ClusterSources implements Sources {
             to > around.clock().now() ? null : Times.instant(to));
     Function<@Nullable String, StoredFindings.Page> read =
         page -> {
-          pace.awaitTurn();
+          throttle.awaitTurn();
           return suspects
               ? ledger().suspects(search, page, REPORTS_A_PAGE)
               : ledger().search(search, page, REPORTS_A_PAGE);
@@ -94,7 +94,7 @@ final class ClusterSources implements Sources {
         return through;
       }
       waitsUntil = Math.min(waitsUntil, now + Timing.AGENT_RESENDS);
-      pace.pause();
+      throttle.pause();
     }
   }
 

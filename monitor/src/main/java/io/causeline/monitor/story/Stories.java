@@ -68,7 +68,7 @@ public final class Stories implements AutoCloseable {
     Job(StoryQuery query, Telling telling) {
       this.query = query;
       this.telling = telling;
-      sources = new ClusterSources(around, post, gaps, pace(this::isWanted));
+      sources = new ClusterSources(around, post, gaps, throttle(this::isWanted));
       story = CompletableFuture.supplyAsync(() -> telling.tell(sources), tellers);
     }
 
@@ -159,19 +159,19 @@ public final class Stories implements AutoCloseable {
   }
 
   private byte @Nullable [] answer(byte[] message, BooleanSupplier isWanted) {
-    StoryThrottle pace = pace(isWanted);
-    pace.awaitTurn();
+    StoryThrottle throttle = throttle(isWanted);
+    throttle.awaitTurn();
     Situation situation = situation();
     if (situation == null) {
       return null;
     }
     return Respondent.answer(
         message,
-        new HeldRecords(parts.log, parts.archive, situation, around.peers().self(), pace),
+        new HeldRecords(parts.log, parts.archive, situation, around.peers().self(), throttle),
         triggers -> {
           var times = parts.keys.decidedBy(triggers);
           parts.wakeKeys.run();
-          return pace.await(times);
+          return throttle.await(times);
         });
   }
 
@@ -179,7 +179,7 @@ public final class Stories implements AutoCloseable {
     return situations.now();
   }
 
-  private StoryThrottle pace(BooleanSupplier isWanted) {
+  private StoryThrottle throttle(BooleanSupplier isWanted) {
     return new StoryThrottle(this::checkingIsLate, () -> !closed && isWanted.getAsBoolean());
   }
 

@@ -20,24 +20,24 @@ import org.junit.jupiter.api.Test;
 class FindingsQueueTest {
   private final List<Findings> written = new ArrayList<>();
   private final List<CompletableFuture<Void>> answers = new ArrayList<>();
-  private final FindingsQueue outbox = new FindingsQueue(ledger(), 1 << 30);
+  private final FindingsQueue findingsQueue = new FindingsQueue(ledger(), 1 << 30);
   private long now;
 
   @Test
   void aCheckpointWaitsForTheFindingsThatHaveNotYetLeft() {
     tick(List.of(Samples.report("rule", Instant.EPOCH, 3)), List.of(), 1);
     tick(List.of(), List.of(), 2);
-    long write = outbox.writeOfAllSoFar();
+    long write = findingsQueue.writeOfAllSoFar();
 
     answers.get(0).complete(null);
-    outbox.hurry();
-    outbox.send(now, false);
+    findingsQueue.hurry();
+    findingsQueue.send(now, false);
     assertThat(written).hasSize(2);
-    assertThat(outbox.hasStored(write)).isFalse();
+    assertThat(findingsQueue.hasStored(write)).isFalse();
 
     answers.get(1).complete(null);
-    outbox.send(now, false);
-    assertThat(outbox.hasStored(write)).isTrue();
+    findingsQueue.send(now, false);
+    assertThat(findingsQueue.hasStored(write)).isTrue();
   }
 
   @Test
@@ -53,7 +53,7 @@ class FindingsQueueTest {
   @Test
   void aNewEngineKeepsTheViolatedTriggersOfTheOldOne() {
     var violated = List.of(new ViolatedTrigger("rule", 1, 2, 3, false));
-    outbox.add(
+    findingsQueue.add(
         new Findings(
             List.of(),
             List.of(),
@@ -65,8 +65,8 @@ class FindingsQueueTest {
             violated),
         0);
 
-    outbox.startAfresh();
-    outbox.send(now, false);
+    findingsQueue.startAfresh();
+    findingsQueue.send(now, false);
 
     assertThat(written).flatMap(Findings::violated).isEqualTo(violated);
   }
@@ -74,7 +74,7 @@ class FindingsQueueTest {
   @Test
   void isFullOnlyUntilItsFindingsAreStored() {
     tick(List.of(), gaps(0, 20_000), 1);
-    assertThat(outbox.isFull()).isTrue();
+    assertThat(findingsQueue.isFull()).isTrue();
 
     for (int round = 0; round < 40; round++) {
       answers.forEach(answer -> answer.complete(null));
@@ -82,7 +82,7 @@ class FindingsQueueTest {
     }
 
     assertThat(gapsWritten()).hasSize(20_000);
-    assertThat(outbox.isFull()).isFalse();
+    assertThat(findingsQueue.isFull()).isFalse();
   }
 
   @Test
@@ -97,7 +97,7 @@ class FindingsQueueTest {
         written.clear();
       }
       answers.forEach(answer -> answer.complete(null));
-      outbox.follow(now, now);
+      findingsQueue.follow(now, now);
       tick(List.of(), List.of(Samples.gap("g", keys)), turn);
     }
 
@@ -106,8 +106,9 @@ class FindingsQueueTest {
 
   private void tick(List<Report> reports, List<Gap> gaps, long checkedThrough) {
     now += 50_000;
-    outbox.add(new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()), 0);
-    outbox.send(now, false);
+    findingsQueue.add(
+        new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()), 0);
+    findingsQueue.send(now, false);
   }
 
   private List<Gap> gapsWritten() {

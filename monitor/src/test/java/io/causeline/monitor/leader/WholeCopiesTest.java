@@ -28,7 +28,7 @@ class WholeCopiesTest {
   private final List<String> members = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
   private final Map<String, MonitorState> live = new HashMap<>();
   private final Set<Object> whole = new HashSet<>();
-  private final UnreachableMembers absences = new UnreachableMembers();
+  private final UnreachableMembers unreachableMembers = new UnreachableMembers();
   private final WholeCopies copies = new WholeCopies(ledger());
   private boolean oneMayLeave = true;
   private long now;
@@ -59,7 +59,7 @@ class WholeCopiesTest {
     after(5);
     live.keySet().removeAll(Set.of("d", "e"));
     after(5);
-    assertThat(absences.givenUp()).isEmpty();
+    assertThat(unreachableMembers.givenUp()).isEmpty();
     List.of("d", "e").forEach(name -> stands(name, false, false, ChainTip.NONE_OF_ANY));
     assertThat(after(20)).isEmpty();
     List.of("d", "e").forEach(name -> stands(name, true, false, CHAINS));
@@ -87,7 +87,7 @@ class WholeCopiesTest {
   }
 
   private Assignment assignment() {
-    return Assignment.initial("a", members).givingUp(absences.givenUp());
+    return Assignment.initial("a", members).givingUp(unreachableMembers.givenUp());
   }
 
   private void stands(String name, boolean hasItsShare, boolean diskFails, List<ChainTip> chains) {
@@ -101,8 +101,8 @@ class WholeCopiesTest {
     List<Member> listed = members.stream().map(name -> new Member(name, "", "", "", "")).toList();
     for (int second = 0; second < seconds; second++) {
       now += SECOND;
-      absences.follow(members, live, oneMayLeave, now);
-      copies.follow(SimStore.beforeCatchingUp(listed), live, absences, now);
+      unreachableMembers.follow(members, live, oneMayLeave, now);
+      copies.follow(SimStore.beforeCatchingUp(listed), live, unreachableMembers, now);
     }
     return whole;
   }

@@ -34,7 +34,7 @@ class AcceptedConnectionTest {
 
   private final Counters counters = new Counters();
   private final Queue<Runnable> keyWork = new ArrayDeque<>();
-  private final Sockets transport =
+  private final Sockets sockets =
       new Sockets(new RenewedCredentials(folder.resolve("monitor")), 1, keyWork::add, counters);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<Integer> frameSizes = new ArrayList<>();
@@ -55,7 +55,7 @@ class AcceptedConnectionTest {
   void stop() {
     socket.full = false;
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
-    transport.close();
+    sockets.close();
   }
 
   @Test
@@ -125,8 +125,8 @@ class AcceptedConnectionTest {
   void aCloseGivesUpOnAnAgentThatSendsAndNeverReads() throws IOException {
     connect();
     socket.full = true;
-    transport.write(monitor, frame(100));
-    transport.closeAfterWrites(monitor);
+    sockets.write(monitor, frame(100));
+    sockets.closeAfterWrites(monitor);
     for (int seconds = 0; seconds < 3; seconds++) {
       assertThat(monitor.isOpen()).isTrue();
       send(frame(1));
@@ -170,7 +170,7 @@ class AcceptedConnectionTest {
   private EmbeddedChannel accept() {
     EmbeddedChannel channel = keep(new EmbeddedChannel());
     channel.freezeTime();
-    transport.accept(
+    sockets.accept(
         channel,
         Access.AGENT,
         AgentMessages.MAX_BODY_BYTES,
@@ -182,7 +182,7 @@ class AcceptedConnectionTest {
 
           @Override
           public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            transport.fail(context.channel(), cause);
+            sockets.fail(context.channel(), cause);
           }
         });
     return channel;

@@ -39,7 +39,7 @@ class PeerNetworkTest {
   @TempDir Path folder;
 
   private final Counters counters = new Counters();
-  private final List<Sockets> transports = new ArrayList<>();
+  private final List<Sockets> allSockets = new ArrayList<>();
   private final BlockingQueue<FrameReader.Frame> received = new LinkedBlockingQueue<>();
   private final Semaphore receiverRuns = new Semaphore(1);
   private String receiver = "";
@@ -47,7 +47,7 @@ class PeerNetworkTest {
   @AfterEach
   void stop() {
     receiverRuns.release();
-    transports.forEach(Sockets::close);
+    allSockets.forEach(Sockets::close);
   }
 
   @Test
@@ -143,7 +143,7 @@ class PeerNetworkTest {
   }
 
   private PeerNetwork network(String self, @Nullable RenewedCredentials tls) throws IOException {
-    transports.add(new Sockets(tls, 2, Runnable::run, counters));
-    return new PeerNetwork(transports.get(transports.size() - 1), self, 2, Runnable::run, counters);
+    allSockets.add(new Sockets(tls, 2, Runnable::run, counters));
+    return new PeerNetwork(allSockets.get(allSockets.size() - 1), self, 2, Runnable::run, counters);
   }
 }

@@ -23,24 +23,24 @@ class SocketsTest {
 
   private final CompletableFuture<Boolean> halted = new CompletableFuture<>();
   private final Counters counters = new Counters(() -> halted.complete(true));
-  private final Sockets transport = new Sockets(null, 1, Runnable::run, counters);
+  private final Sockets sockets = new Sockets(null, 1, Runnable::run, counters);
 
   SocketsTest() throws IOException {}
 
   @AfterEach
   void stop() {
-    transport.close();
+    sockets.close();
   }
 
   @Test
   void aRepeatedTaskThatRunsOutOfMemoryHaltsTheMonitor() {
-    transport.repeat(60_000_000, SocketsTest::runOutOfMemory);
+    sockets.repeat(60_000_000, SocketsTest::runOutOfMemory);
     assertThat(halted).succeedsWithin(EVENTUALLY);
   }
 
   @Test
   void aScheduledTaskThatRunsOutOfMemoryHaltsTheMonitor() {
-    transport.execute(transport.nextNetworkThread(), 1, SocketsTest::runOutOfMemory);
+    sockets.execute(sockets.nextNetworkThread(), 1, SocketsTest::runOutOfMemory);
     assertThat(halted).succeedsWithin(EVENTUALLY);
   }
 
@@ -48,7 +48,7 @@ class SocketsTest {
   void aRepeatedTaskOutlivesItsBugs() {
     AtomicInteger runs = new AtomicInteger();
     CompletableFuture<Boolean> recovered = new CompletableFuture<>();
-    transport.repeat(
+    sockets.repeat(
         1_000,
         () -> {
           switch (runs.incrementAndGet()) {
@@ -87,7 +87,7 @@ class SocketsTest {
                 runOutOfMemory();
               }
             });
-    transport.write(channel, Unpooled.EMPTY_BUFFER);
+    sockets.write(channel, Unpooled.EMPTY_BUFFER);
     assertThat(halted).isDone();
     assertThat(channel.isOpen()).isFalse();
   }
@@ -98,7 +98,7 @@ class SocketsTest {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                transport.fail(context.channel(), cause);
+                sockets.fail(context.channel(), cause);
               }
             });
     channel.pipeline().fireExceptionCaught(failure);

@@ -137,8 +137,8 @@ final class SimAgent {
     }
 
     @Override
-    public void send(AgentMessage... frames) {
-      down(() -> List.of(frames).forEach(this::received));
+    public void send(AgentMessage... messages) {
+      down(() -> List.of(messages).forEach(this::received));
     }
 
     @Override
@@ -165,8 +165,8 @@ final class SimAgent {
       }
     }
 
-    void toMonitor(AgentMessage frame) {
-      up(() -> process.stages.intake().received(this, frame));
+    void toMonitor(AgentMessage message) {
+      up(() -> process.stages.intake().received(this, message));
     }
 
     void hangUp() {
@@ -174,26 +174,26 @@ final class SimAgent {
       broken = true;
     }
 
-    private void received(AgentMessage frame) {
-      if (frame instanceof AgentMessage.Welcome welcome) {
+    private void received(AgentMessage message) {
+      if (message instanceof AgentMessage.Welcome welcome) {
         node = welcome.node();
         joinedAt = welcome.joinedAt();
         cursor = Math.min(welcome.nextBatch(), spool.size());
         heardAt = timeline.now();
-      } else if (frame instanceof AgentMessage.Plan planned && memory == null) {
+      } else if (message instanceof AgentMessage.Plan planned && memory == null) {
         plan = planned.plan();
         toMonitor(new AgentMessage.Ping(0));
-      } else if (frame instanceof AgentMessage.Pong pong && memory == null && plan != null) {
+      } else if (message instanceof AgentMessage.Pong pong && memory == null && plan != null) {
         skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
         memory =
             new MemoryNode(
                 node, CapturePlan.decode(plan), 1 << 12, this::nanos, SimAgent.this::store);
-      } else if (frame instanceof AgentMessage.Ack ack) {
+      } else if (message instanceof AgentMessage.Ack ack) {
         acked = Math.max(acked, Math.min(ack.batch(), spool.size() - 1));
         heardAt = timeline.now();
-      } else if (frame instanceof AgentMessage.Resend resend) {
+      } else if (message instanceof AgentMessage.Resend resend) {
         cursor = Math.min(cursor, resend.fromBatch());
-      } else if (frame instanceof AgentMessage.Refused refused) {
+      } else if (message instanceof AgentMessage.Refused refused) {
         if (refused.reason() == AgentMessage.Reason.REJECTED) {
           throw new AssertionError(name + " was rejected: " + refused.detail());
         }

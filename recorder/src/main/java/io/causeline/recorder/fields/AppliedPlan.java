@@ -140,7 +140,7 @@ public final class AppliedPlan {
 
   public RoleReader readerOf(ActorState actor) {
     RoleReader known = actor.reader;
-    return known != null && known.catalog == this ? known : learn(actor);
+    return known != null && known.appliedPlan == this ? known : learn(actor);
   }
 
   @DontInline

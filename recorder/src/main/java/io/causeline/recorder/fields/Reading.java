@@ -68,8 +68,8 @@ public final class Reading {
     }
     callsMethod = calls;
     headerBits =
-        (long) role.catalog.nextReading() << Ring.READING_SHIFT
-            | (role.catalog.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
+        (long) role.appliedPlan.nextReading() << Ring.READING_SHIFT
+            | (role.appliedPlan.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
     hasIdentity = role.role.nature() == Role.Nature.PERSISTENT;
   }
 
@@ -131,7 +131,7 @@ public final class Reading {
     } else if (fields.length > 0) {
       packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
     } else if (message instanceof Marked marked) {
-      marked.pack(into, role.catalog.noRules);
+      marked.pack(into, role.appliedPlan.noRules);
     }
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoleReader {
   private static final int PLACES = 256;
 
-  public final AppliedPlan catalog;
+  public final AppliedPlan appliedPlan;
   public final Role role;
   public final IdForm idForm;
 
@@ -59,16 +59,17 @@ public final class RoleReader {
   private final Reading stopped;
 
   @SuppressWarnings("NullAway") // The readings only keep a reference to this.
-  RoleReader(AppliedPlan catalog, Role role, IdForm idForm, boolean kindOpen) {
-    this.catalog = catalog;
+  RoleReader(AppliedPlan appliedPlan, Role role, IdForm idForm, boolean kindOpen) {
+    this.appliedPlan = appliedPlan;
     this.role = role;
     this.idForm = idForm;
     this.kindOpen = kindOpen;
     bare = Reading.withoutFields(this, false, null);
     for (BuiltIn builtIn : BuiltIn.values()) {
-      builtIns[builtIn.ordinal()] = Reading.withoutFields(this, false, catalog.shapeOf(builtIn));
+      builtIns[builtIn.ordinal()] =
+          Reading.withoutFields(this, false, appliedPlan.shapeOf(builtIn));
     }
-    currentSpan = role.nature() == Role.Nature.THREAD ? catalog.currentSpan : null;
+    currentSpan = role.nature() == Role.Nature.THREAD ? appliedPlan.currentSpan : null;
     sentBuiltIns = currentSpan == null ? builtIns : builtIns.clone();
     for (int at = 0; currentSpan != null && at < builtIns.length; at++) {
       sentBuiltIns[at] = currentSpan.addTo(builtIns[at]);
@@ -79,7 +80,7 @@ public final class RoleReader {
     }
     stepsCount = counted;
     boolean startWatched = watches(EventKind.START, null);
-    spawned = Reading.withoutFields(this, startWatched, catalog.shapeOf(BuiltIn.SPAWN));
+    spawned = Reading.withoutFields(this, startWatched, appliedPlan.shapeOf(BuiltIn.SPAWN));
     started = Reading.withoutFields(this, startWatched, null);
     stopped = Reading.withoutFields(this, watches(EventKind.STOP, null), null);
   }
@@ -162,7 +163,7 @@ public final class RoleReader {
     int at = 2 * mark.ordinal() + (fromIds ? 1 : 0);
     Reading known = marked[at];
     if (known == null) {
-      known = catalog.reading(this, mark, fromIds);
+      known = appliedPlan.reading(this, mark, fromIds);
       marked[at] = known;
     }
     return known;
@@ -182,9 +183,9 @@ public final class RoleReader {
     if (known != null) {
       return known;
     }
-    catalog.sighted(role, EventKind.FAIL, thrown);
+    appliedPlan.sighted(role, EventKind.FAIL, thrown);
     boolean watched = watches(EventKind.FAIL, null);
-    return failures.put(thrown, Reading.withoutFields(this, watched, catalog.nameOnly(thrown)));
+    return failures.put(thrown, Reading.withoutFields(this, watched, appliedPlan.nameOnly(thrown)));
   }
 
   /** An aside is no event of a rule's, whatever its message. */
@@ -211,8 +212,8 @@ public final class RoleReader {
 
   @DontInline
   private Reading learn(ClassTable<Reading> table, EventKind event, Class<?> type) {
-    catalog.sighted(role, event, type);
-    Reading reading = catalog.reading(this, type, watches(event, type));
+    appliedPlan.sighted(role, event, type);
+    Reading reading = appliedPlan.reading(this, type, watches(event, type));
     if (table == sends && currentSpan != null) {
       reading = currentSpan.addTo(reading);
     }
@@ -261,16 +262,16 @@ public final class RoleReader {
   }
 
   List<CapturePlan.Capture> captures(EventKind event, @Nullable Class<?> type, boolean ofAnyClass) {
-    List<String> kinds = ofAnyClass ? possibleKinds(role, catalog.plan) : role.kinds();
+    List<String> kinds = ofAnyClass ? possibleKinds(role, appliedPlan.plan) : role.kinds();
     List<CapturePlan.Capture> fitting = new ArrayList<>();
-    for (CapturePlan.Capture capture : catalog.plan.captures()) {
+    for (CapturePlan.Capture capture : appliedPlan.plan.captures()) {
       String kind = capture.actorKind();
       String written = capture.type();
       if (capture.event() == event
           && (kind == null || kinds.contains(kind))
           && (type == null
               || written == null
-              || catalog.means(written, type, role) != Namesakes.Fit.NO)) {
+              || appliedPlan.means(written, type, role) != Namesakes.Fit.NO)) {
         fitting.add(capture);
       }
     }

@@ -48,10 +48,10 @@ public final class UnrecordedEvents {
             .map(capture -> spelling(capture, type))
             .distinct()
             .toList();
-    Shape shape = new Shape(why.cause, types, List.of(), role.catalog.plan.version());
+    Shape shape = new Shape(why.cause, types, List.of(), role.appliedPlan.plan.version());
     return types.isEmpty()
         ? role.bare
-        : Reading.withoutFields(role.catalog.readerOf(standIn), true, shape.standingFor(event));
+        : Reading.withoutFields(role.appliedPlan.readerOf(standIn), true, shape.standingFor(event));
   }
 
   /** How many of the plan's captures may name such an event of this class, for some role. */
@@ -99,6 +99,6 @@ public final class UnrecordedEvents {
     return written != null
         && !written.equals("Terminated")
         && isAmong(written, names)
-        && role.catalog.means(written, type, role.role) == Namesakes.Fit.YES;
+        && role.appliedPlan.means(written, type, role.role) == Namesakes.Fit.YES;
   }
 }

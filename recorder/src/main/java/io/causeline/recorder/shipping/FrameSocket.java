@@ -61,8 +61,8 @@ final class FrameSocket implements AutoCloseable {
     incoming = ByteBuffer.allocate(tls == null ? 1 << 10 : 2 * tls.plainBytesMax());
   }
 
-  void send(AgentMessage frame) {
-    outgoing.addLast(ByteBuffer.wrap(AgentMessages.encode(frame)));
+  void send(AgentMessage message) {
+    outgoing.addLast(ByteBuffer.wrap(AgentMessages.encode(message)));
   }
 
   /** Says whether arriving bytes, and room in a full socket, are to wake the sender. */
@@ -106,9 +106,9 @@ final class FrameSocket implements AutoCloseable {
     return ready;
   }
 
-  /** Returns the frames that have arrived. Frames that came before the stream's end are kept. */
+  /** Returns the messages that have arrived. Those that came before the stream's end are kept. */
   List<AgentMessage> receive() throws IOException {
-    List<AgentMessage> frames = new ArrayList<>();
+    List<AgentMessage> messages = new ArrayList<>();
     boolean more = isConnected();
     while (more && !ended) {
       yielding.yieldCore();
@@ -116,15 +116,15 @@ final class FrameSocket implements AutoCloseable {
       int count = tls == null ? socket.read(incoming) : tls.read(incoming);
       ended = count < 0;
       more = tls == null ? count == room : count > 0;
-      decodeInto(frames);
+      decodeInto(messages);
     }
-    if (ended && frames.isEmpty()) {
+    if (ended && messages.isEmpty()) {
       throw new EOFException("it closed the connection");
     }
-    return frames;
+    return messages;
   }
 
-  private void decodeInto(List<AgentMessage> frames) throws ProtocolException {
+  private void decodeInto(List<AgentMessage> messages) throws ProtocolException {
     incoming.flip();
     while (incoming.remaining() >= AgentMessages.LENGTH_BYTES) {
       int length = AgentMessages.checkLength(incoming.getInt(incoming.position()));
@@ -133,7 +133,7 @@ final class FrameSocket implements AutoCloseable {
       }
       byte[] body = new byte[length];
       incoming.position(incoming.position() + AgentMessages.LENGTH_BYTES).get(body);
-      frames.add(AgentMessages.decode(body));
+      messages.add(AgentMessages.decode(body));
     }
     incoming.compact();
     if (incoming.position() > incoming.capacity() / 2) {

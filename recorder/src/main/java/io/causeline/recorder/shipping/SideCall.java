@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A call beside a node's own, which takes that one's place if it is welcomed. */
 final class SideCall {
-  /** A call that was welcomed, and the frames that it has received, the welcome first. */
-  record Arrival(MonitorCall call, List<AgentMessage> frames) {}
+  /** A call that was welcomed, and the messages that it has received, the welcome first. */
+  record Arrival(MonitorCall call, List<AgentMessage> messages) {}
 
   private final long silenceMax;
   private @Nullable MonitorCall call;
@@ -39,12 +39,12 @@ final class SideCall {
   private @Nullable Arrival listen(
       MonitorCall calling, long now, Supplier<AgentMessage.Hello> hello) throws IOException {
     FrameSocket connection = calling.connection(hello);
-    List<AgentMessage> frames = connection == null ? List.of() : connection.receive();
-    if (!frames.isEmpty() && frames.get(0) instanceof AgentMessage.Welcome) {
+    List<AgentMessage> messages = connection == null ? List.of() : connection.receive();
+    if (!messages.isEmpty() && messages.get(0) instanceof AgentMessage.Welcome) {
       call = null;
-      return new Arrival(calling, frames);
+      return new Arrival(calling, messages);
     }
-    if (!frames.isEmpty() || now - calling.heardAt > silenceMax) {
+    if (!messages.isEmpty() || now - calling.heardAt > silenceMax) {
       cancel();
     } else if (connection != null) {
       connection.flush();

@@ -179,8 +179,8 @@ public final class SpoolFile {
     OPEN.remove(path);
   }
 
-  private void append(AgentMessage frame) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(AgentMessages.encode(frame));
+  private void append(AgentMessage message) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(AgentMessages.encode(message));
     while (bytes.hasRemaining()) {
       channel.write(bytes);
     }

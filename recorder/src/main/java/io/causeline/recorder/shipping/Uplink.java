@@ -184,8 +184,8 @@ final class Uplink {
     if (readable || now - readAt >= 0) {
       readable = false;
       readAt = now + READ_EVERY;
-      for (AgentMessage frame : connection.receive()) {
-        handle(with, frame, now);
+      for (AgentMessage message : connection.receive()) {
+        handle(with, message, now);
       }
     }
     transmit(connection, now);
@@ -203,25 +203,25 @@ final class Uplink {
         spool.oldest(), micros, source.planVersion(), source.earlierToken(), source.origin());
   }
 
-  private void handle(MonitorCall from, AgentMessage frame, long now) throws IOException {
+  private void handle(MonitorCall from, AgentMessage message, long now) throws IOException {
     from.heardAt = now;
     MeasuredClock clock = source.clock();
-    if (frame instanceof AgentMessage.Refused refused) {
+    if (message instanceof AgentMessage.Refused refused) {
       refused(refused);
-    } else if (frame instanceof AgentMessage.Welcome welcome && !welcomed) {
+    } else if (message instanceof AgentMessage.Welcome welcome && !welcomed) {
       welcome(welcome, now);
     } else if (!welcomed || clock == null) {
       throw new ProtocolException("it did not begin with a welcome");
-    } else if (frame instanceof AgentMessage.Ack ack) {
+    } else if (message instanceof AgentMessage.Ack ack) {
       acknowledge(Math.min(ack.batch(), spool.next() - 1), now);
-    } else if (frame instanceof AgentMessage.Pong pong) {
+    } else if (message instanceof AgentMessage.Pong pong) {
       pings.answered(pong, clock, now);
-    } else if (frame instanceof AgentMessage.Plan plan) {
+    } else if (message instanceof AgentMessage.Plan plan) {
       source.planned(plan);
-    } else if (frame instanceof AgentMessage.Members members) {
+    } else if (message instanceof AgentMessage.Members members) {
       firstMonitorRetry.cancel();
       learn(members.monitors(), source.identity().node());
-    } else if (frame instanceof AgentMessage.Resend resend) {
+    } else if (message instanceof AgentMessage.Resend resend) {
       cursor = Math.min(cursor, resend.fromBatch());
     }
   }
@@ -371,8 +371,8 @@ final class Uplink {
       disconnect();
       monitors.goTo(arrival.call().monitor);
       call = arrival.call();
-      for (AgentMessage frame : arrival.frames()) {
-        handle(call, frame, now);
+      for (AgentMessage message : arrival.messages()) {
+        handle(call, message, now);
       }
       converse(call, now);
     }

@@ -47,8 +47,8 @@ public final class AgentMessages {
   private AgentMessages() {}
 
   /** Returns the whole frame, length included. */
-  public static byte[] encode(AgentMessage frame) {
-    if (frame instanceof AgentMessage.Batch batch) {
+  public static byte[] encode(AgentMessage message) {
+    if (message instanceof AgentMessage.Batch batch) {
       int length = 1 + batch.bytes().length;
       ByteBuffer whole = ByteBuffer.allocate(LENGTH_BYTES + length);
       return whole.putInt(length).put((byte) BATCH).put(batch.bytes()).array();
@@ -56,7 +56,7 @@ public final class AgentMessages {
     var bytes = new ByteArrayOutputStream(64);
     try (var out = new DataOutputStream(bytes)) {
       out.writeInt(0);
-      writeBody(frame, out);
+      writeBody(message, out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -93,11 +93,11 @@ public final class AgentMessages {
   public static AgentMessage decode(byte[] body) throws ProtocolException {
     var in = new DataInputStream(new ByteArrayInputStream(body));
     try {
-      AgentMessage frame = readBody(in);
+      AgentMessage message = readBody(in);
       if (in.available() > 0) {
         throw new ProtocolException("a frame has bytes after its last field");
       }
-      return frame;
+      return message;
     } catch (ProtocolException e) {
       throw e;
     } catch (IOException e) {
@@ -105,25 +105,25 @@ public final class AgentMessages {
     }
   }
 
-  private static void writeBody(AgentMessage frame, DataOutputStream out) throws IOException {
-    if (frame instanceof AgentMessage.Seen seen) {
+  private static void writeBody(AgentMessage message, DataOutputStream out) throws IOException {
+    if (message instanceof AgentMessage.Seen seen) {
       out.writeByte(SEEN);
       out.write(seen.sighting());
-    } else if (frame instanceof AgentMessage.Ack ack) {
+    } else if (message instanceof AgentMessage.Ack ack) {
       out.writeByte(ACK);
       out.writeLong(ack.batch());
-    } else if (frame instanceof AgentMessage.Resend resend) {
+    } else if (message instanceof AgentMessage.Resend resend) {
       out.writeByte(RESEND);
       out.writeLong(resend.fromBatch());
-    } else if (frame instanceof AgentMessage.Ping ping) {
+    } else if (message instanceof AgentMessage.Ping ping) {
       out.writeByte(PING);
       out.writeLong(ping.nonce());
-    } else if (frame instanceof AgentMessage.Pong pong) {
+    } else if (message instanceof AgentMessage.Pong pong) {
       out.writeByte(PONG);
       out.writeLong(pong.nonce());
       out.writeLong(pong.time());
       out.writeLong(pong.error());
-    } else if (frame instanceof AgentMessage.Hello hello) {
+    } else if (message instanceof AgentMessage.Hello hello) {
       out.writeByte(HELLO);
       out.writeInt(MAGIC);
       out.writeShort(VERSION);
@@ -140,7 +140,7 @@ public final class AgentMessages {
       if (!hello.origin().isEmpty()) {
         out.writeUTF(hello.origin());
       }
-    } else if (frame instanceof AgentMessage.Welcome welcome) {
+    } else if (message instanceof AgentMessage.Welcome welcome) {
       out.writeByte(WELCOME);
       out.writeLong(welcome.cluster());
       out.writeInt(welcome.node());
@@ -148,19 +148,19 @@ public final class AgentMessages {
       out.writeLong(welcome.lostThrough());
       out.writeLong(welcome.nextBatch());
       writeTexts(welcome.monitors(), out);
-    } else if (frame instanceof AgentMessage.Members members) {
+    } else if (message instanceof AgentMessage.Members members) {
       out.writeByte(MEMBERS);
       writeTexts(members.monitors(), out);
-    } else if (frame instanceof AgentMessage.Refused refused) {
+    } else if (message instanceof AgentMessage.Refused refused) {
       out.writeByte(REFUSED);
       out.writeByte(refused.reason().ordinal());
       out.writeUTF(refused.detail());
-    } else if (frame instanceof AgentMessage.Plan plan) {
+    } else if (message instanceof AgentMessage.Plan plan) {
       out.writeByte(PLAN);
       out.writeBoolean(plan.off());
       out.writeLong(plan.keyPrint());
       out.write(plan.plan());
-    } else if (frame instanceof AgentMessage.Goodbye goodbye) {
+    } else if (message instanceof AgentMessage.Goodbye goodbye) {
       out.writeByte(GOODBYE);
       out.writeLong(goodbye.lastBatch());
       out.writeBoolean(goodbye.clean());

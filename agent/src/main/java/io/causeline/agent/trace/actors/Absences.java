@@ -57,17 +57,17 @@ public final class Absences {
   /** Notes that an actor lists its children, and so sees which have ended. */
   public static void listChildren(Holder actorCell) {
     Frame frame = Frames.current().top();
-    TracedActor cell = frame.cell;
+    TracedActor traced = frame.traced;
     // The framework lists them at each death notice, which needs no look at the stack.
     if (frame.mode == Frame.Mode.ACTOR
         && frame.payload != BuiltIn.DEATH_NOTICE
-        && cell != null
-        && cell == actorCell.causelineHeld()
-        && cell.ending != null
+        && traced != null
+        && traced == actorCell.causelineHeld()
+        && traced.ending != null
         && isApplicationsLook()) {
       frame.absences().listedChildren = true;
     } else if (frame.isRecorded()
-        && (frame.mode != Frame.Mode.ACTOR || cell != actorCell.causelineHeld())) {
+        && (frame.mode != Frame.Mode.ACTOR || traced != actorCell.causelineHeld())) {
       // Only the actor itself may touch its list of ends.
       look(
           frame,
@@ -122,10 +122,10 @@ public final class Absences {
   }
 
   /** Records all so far, because the actor is about to send or its step has ended. */
-  public void record(Frame frame, TracedActor cell) {
-    if (!cell.stopped) {
+  public void record(Frame frame, TracedActor traced) {
+    if (!traced.stopped) {
       if (listedChildren) {
-        unrecorded.add(new Gone.Children(Ending.takeChildren(cell)));
+        unrecorded.add(new Gone.Children(Ending.takeChildren(traced)));
       }
       unrecorded.forEach(gone -> gone.record(frame.context, false));
     }

@@ -138,7 +138,7 @@ public final class Activation {
       }
     } else {
       opening.presumeHandled(false);
-      cell().stashedLast = true;
+      traced().stashedLast = true;
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
@@ -156,7 +156,7 @@ public final class Activation {
   }
 
   private boolean mayBeNoStep() {
-    return owed == Owed.STEP && cell().mayStash;
+    return owed == Owed.STEP && traced().mayStash;
   }
 
   /** Puts a stamp on {@code place} that names what the actor is doing, to come back to later. */
@@ -184,7 +184,8 @@ public final class Activation {
 
   /** The same within the step that left the mark. */
   void goOnFrom(Carrier mark, BuiltIn why) {
-    Node.recorder().enter(frame.context, cell(), why, mark.causelineRecord(), mark.causelineTick());
+    Node.recorder()
+        .enter(frame.context, traced(), why, mark.causelineRecord(), mark.causelineTick());
   }
 
   /** Puts the actor after a send, which is no cause of what it goes on to do. */
@@ -197,7 +198,7 @@ public final class Activation {
       long record = sent == Stamp.NONE ? Stamp.UNKNOWN : sent;
       context.push();
       try {
-        Node.recorder().enter(context, cell(), BuiltIn.SIGNAL, record, tick);
+        Node.recorder().enter(context, traced(), BuiltIn.SIGNAL, record, tick);
         Node.recorder().mark(context);
       } finally {
         context.pop();
@@ -207,15 +208,15 @@ public final class Activation {
 
   /** Makes the actor an incarnation of the persistent actor with this identity. */
   void becomePersistent(long identity) {
-    cell().makePersistent(identity);
-    if (cell().started) {
-      Node.recorder().startAgain(frame.context, cell());
+    traced().makePersistent(identity);
+    if (traced().started) {
+      Node.recorder().startAgain(frame.context, traced());
     }
   }
 
   /** Records where the actor is in its journal, if it has one. */
   void markJournal(Mark mark) {
-    JournalPlace journal = cell().journal;
+    JournalPlace journal = traced().journal;
     if (journal != null) {
       open();
       journal.mark(frame, mark);
@@ -231,12 +232,12 @@ public final class Activation {
 
   /** Notes that a typed persistent actor begins a write. It has one at a time. */
   public void beginWrite() {
-    mark(cell().placeOfWrite());
+    mark(traced().placeOfWrite());
   }
 
   /** Comes back to the step that began that write, unless the message is a step of its own. */
   public void returnToWrite() {
-    OwnCarrier write = cell().write;
+    OwnCarrier write = traced().write;
     if (write != null && !inStep) {
       returnTo(write, BuiltIn.PERSISTED);
     }
@@ -244,11 +245,11 @@ public final class Activation {
 
   /** Records a failure, once however many supervisors see it. */
   public void fail(Throwable failure) {
-    cell().setUpFailed = cell().isTypePending();
+    traced().setUpFailed = traced().isTypePending();
     if (!failed) {
       open();
       failed = true;
-      Node.recorder().fail(frame.context, cell(), failure);
+      Node.recorder().fail(frame.context, traced(), failure);
       if (!inStep) {
         // The restart that follows belongs to this, as to a failure that it has escalated.
         reached();
@@ -265,29 +266,29 @@ public final class Activation {
 
   /** Notes that a typed actor will not hear the end of its write, if it has one. */
   public void leaveWrite() {
-    LateWrites.leaveTyped(cell());
+    LateWrites.leaveTyped(traced());
   }
 
   /** Records the actor's end. */
   public void stop() {
-    if (!cell().stopped) {
+    if (!traced().stopped) {
       open();
       leaveWrite();
-      cell().stopped = true;
+      traced().stopped = true;
       markJournal(Mark.LEAVING);
-      Node.recorder().stop(frame.context, cell());
-      Journals.end(cell());
+      Node.recorder().stop(frame.context, traced());
+      Journals.end(traced());
     }
   }
 
   /** Ends the actor's turn. It may have run its set-up, which decides its kind. */
   public void end() {
-    if (cell().isTypePending() && !waitsForSetUp()) {
-      cell().endSetUp();
+    if (traced().isTypePending() && !waitsForSetUp()) {
+      traced().endSetUp();
     }
     settle();
-    if (cell().isTypePending()) {
-      Node.recorder().releaseEarly(cell());
+    if (traced().isTypePending()) {
+      Node.recorder().releaseEarly(traced());
     }
   }
 
@@ -370,7 +371,7 @@ public final class Activation {
       beginTerminated(actorCell, message);
     } else if (kind == Kind.TIMER
         || (kind == Kind.ADAPTER && payload == null)
-        || (kind == Kind.RECEIVE_TIMEOUT && cell().typed)) {
+        || (kind == Kind.RECEIVE_TIMEOUT && traced().typed)) {
       owed = Owed.STEP_IF_DELIVERED;
     } else {
       Omissions.note(frame, EventKind.RECEIVE, message);
@@ -384,13 +385,13 @@ public final class Activation {
     enterForMessage();
     Omissions.told(message);
     LateWrites.arrive(message);
-    JournalPlace journal = cell().journal;
+    JournalPlace journal = traced().journal;
     if (journal != null && owed == Owed.NOTHING && journal.read(message)) {
       owed = Owed.RECOVERY;
       if (!journal.readsOn()) {
         open();
       }
-    } else if (!cell().typed && MessageClasses.isFailedWrite(message)) {
+    } else if (!traced().typed && MessageClasses.isFailedWrite(message)) {
       Object actor = Reflect.call(actorCell, "actor");
       if (Framework.isA(actor.getClass(), "persistence.Eventsourced")
           && ((Queue<?>) Reflect.call(actor, "pendingInvocations")).peek()
@@ -414,8 +415,8 @@ public final class Activation {
   }
 
   private void beginStep(Object payload, Object message) {
-    TracedActor cell = cell();
-    if (!cell.started) {
+    TracedActor traced = traced();
+    if (!traced.started) {
       start();
     }
     if (frame.payload != payload) {
@@ -426,7 +427,7 @@ public final class Activation {
     inStep = true;
     failed = false;
     awaitsHandler = false;
-    if (cell.mayStash || cell.typed) {
+    if (traced.mayStash || traced.typed) {
       owed = Owed.STEP;
       opening.beginStep();
     } else {
@@ -448,7 +449,7 @@ public final class Activation {
   private void recordStep() {
     Object payload = Objects.requireNonNull(frame.payload);
     opening.confirmStep();
-    cell().noteHandled();
+    traced().noteHandled();
     owed = Owed.NOTHING;
     reached();
     Carrier place = stashed;
@@ -488,31 +489,31 @@ public final class Activation {
    */
   public void reached() {
     Node.recorder().mark(frame.context);
-    cell().noteReached(frame.context.stampId(), frame.context.stampBits());
+    traced().noteReached(frame.context.stampId(), frame.context.stampBits());
   }
 
   boolean waitsForSetUp() {
-    return frame.payload == null && cell().startsLate();
+    return frame.payload == null && traced().startsLate();
   }
 
   /** Enters the actor for a message that is no step, and that orders only if an actor sent it. */
   @DontInline
   void enterForMessage() {
-    enter(Stamps.hasNoPast(frame.record, frame.tick) ? cell() : frame);
+    enter(Stamps.hasNoPast(frame.record, frame.tick) ? traced() : frame);
   }
 
   void enterBetweenSteps() {
-    enter(cell());
+    enter(traced());
   }
 
   private void enter(Carrier cause) {
     withdraw();
     stashed = null;
     inStep = false;
-    if (cell().started) {
+    if (traced().started) {
       oweNothing();
       long record = cause.causelineRecord() == Stamp.NONE ? Stamp.UNKNOWN : cause.causelineRecord();
-      Node.recorder().enter(frame.context, cell(), BuiltIn.SIGNAL, record, cause.causelineTick());
+      Node.recorder().enter(frame.context, traced(), BuiltIn.SIGNAL, record, cause.causelineTick());
     } else {
       oweStart();
     }
@@ -535,7 +536,7 @@ public final class Activation {
     return inStep && delivered != null && content == MessageClasses.unwrap(delivered);
   }
 
-  private TracedActor cell() {
-    return Objects.requireNonNull(frame.cell);
+  private TracedActor traced() {
+    return Objects.requireNonNull(frame.traced);
   }
 }

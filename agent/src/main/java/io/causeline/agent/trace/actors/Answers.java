@@ -30,22 +30,22 @@ public final class Answers {
   private Answers() {}
 
   /** Notes that the frame's actor has been handed a message. A service may need it much later. */
-  static void receive(Frame frame, TracedActor cell, Object envelope) {
-    if (cell.frameworkRole == FrameworkRole.SILENT || !hasPast(frame)) {
+  static void receive(Frame frame, TracedActor traced, Object envelope) {
+    if (traced.frameworkRole == FrameworkRole.SILENT || !hasPast(frame)) {
       return;
     }
-    if (cell.doesIo && isFromStream(envelope)) {
+    if (traced.doesIo && isFromStream(envelope)) {
       // A stream's connection is the edge of the process: what comes in over it is a root.
       frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, frame.payload);
-    } else if (cell.frameworkRole.keepsState()) {
-      open(frame, cell);
+    } else if (traced.frameworkRole.keepsState()) {
+      open(frame, traced);
     }
   }
 
   /** Notes that the frame's actor is being set up. */
-  static void setUp(Frame frame, TracedActor cell) {
-    if (cell.frameworkRole == FrameworkRole.ERRAND && hasPast(frame)) {
-      open(frame, cell);
+  static void setUp(Frame frame, TracedActor traced) {
+    if (traced.frameworkRole == FrameworkRole.ERRAND && hasPast(frame)) {
+      open(frame, traced);
     }
   }
 
@@ -68,15 +68,15 @@ public final class Answers {
   /** Stamps a message that the framework has made. */
   @DontInline
   public static void send(Frame frame, Object message, OwnCarrier out) {
-    TracedActor cell = frame.cell;
-    if (cell == null && endsRelaying(frame, message)) {
+    TracedActor traced = frame.traced;
+    if (traced == null && endsRelaying(frame, message)) {
       out.causelineCarry(frame.record, frame.tick, message);
-    } else if (cell == null || !answers(frame, cell, message)) {
+    } else if (traced == null || !answers(frame, traced, message)) {
       sendWithNoPast(frame, message, out);
-    } else if (!cell.frameworkRole.keepsState() && !Stamp.isRecord(frame.record)) {
+    } else if (!traced.frameworkRole.keepsState() && !Stamp.isRecord(frame.record)) {
       out.causelineCarry(Stamp.NONE, 0, message);
     } else {
-      open(frame, cell);
+      open(frame, traced);
       Node.recorder().send(frame.context, message);
       out.causelineCarry(frame.context.stampId(), frame.context.stampBits(), message);
     }
@@ -87,8 +87,8 @@ public final class Answers {
    * code, such as an entity's factory, and a killed container's ring must have that code's sends.
    */
   private static void sendWithNoPast(Frame frame, Object message, OwnCarrier out) {
-    if (frame.cell != null
-        && frame.cell.doesSharding
+    if (frame.traced != null
+        && frame.traced.doesSharding
         && MessageClasses.isApplications(message)
         && Node.recorder().watchesFrameworksSend(message)) {
       Node.recorder().root(frame.context, Activation.FRAMEWORK_THREAD, message);
@@ -104,55 +104,56 @@ public final class Answers {
         && (message == BuiltIn.COMPLETION || MessageClasses.isFailedStatus(message));
   }
 
-  private static boolean answers(Frame frame, TracedActor cell, Object message) {
-    if (cell.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
+  private static boolean answers(Frame frame, TracedActor traced, Object message) {
+    if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
       return false;
-    } else if (message == BuiltIn.TIMER && cell.role != Role.BACKOFF) {
+    } else if (message == BuiltIn.TIMER && traced.role != Role.BACKOFF) {
       // A timer that is armed again at each tick would keep one request's past alive for ever.
       return false;
-    } else if (cell.frameworkRole.keepsState()) {
-      return cell.started;
+    } else if (traced.frameworkRole.keepsState()) {
+      return traced.started;
     }
     Object request = frame.payload;
     return hasPast(frame)
         && request != BuiltIn.SPAWN
-        && !(cell.doesSharding
+        && !(traced.doesSharding
             && request != null
             && MessageClasses.kindOf(request) == Kind.APPLICATION);
   }
 
   /** Records the receive from which the frame's answers come, unless that is done. */
   @DontInline
-  private static void open(Frame frame, TracedActor cell) {
+  private static void open(Frame frame, TracedActor traced) {
     if (frame.answering) {
       return;
     }
     frame.answering = true;
     frame.saveContext();
-    cell.describeAsFrameworks();
+    traced.describeAsFrameworks();
     Recorder recorder = Node.recorder();
     Context context = frame.context;
-    if (!cell.frameworkRole.keepsState()) {
-      recorder.strand(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+    if (!traced.frameworkRole.keepsState()) {
+      recorder.strand(context, traced, BuiltIn.REQUEST, frame.record, frame.tick);
       // All that a backoff supervisor says depends on whether its child has ended.
-      if (cell.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
-        new Gone.Children(Ending.children(cell)).record(context, true);
+      if (traced.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
+        new Gone.Children(Ending.children(traced)).record(context, true);
       }
       return;
     }
-    cell.started = true;
+    traced.started = true;
     Object request = frame.payload == null ? BuiltIn.REQUEST : frame.payload;
-    if (request == BuiltIn.SPAWN || FrameworkRole.answersOnly(cell.frameworkClass, request)) {
+    if (request == BuiltIn.SPAWN || FrameworkRole.answersOnly(traced.frameworkClass, request)) {
       // An task's time-out belongs to the request for which it was spawned.
-      Carrier cause = hasPast(frame) || cell.frameworkRole != FrameworkRole.ERRAND ? frame : cell;
+      Carrier cause =
+          hasPast(frame) || traced.frameworkRole != FrameworkRole.ERRAND ? frame : traced;
       long record = Stamps.isBlank(cause) ? Stamp.UNKNOWN : cause.causelineRecord();
-      recorder.enter(context, cell, BuiltIn.REQUEST, record, cause.causelineTick());
+      recorder.enter(context, traced, BuiltIn.REQUEST, record, cause.causelineTick());
       recorder.mark(context);
     } else if (hasPast(frame)) {
-      recorder.step(context, cell, BuiltIn.REQUEST, frame.record, frame.tick);
+      recorder.step(context, traced, BuiltIn.REQUEST, frame.record, frame.tick);
     } else {
       recorder.root(context, Activation.FRAMEWORK_THREAD, BuiltIn.REQUEST);
-      recorder.step(context, cell, BuiltIn.REQUEST, context.stampId(), context.stampBits());
+      recorder.step(context, traced, BuiltIn.REQUEST, context.stampId(), context.stampBits());
     }
   }
 

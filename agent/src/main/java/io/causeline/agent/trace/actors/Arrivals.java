@@ -23,21 +23,21 @@ public final class Arrivals {
   /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
   @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel envelope) {
-    TracedActor cell = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+    TracedActor traced = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
     Frames stack = Frames.current();
     Frame outer = stack.top();
     Frame frame = stack.next();
     Object message = envelope.causelineMessage();
-    frame.cell = cell;
+    frame.traced = traced;
     frame.causelineCarry(
         envelope.causelineRecord(), envelope.causelineTick(), envelope.causelinePayload());
-    if (frame.payload == null && outer.cell == cell) {
+    if (frame.payload == null && outer.traced == traced) {
       // A selection's last hop calls the actor again, with a new envelope.
       Stamps.copy(outer, frame);
     }
-    if (!cell.recorded) {
-      relay(frame, cell, envelope);
-      if (cell.quiet) {
+    if (!traced.recorded) {
+      relay(frame, traced, envelope);
+      if (traced.quiet) {
         actorCell.causelineQuiet(true);
       }
       return frame;
@@ -49,29 +49,29 @@ public final class Arrivals {
 
   /** Enters an actor to handle a system message. */
   @DontInline
-  public static Frame signal(Object actorCell, TracedActor cell, Object message) {
+  public static Frame signal(Object actorCell, TracedActor traced, Object message) {
     Frame frame = Frames.current().next();
-    frame.cell = cell;
+    frame.traced = traced;
     frame.causelineCarry(Stamp.NONE, Stamps.NO_PAST, null);
-    if (message instanceof Carrier stamped && stamped.causelinePayload() != cell) {
+    if (message instanceof Carrier stamped && stamped.causelinePayload() != traced) {
       Stamps.copy(stamped, frame);
     }
-    if (cell.role == Role.UNIDENTIFIED) {
+    if (traced.role == Role.UNIDENTIFIED) {
       frame.push(Mode.LOST, Relays.NOTHING);
-      cell.expect((Class<?>) Reflect.call(actorCell, "props", "actorClass"));
-      if (cell.recorded) {
-        identified(frame, cell);
+      traced.expect((Class<?>) Reflect.call(actorCell, "props", "actorClass"));
+      if (traced.recorded) {
+        identified(frame, traced);
       }
       return frame;
-    } else if (!cell.recorded) {
+    } else if (!traced.recorded) {
       if (frame.payload == BuiltIn.DEATH_NOTICE) {
-        Ending.noteDeath(frame, cell, message);
+        Ending.noteDeath(frame, traced, message);
       } else if (MessageClasses.isStopRequest(message)) {
         Carrier request = (Carrier) message;
         frame.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SIGNAL);
-        Ending.noteRequest(cell, request);
+        Ending.noteRequest(traced, request);
       }
-      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), cell, message);
+      Answers.receive(frame.push(Mode.FRAMEWORK, Relays.SAME), traced, message);
       return frame;
     }
     frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
@@ -82,7 +82,7 @@ public final class Arrivals {
         // A parent that is stopping or restarting goes on only when its children have ended.
         frame.activation.follow(frame.record, frame.tick);
       } else {
-        Ending.noteDeath(frame, cell, message);
+        Ending.noteDeath(frame, traced, message);
       }
     } else if (MessageClasses.isSupervision(message)) {
       frame.activation.enterBetweenSteps();
@@ -104,43 +104,43 @@ public final class Arrivals {
 
   /** Enters an actor whose {@code Props} have thrown, if nothing has shown its class yet. */
   public static void failedToBeMade(Frame frame) {
-    TracedActor cell = frame.cell;
-    if (cell != null && cell.role == Role.UNIDENTIFIED) {
-      cell.expectAny();
-      if (cell.recorded) {
-        identified(frame, cell);
+    TracedActor traced = frame.traced;
+    if (traced != null && traced.role == Role.UNIDENTIFIED) {
+      traced.expectAny();
+      if (traced.recorded) {
+        identified(frame, traced);
       }
     }
   }
 
   /** Goes on with an actor's creation, now that its class is known. */
   @DontInline
-  public static void identified(Frame frame, TracedActor cell) {
-    if (!cell.recorded) {
+  public static void identified(Frame frame, TracedActor traced) {
+    if (!traced.recorded) {
       // A router's or a supervisor's children were spawned by whoever spawned it. A restart
       // keeps the signal that asked for it.
       if (frame.mode != Mode.FRAMEWORK || frame.payload == null) {
-        Stamps.copy(cell, frame);
-        Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), cell);
+        Stamps.copy(traced, frame);
+        Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), traced);
       }
-    } else if (!cell.started) {
+    } else if (!traced.started) {
       frame.push(Mode.ACTOR, Relays.NOTHING).saveContext();
       frame.activation.oweStart();
     }
   }
 
-  static void relay(Frame frame, TracedActor cell, Parcel envelope) {
+  static void relay(Frame frame, TracedActor traced, Parcel envelope) {
     frame.wrapped = envelope.causelineMessage();
     if (frame.payload == null) {
       frame.payload = MessageClasses.unwrap(frame.wrapped);
     }
     // A shard hands on what the application's own extractor takes out of the message.
     boolean extracts =
-        cell.role == Role.SHARD && MessageClasses.kindOf(frame.payload) == Kind.APPLICATION;
+        traced.role == Role.SHARD && MessageClasses.kindOf(frame.payload) == Kind.APPLICATION;
     frame.push(Mode.FRAMEWORK, extracts ? Relays.ANY : Relays.SAME);
-    if (cell.doesIo && !cell.started && Answers.registersStream(envelope)) {
-      cell.quiet = true;
+    if (traced.doesIo && !traced.started && Answers.registersStream(envelope)) {
+      traced.quiet = true;
     }
-    Answers.receive(frame, cell, envelope);
+    Answers.receive(frame, traced, envelope);
   }
 }

@@ -71,8 +71,8 @@ public final class DeadLetters {
   public static void dropped(Object notice) {
     Frame frame = Frames.current().top();
     if (frame.isFrameworks()
-        && frame.cell != null
-        && Framework.nameOf(frame.cell.frameworkClass)
+        && frame.traced != null
+        && Framework.nameOf(frame.traced.frameworkClass)
             .startsWith("actor.typed.internal.routing.")) {
       Frame.leave(arrive(notice, null));
     }
@@ -107,10 +107,10 @@ public final class DeadLetters {
 
   /** A typed actor that stops while it unstashes names itself as the recipient of the rest. */
   private static boolean isLeftInStash(Object notice, Frame actor) {
-    return actor.cell != null
-        && actor.cell.typed
+    return actor.traced != null
+        && actor.traced.typed
         && isDeadLetter(notice)
-        && actor.cell.equals(Deaths.cellOf(Reflect.call(notice, "recipient")));
+        && actor.traced.equals(Deaths.tracedActorOf(Reflect.call(notice, "recipient")));
   }
 
   private static boolean isDeadLetter(Object message) {

@@ -19,19 +19,19 @@ public final class Deaths {
    * Records the end of the running actor, before its mailbox closes. A watch that finds it closed
    * is answered with the stamp that this leaves on the cell.
    */
-  public static void die(TracedActor cell) {
+  public static void die(TracedActor traced) {
     Frame frame = Frames.current().top();
-    if (frame.cell == cell) {
+    if (frame.traced == traced) {
       stop(frame);
-      frame.send(BuiltIn.DEATH_NOTICE, cell);
-      noteStopped(cell, cell.path(), cell);
+      frame.send(BuiltIn.DEATH_NOTICE, traced);
+      noteStopped(traced, traced.path(), traced);
     }
   }
 
   /** Records the running actor's stop, before its message adapters end with it. */
-  public static void endAdapters(TracedActor cell) {
+  public static void endAdapters(TracedActor traced) {
     Frame frame = Frames.current().top();
-    if (frame.cell == cell) {
+    if (frame.traced == traced) {
       stop(frame);
     }
   }
@@ -41,8 +41,8 @@ public final class Deaths {
     if (reference.causelinePayload() == null) {
       Frame frame = Frames.current().top();
       frame.send(BuiltIn.DEATH_NOTICE, reference);
-      if (frame.cell != null) {
-        noteStopped(frame.cell, Reflect.call(reference, "path"), reference);
+      if (frame.traced != null) {
+        noteStopped(frame.traced, Reflect.call(reference, "path"), reference);
       }
     }
   }
@@ -61,14 +61,14 @@ public final class Deaths {
    */
   public static void notice(Carrier notice, Object dead, boolean late) {
     Frame frame = Frames.current().top();
-    if (frame.cell != null && frame.cell.is(dead)) {
+    if (frame.traced != null && frame.traced.is(dead)) {
       stop(frame);
       frame.send(BuiltIn.DEATH_NOTICE, notice);
     } else if (!late || (frame.isFrameworks() && frame.payload == BuiltIn.DEATH_NOTICE)) {
       frame.send(BuiltIn.DEATH_NOTICE, notice);
-    } else if (cellOf(dead) instanceof TracedActor cell
-        && cell.causelinePayload() == BuiltIn.DEATH_NOTICE) {
-      Stamps.copy(cell, notice);
+    } else if (tracedActorOf(dead) instanceof TracedActor traced
+        && traced.causelinePayload() == BuiltIn.DEATH_NOTICE) {
+      Stamps.copy(traced, notice);
     } else if (Gone.of(dead) instanceof Gone.End end) {
       notice.causelineCarry(end.stamp(), end.tick(), BuiltIn.DEATH_NOTICE);
     } else {
@@ -84,7 +84,7 @@ public final class Deaths {
   }
 
   /** A reference that was resolved from a path after the end has no cell. */
-  static @Nullable Object cellOf(Object reference) {
+  static @Nullable Object tracedActorOf(Object reference) {
     Object holder =
         Framework.nameOf(reference.getClass()).equals("actor.LocalActorRef")
             ? Reflect.call(reference, "underlying")

@@ -31,11 +31,11 @@ public final class Ending {
   private Ending() {}
 
   /** Keeps the death notice that the frame has in hand, if it is a child's. */
-  static void noteDeath(Frame frame, TracedActor cell, Object notice) {
-    if (needsPast(cell)
+  static void noteDeath(Frame frame, TracedActor traced, Object notice) {
+    if (needsPast(traced)
         && !Stamps.hasNoPast(frame.record, frame.tick)
-        && cell.isParentOf(Reflect.call(notice, "actor"))) {
-      of(cell).add(0, frame.record, frame.tick);
+        && traced.isParentOf(Reflect.call(notice, "actor"))) {
+      of(traced).add(0, frame.record, frame.tick);
     }
   }
 
@@ -50,33 +50,33 @@ public final class Ending {
   /** Puts the running actor, whose last child has gone, after all that was kept. */
   public static void begin() {
     Frame frame = Frames.current().top();
-    TracedActor cell = frame.cell;
-    Ending ending = cell == null ? null : cell.ending;
-    if (cell == null || ending == null) {
+    TracedActor traced = frame.traced;
+    Ending ending = traced == null ? null : traced.ending;
+    if (traced == null || ending == null) {
       return;
     }
     if (frame.mode == Mode.ACTOR) {
-      for (Completion all = takeChildren(cell); all != null; all = all.also) {
+      for (Completion all = takeChildren(traced); all != null; all = all.also) {
         frame.activation.follow(all.record, all.tick);
       }
-    } else if (frame.mode == Mode.FRAMEWORK && cell.frameworkRole == FrameworkRole.RELAY) {
+    } else if (frame.mode == Mode.FRAMEWORK && traced.frameworkRole == FrameworkRole.RELAY) {
       frame.causelineCarry(ending.requestRecord, ending.requestTick, BuiltIn.REQUEST);
       // A pool keeps them, for the messages that it can no longer route.
-      Answers.answerAfter(frame, cell, children(cell));
+      Answers.answerAfter(frame, traced, children(traced));
     }
   }
 
   /** The ends of the children, for an actor that comes after them from now on. */
-  static @Nullable Completion takeChildren(TracedActor cell) {
-    Completion all = children(cell);
-    cell.ending = null;
+  static @Nullable Completion takeChildren(TracedActor traced) {
+    Completion all = children(traced);
+    traced.ending = null;
     return all;
   }
 
-  static @Nullable Completion children(TracedActor cell) {
+  static @Nullable Completion children(TracedActor traced) {
     Completion all = null;
-    if (cell.ending != null) {
-      for (Completion list : cell.ending.ends) {
+    if (traced.ending != null) {
+      for (Completion list : traced.ending.ends) {
         all = Completion.both(all, list);
       }
     }
@@ -84,9 +84,9 @@ public final class Ending {
   }
 
   /** The end of the child that ended last, or a send that stands for it and earlier ones. */
-  static @Nullable Completion lastChild(TracedActor cell) {
-    for (int level = 0; cell.ending != null && level < cell.ending.ends.length; level++) {
-      Completion list = cell.ending.ends[level];
+  static @Nullable Completion lastChild(TracedActor traced) {
+    for (int level = 0; traced.ending != null && level < traced.ending.ends.length; level++) {
+      Completion list = traced.ending.ends[level];
       if (list != null) {
         return list.before(null);
       }
@@ -94,15 +94,15 @@ public final class Ending {
     return null;
   }
 
-  private static boolean needsPast(TracedActor cell) {
-    return cell.recorded || cell.frameworkRole == FrameworkRole.RELAY;
+  private static boolean needsPast(TracedActor traced) {
+    return traced.recorded || traced.frameworkRole == FrameworkRole.RELAY;
   }
 
-  private static Ending of(TracedActor cell) {
-    if (cell.ending == null) {
-      cell.ending = new Ending();
+  private static Ending of(TracedActor traced) {
+    if (traced.ending == null) {
+      traced.ending = new Ending();
     }
-    return cell.ending;
+    return traced.ending;
   }
 
   private boolean isRequested() {

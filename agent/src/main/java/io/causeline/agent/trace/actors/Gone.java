@@ -84,7 +84,8 @@ sealed interface Gone {
   /** Null unless this is a local reference whose actor has ended, and had a past. */
   static @Nullable Gone of(Object reference) {
     // A reference with no cell, such as a message adapter, is stamped itself when it ends.
-    Object ended = Deaths.cellOf(reference) instanceof TracedActor cell ? cell : reference;
+    Object ended =
+        Deaths.tracedActorOf(reference) instanceof TracedActor traced ? traced : reference;
     Carrier end =
         ended instanceof Carrier it && it.causelinePayload() == BuiltIn.DEATH_NOTICE ? it : null;
     if (end != null && Stamp.isRecord(end.causelineRecord())) {

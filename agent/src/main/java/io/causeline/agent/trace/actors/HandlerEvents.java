@@ -19,44 +19,44 @@ public final class HandlerEvents {
    * Notes what a typed actor is about to write: an event, a state, or a Scala sequence of events.
    */
   public static void writing(@Nullable Object value, boolean several) {
-    TracedActor cell = Lane.runningActor();
-    if (cell != null) {
-      cell.writing = value;
-      cell.writingSeveral = several;
-      cell.writeBegun = false;
+    TracedActor traced = Lane.runningActor();
+    if (traced != null) {
+      traced.writing = value;
+      traced.writingSeveral = several;
+      traced.writeBegun = false;
     }
   }
 
   /** Notes that the running actor hands that to its journal or its store. */
   public static void writeBegun() {
-    TracedActor cell = Lane.runningActor();
-    if (cell != null) {
-      cell.writeBegun = true;
+    TracedActor traced = Lane.runningActor();
+    if (traced != null) {
+      traced.writeBegun = true;
     }
   }
 
   /** Notes a message to a typed actor that waits for a write. All of a write succeeds or fails. */
   public static void duringWrite(Object message) {
-    TracedActor cell = Lane.runningActor();
-    Object written = cell == null ? null : cell.writing;
-    if (cell == null || written == null) {
+    TracedActor traced = Lane.runningActor();
+    Object written = traced == null ? null : traced.writing;
+    if (traced == null || written == null) {
       return;
     }
     if (MessageClasses.isJournalResponse(message)) {
       Object reply = Reflect.call(message, "msg");
       if (!MessageClasses.isConfirmation(reply)) {
-        cell.writing = MessageClasses.isFailedWrite(reply) ? null : written;
+        traced.writing = MessageClasses.isFailedWrite(reply) ? null : written;
         return;
       }
     } else if (!MessageClasses.isUpserted(message)) {
       return;
     }
-    cell.writing = null;
-    List<Object> events = cell.writingSeveral ? Reflect.elements(written) : List.of(written);
-    long number = cell.journal == null ? 0 : cell.journal.lastNumber() - events.size();
+    traced.writing = null;
+    List<Object> events = traced.writingSeveral ? Reflect.elements(written) : List.of(written);
+    long number = traced.journal == null ? 0 : traced.journal.lastNumber() - events.size();
     for (Object event : events) {
-      if (cell.journal != null && leavesNoRecord(cell, cell.journal, event)) {
-        cell.journal.confirm();
+      if (traced.journal != null && leavesNoRecord(traced, traced.journal, event)) {
+        traced.journal.confirm();
       } else {
         persisted(Frames.current().top(), event, number + 1);
       }
@@ -64,22 +64,23 @@ public final class HandlerEvents {
     }
   }
 
-  private static boolean leavesNoRecord(TracedActor cell, JournalPlace journal, Object event) {
+  private static boolean leavesNoRecord(TracedActor traced, JournalPlace journal, Object event) {
     return PersistenceLane.isBackAtWrite()
         && !journal.awaitsWrites()
         && MessageClasses.isApplications(event)
-        && !Node.recorder().watchesWrite(cell, event);
+        && !Node.recorder().watchesWrite(traced, event);
   }
 
   /** Whether a rule names any of what a typed actor is writing. */
-  static boolean isWritingNamed(TracedActor cell) {
-    Object written = cell.writing;
+  static boolean isWritingNamed(TracedActor traced) {
+    Object written = traced.writing;
     if (written == null) {
       return false;
     }
-    return cell.writingSeveral
-        ? Reflect.elements(written).stream().anyMatch(it -> Node.recorder().watchesWrite(cell, it))
-        : Node.recorder().watchesWrite(cell, written);
+    return traced.writingSeveral
+        ? Reflect.elements(written).stream()
+            .anyMatch(it -> Node.recorder().watchesWrite(traced, it))
+        : Node.recorder().watchesWrite(traced, written);
   }
 
   /** Notes that a classic actor's callback is about to run. One that only defers wrote nothing. */
@@ -109,9 +110,9 @@ public final class HandlerEvents {
 
   private static void persisted(Frame frame, Object event, long number) {
     note(frame, EventKind.PERSIST, event);
-    if (frame.cell != null && frame.cell.journal != null) {
-      frame.cell.journal.confirm();
-      frame.cell.journal.settleThrough(frame, number, WriteOutcome.ONCE);
+    if (frame.traced != null && frame.traced.journal != null) {
+      frame.traced.journal.confirm();
+      frame.traced.journal.settleThrough(frame, number, WriteOutcome.ONCE);
     }
   }
 

@@ -33,7 +33,7 @@ public final class Journals {
   private static final boolean[] DOUBLED = new boolean[1 << 16];
 
   /** A request to save a snapshot, with the stamp of the step that made it. */
-  private record Save(TracedActor cell, JournalPlace place, OwnCarrier asked) {}
+  private record Save(TracedActor traced, JournalPlace place, OwnCarrier asked) {}
 
   private Journals() {}
 
@@ -50,19 +50,19 @@ public final class Journals {
 
   /** Notes that the running actor is about to write these events, a Scala sequence. */
   public static void writing(Object events) {
-    TracedActor cell = Lane.runningActor();
-    JournalPlace place = cell == null ? null : cell.journal;
-    if (place != null && cell != null) {
-      boolean anyNamed = HandlerEvents.isWritingNamed(cell);
+    TracedActor traced = Lane.runningActor();
+    JournalPlace place = traced == null ? null : traced.journal;
+    if (place != null && traced != null) {
+      boolean anyNamed = HandlerEvents.isWritingNamed(traced);
       for (Object event : Reflect.elements(events)) {
-        place.write(event, cell.typed ? anyNamed : isNamed(cell, event));
+        place.write(event, traced.typed ? anyNamed : isNamed(traced, event));
       }
     }
   }
 
-  private static boolean isNamed(TracedActor cell, Object event) {
+  private static boolean isNamed(TracedActor traced, Object event) {
     return Node.recorder()
-        .watchesWrite(cell, HandlerEvents.untagged(Reflect.call(event, "payload")));
+        .watchesWrite(traced, HandlerEvents.untagged(Reflect.call(event, "payload")));
   }
 
   /** Notes that the running actor hears that the journal has rejected this event, or has failed. */
@@ -78,10 +78,10 @@ public final class Journals {
   public static void askToSave(Holder request) {
     Frame frame = Frames.current().top();
     JournalPlace place = placeOf(frame);
-    if (place != null && frame.cell != null) {
+    if (place != null && frame.traced != null) {
       OwnCarrier asked = new OwnCarrier();
       frame.sendBuiltIn(BuiltIn.CALLBACK, asked);
-      request.causelineHold(new Save(frame.cell, place, asked));
+      request.causelineHold(new Save(frame.traced, place, asked));
     }
   }
 
@@ -95,7 +95,7 @@ public final class Journals {
       request.causelineHold(null);
       Context context = new Context();
       Recorder recorder = Node.recorder();
-      recorder.strand(context, save.cell, BuiltIn.CALLBACK, save.asked.record, save.asked.tick);
+      recorder.strand(context, save.traced, BuiltIn.CALLBACK, save.asked.record, save.asked.tick);
       recorder.journal(context, Mark.WRITING, save.place.save(metadata));
     }
   }
@@ -119,13 +119,13 @@ public final class Journals {
   }
 
   private static @Nullable JournalPlace placeOf(Frame frame) {
-    return frame.activation() == null || frame.cell == null ? null : frame.cell.journal;
+    return frame.activation() == null || frame.traced == null ? null : frame.traced.journal;
   }
 
   /** Notes that an actor has stopped. */
-  static void end(TracedActor cell) {
-    if (cell.identity != 0) {
-      LIVING.remove(cell.identity ^ cell.home(), cell);
+  static void end(TracedActor traced) {
+    if (traced.identity != 0) {
+      LIVING.remove(traced.identity ^ traced.home(), traced);
     }
   }
 
@@ -138,33 +138,33 @@ public final class Journals {
       boolean ofState) {
     Frame frame = Frames.current().top();
     Activation activation = frame.activation();
-    TracedActor cell = frame.cell;
-    if (activation == null || cell == null || cell.role != TracedActor.Role.APPLICATION) {
+    TracedActor traced = frame.traced;
+    if (activation == null || traced == null || traced.role != TracedActor.Role.APPLICATION) {
       return;
     }
     long journal = Keys.code(Reflect.call(system, "name") + "/" + plugin + "/" + type.getName());
     if (isInMemory(type)) {
       journal = Keys.combine(THIS_JVM, System.identityHashCode(store));
     }
-    if (cell.journal != null) {
-      cell.journal.leaveWrites(frame);
+    if (traced.journal != null) {
+      traced.journal.leaveWrites(frame);
     }
-    cell.journal = new JournalPlace(persistenceId, ofState, journal);
-    if (cell.isEntity()) {
+    traced.journal = new JournalPlace(persistenceId, ofState, journal);
+    if (traced.isEntity()) {
       return;
     }
-    cell.findHome();
+    traced.findHome();
     long identity = Keys.combine(journal, Keys.code(persistenceId)) | 1;
     int slot = (int) (identity >>> 48);
     // Steps are counted, and incarnations ordered, only if each has the identity for all its life.
-    if (cell.identity == 0 && !cell.hasStepped()) {
-      if (LIVING.putIfAbsent(identity ^ cell.home(), cell) == null) {
+    if (traced.identity == 0 && !traced.hasStepped()) {
+      if (LIVING.putIfAbsent(identity ^ traced.home(), traced) == null) {
         activation.becomePersistent(identity);
       } else {
         DOUBLED[slot] = true;
       }
     }
-    if (cell.identity != identity || DOUBLED[slot]) {
+    if (traced.identity != identity || DOUBLED[slot]) {
       // It may recover what some actor wrote that the monitors do not take for the same one.
       activation.follow(Stamp.NONE, 0);
     }

@@ -69,7 +69,7 @@ public abstract class Lane extends ShortStep {
   public int state;
 
   // The step's or the relay's.
-  private @Nullable TracedActor cell;
+  private @Nullable TracedActor traced;
   private @Nullable Parcel envelope;
 
   /** Whether any of the next three is set, which few steps need. */
@@ -100,11 +100,11 @@ public abstract class Lane extends ShortStep {
   @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel in) {
     Lane lane = forHook();
-    TracedActor cell = (TracedActor) requireNonNull(actorCell.causelineHeld());
-    if (lane.isFree() && cell.onlyRelays && in.causelinePayload() != null) {
-      return lane.enter(RELAY, cell, in);
+    TracedActor traced = (TracedActor) requireNonNull(actorCell.causelineHeld());
+    if (lane.isFree() && traced.onlyRelays && in.causelinePayload() != null) {
+      return lane.enter(RELAY, traced, in);
     }
-    return lane.receiveStep(actorCell, cell, in);
+    return lane.receiveStep(actorCell, traced, in);
   }
 
   @DontInline
@@ -159,7 +159,7 @@ public abstract class Lane extends ShortStep {
 
   @ForceInline
   private Frame enter(int as, TracedActor actor, Parcel in) {
-    cell = actor;
+    traced = actor;
     envelope = in;
     state = as;
     return frameAt(1);
@@ -177,11 +177,11 @@ public abstract class Lane extends ShortStep {
 
   /** The actor that is running, whether the application's or the framework's. */
   @DontInline
-  public static @Nullable TracedActor runningCell() {
+  public static @Nullable TracedActor runningTraced() {
     Lane lane = forHook();
     return lane.state == 0
-        ? lane.frameAt(lane.depth).cell
-        : (lane.state & TRANSPORT) == 0 ? lane.cell : null;
+        ? lane.frameAt(lane.depth).traced
+        : (lane.state & TRANSPORT) == 0 ? lane.traced : null;
   }
 
   /** The same if it is the application's; otherwise null. */
@@ -189,10 +189,10 @@ public abstract class Lane extends ShortStep {
   static @Nullable TracedActor runningActor() {
     Lane lane = forHook();
     if (lane.state != 0) {
-      return (lane.state & ~IN_ACTOR) == 0 ? lane.cell : null;
+      return (lane.state & ~IN_ACTOR) == 0 ? lane.traced : null;
     }
     Frame top = lane.frameAt(lane.depth);
-    return top.mode == Mode.ACTOR ? top.cell : null;
+    return top.mode == Mode.ACTOR ? top.traced : null;
   }
 
   /** As {@link Activation#deliver}, if an application actor is running. */
@@ -248,7 +248,7 @@ public abstract class Lane extends ShortStep {
 
   @ForceInline
   final TracedActor actor() {
-    return requireNonNull(cell);
+    return requireNonNull(traced);
   }
 
   /** As {@link Frame#turn}, of whatever the thread is doing. */
@@ -500,7 +500,7 @@ public abstract class Lane extends ShortStep {
     if ((state & ~TRANSPORT) != 0) {
       Parcel in = requireNonNull(envelope);
       Frame frame = frameAt(1);
-      frame.cell = cell;
+      frame.traced = traced;
       frame.causelineCarry(in.causelineRecord(), in.causelineTick(), in.causelinePayload());
       if ((state & RELAY) != 0) {
         Arrivals.relay(frame, actor(), in);
@@ -514,7 +514,7 @@ public abstract class Lane extends ShortStep {
       frame.wrapped = outgoing;
       frame.push(Mode.FRAMEWORK, Relays.ANY);
     } else if ((state & ORIGINATES) != 0) {
-      frameAt(2).push(Mode.FRAMEWORK, Relays.NOTHING).cell = cell;
+      frameAt(2).push(Mode.FRAMEWORK, Relays.NOTHING).traced = traced;
     }
     clear();
   }
@@ -544,7 +544,7 @@ public abstract class Lane extends ShortStep {
   @ForceInline
   private void clear() {
     state = 0;
-    cell = null;
+    traced = null;
     envelope = null;
     if (hasExtras) {
       hasExtras = false;

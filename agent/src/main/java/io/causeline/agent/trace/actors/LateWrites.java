@@ -29,7 +29,7 @@ public final class LateWrites {
 
   private record Write(Object event, OwnCarrier asked) {}
 
-  private record Left(TracedActor cell, List<Write> writes, long atNanos) {}
+  private record Left(TracedActor traced, List<Write> writes, long atNanos) {}
 
   /** By the id that each instance of an actor gives to its writes. */
   private static final Map<Object, Left> LEFT = new ConcurrentHashMap<>();
@@ -39,28 +39,28 @@ public final class LateWrites {
   /** Notes the writes that a rule names and that this classic actor, which is ending, waits for. */
   public static void leave(Object actor) {
     Frame frame = Frames.current().top();
-    TracedActor cell = frame.cell;
-    if (frame.activation() == null || cell == null) {
+    TracedActor traced = frame.traced;
+    if (frame.activation() == null || traced == null) {
       return;
     }
     List<Write> writes = new ArrayList<>();
     for (Object callback : (Collection<?>) Reflect.call(actor, "pendingInvocations")) {
       Object event = Reflect.call(callback, "evt");
-      if (Node.recorder().watchesWrite(cell, HandlerEvents.untagged(event))) {
-        writes.add(new Write(event, setUp(frame, cell, (Carrier) callback)));
+      if (Node.recorder().watchesWrite(traced, HandlerEvents.untagged(event))) {
+        writes.add(new Write(event, setUp(frame, traced, (Carrier) callback)));
       }
     }
     if (!writes.isEmpty()) {
       long now = System.nanoTime();
       LEFT.values().removeIf(old -> now - old.atNanos > KEPT.toNanos());
-      LEFT.put(Reflect.call(actor, "writerUuid"), new Left(cell, writes, now));
+      LEFT.put(Reflect.call(actor, "writerUuid"), new Left(traced, writes, now));
     }
   }
 
   /** A typed actor waits for its write before it stops itself, but its supervisor need not. */
-  static void leaveTyped(TracedActor cell) {
-    boolean named = cell.writeBegun && HandlerEvents.isWritingNamed(cell);
-    cell.writing = null;
+  static void leaveTyped(TracedActor traced) {
+    boolean named = traced.writeBegun && HandlerEvents.isWritingNamed(traced);
+    traced.writing = null;
     if (named) {
       Node.recorder()
           .loss(
@@ -84,7 +84,7 @@ public final class LateWrites {
         (writer, left) -> {
           for (int at = 0; at < left.writes.size(); at++) {
             if (left.writes.get(at).event == event) {
-              record(left.cell, left.writes.remove(at));
+              record(left.traced, left.writes.remove(at));
               break;
             }
           }
@@ -92,14 +92,14 @@ public final class LateWrites {
         });
   }
 
-  private static OwnCarrier setUp(Frame frame, TracedActor cell, Carrier step) {
+  private static OwnCarrier setUp(Frame frame, TracedActor traced, Carrier step) {
     frame.open();
     Context context = frame.context;
     Recorder recorder = Node.recorder();
     context.push();
     try {
       recorder.enter(
-          context, cell, BuiltIn.PERSISTED, step.causelineRecord(), step.causelineTick());
+          context, traced, BuiltIn.PERSISTED, step.causelineRecord(), step.causelineTick());
       recorder.send(context, BuiltIn.CALLBACK);
       OwnCarrier sent = new OwnCarrier();
       sent.causelineCarry(context.stampId(), context.stampBits(), null);
@@ -109,9 +109,9 @@ public final class LateWrites {
     }
   }
 
-  private static void record(TracedActor cell, Write write) {
+  private static void record(TracedActor traced, Write write) {
     Context context = new Context();
-    Node.recorder().strand(context, cell, BuiltIn.CALLBACK, write.asked.record, write.asked.tick);
+    Node.recorder().strand(context, traced, BuiltIn.CALLBACK, write.asked.record, write.asked.tick);
     Node.recorder().note(context, EventKind.PERSIST, HandlerEvents.untagged(write.event));
   }
 }

@@ -71,12 +71,12 @@ public final class Misses {
   /** A relay that has nobody left to pass a message to names no recipient. */
   private static @Nullable Gone behindRelay(Frame sending) {
     if (sending.via instanceof ActorHolder pool
-        && pool.causelineHeld() instanceof TracedActor cell) {
-      return new Gone.Children(Ending.children(cell));
+        && pool.causelineHeld() instanceof TracedActor traced) {
+      return new Gone.Children(Ending.children(traced));
     } else if (sending.via instanceof Carrier adapter) {
       return Gone.of(adapter);
     }
-    TracedActor relay = sending.cell;
+    TracedActor relay = sending.traced;
     return relay != null && relay.role == TracedActor.Role.BACKOFF
         ? new Gone.Children(Ending.lastChild(relay))
         : null;

@@ -99,7 +99,7 @@ public final class Omissions {
     if (frame.activation() != null && Node.recorder().mayWatchOmitted(message)) {
       Class<?> type = message.getClass();
       Node.recorder().omit(frame.context, null, EventKind.SEND, type);
-      Node.recorder().omit(frame.context, frame.cell, EventKind.RECEIVE, type);
+      Node.recorder().omit(frame.context, frame.traced, EventKind.RECEIVE, type);
     }
   }
 

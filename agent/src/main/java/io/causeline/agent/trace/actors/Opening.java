@@ -34,10 +34,10 @@ final class Opening {
     if (held) {
       return;
     }
-    held = runsNow && Node.recorder().watchesBeginning(cell(), null);
+    held = runsNow && Node.recorder().watchesBeginning(traced(), null);
     if (held) {
       long spawn = prepareStart(frame.context);
-      Node.recorder().openStart(frame.context, cell(), spawn, cell().tick);
+      Node.recorder().openStart(frame.context, traced(), spawn, traced().tick);
     } else {
       deferred.incur();
     }
@@ -46,8 +46,8 @@ final class Opening {
   void confirmStart() {
     if (held) {
       held = false;
-      cell().started = true;
-      Node.recorder().closeStart(frame.context, cell());
+      traced().started = true;
+      Node.recorder().closeStart(frame.context, traced());
     } else {
       deferred.beginPaying();
       writeStart(frame.context);
@@ -56,8 +56,9 @@ final class Opening {
   }
 
   /** Whether a step is recorded as tentative. */
-  static boolean isHeld(TracedActor cell, Object message) {
-    return isAlwaysHeld(cell) || (cell.mayStash && Node.recorder().watchesBeginning(cell, message));
+  static boolean isHeld(TracedActor traced, Object message) {
+    return isAlwaysHeld(traced)
+        || (traced.mayStash && Node.recorder().watchesBeginning(traced, message));
   }
 
   /**
@@ -65,8 +66,8 @@ final class Opening {
    * tentative step costs less than a deferred, unless it is withdrawn.
    */
   @ForceInline
-  static boolean isAlwaysHeld(TracedActor cell) {
-    return cell.typed && !(cell.mayStash && cell.isLikelyToStash());
+  static boolean isAlwaysHeld(TracedActor traced) {
+    return traced.typed && !(traced.mayStash && traced.isLikelyToStash());
   }
 
   /** Takes over a step that has its record, and returns the hold that a tentative one needs. */
@@ -77,18 +78,18 @@ final class Opening {
 
   /** Call it before the handler runs. */
   void beginStep() {
-    TracedActor cell = cell();
-    held = isHeld(cell, payload());
+    TracedActor traced = traced();
+    held = isHeld(traced, payload());
     if (held) {
       prepareStep(frame.context);
-      Node.recorder().holdStep(frame.context, cell, payload(), frame.record, frame.tick, hold);
-    } else if (cell.mayStash) {
+      Node.recorder().holdStep(frame.context, traced, payload(), frame.record, frame.tick, hold);
+    } else if (traced.mayStash) {
       // A killed container's ring must have every send that a rule names.
       if (Stamps.hasNoPast(frame.record, frame.tick)
           && Node.recorder().watchesFrameworksSend(payload())) {
         writeFrameworksSend(frame.context);
       }
-      asReceived = Node.recorder().snapshot(frame.context, cell, payload());
+      asReceived = Node.recorder().snapshot(frame.context, traced, payload());
       Node.recorder().noteOwedStep();
       deferred.incur();
     }
@@ -97,7 +98,7 @@ final class Opening {
   /** Says how the step stands, in case the JVM exits before its handler ends. */
   void presumeHandled(boolean handled) {
     if (held) {
-      hold.presumeHandled(cell(), handled);
+      hold.presumeHandled(traced(), handled);
     }
   }
 
@@ -120,7 +121,7 @@ final class Opening {
   }
 
   private void settleHeld(boolean handled) {
-    Node.recorder().settleStep(frame.context, cell(), hold, handled);
+    Node.recorder().settleStep(frame.context, traced(), hold, handled);
     held = false;
   }
 
@@ -128,7 +129,7 @@ final class Opening {
     if (held) {
       // Only an error in a hook leaves a step unsettled.
       held = false;
-      hold.abandonStep(cell());
+      hold.abandonStep(traced());
     }
     asReceived = null;
     deferred.cancel();
@@ -144,7 +145,7 @@ final class Opening {
   }
 
   private void prepareStep(Context context) {
-    cell().endSetUp();
+    traced().endSetUp();
     if (Stamps.hasNoPast(frame.record, frame.tick)) {
       writeFrameworksSend(context);
     }
@@ -160,31 +161,31 @@ final class Opening {
     prepareStep(context);
     Object message = asReceived == null ? payload() : asReceived;
     asReceived = null;
-    Node.recorder().step(context, cell(), message, frame.record, frame.tick);
+    Node.recorder().step(context, traced(), message, frame.record, frame.tick);
   }
 
   /** Returns the spawn's record. */
   private long prepareStart(Context context) {
-    TracedActor cell = cell();
-    cell.forecast();
-    if (!cell.isEntity() && Stamps.hasNoPast(cell.record, cell.tick)) {
-      Node.recorder().root(context, cell.spawner, BuiltIn.SPAWN);
-      cell.causelineCarry(context.stampId(), context.stampBits(), null);
+    TracedActor traced = traced();
+    traced.forecast();
+    if (!traced.isEntity() && Stamps.hasNoPast(traced.record, traced.tick)) {
+      Node.recorder().root(context, traced.spawner, BuiltIn.SPAWN);
+      traced.causelineCarry(context.stampId(), context.stampBits(), null);
     }
-    return cell.record == Stamp.NONE ? Stamp.UNKNOWN : cell.record;
+    return traced.record == Stamp.NONE ? Stamp.UNKNOWN : traced.record;
   }
 
   private void writeStart(Context context) {
-    cell().started = true;
+    traced().started = true;
     long spawn = prepareStart(context);
-    Node.recorder().start(context, cell(), spawn, cell().tick);
+    Node.recorder().start(context, traced(), spawn, traced().tick);
   }
 
   private Object payload() {
     return Objects.requireNonNull(frame.payload);
   }
 
-  private TracedActor cell() {
-    return Objects.requireNonNull(frame.cell);
+  private TracedActor traced() {
+    return Objects.requireNonNull(frame.traced);
   }
 }

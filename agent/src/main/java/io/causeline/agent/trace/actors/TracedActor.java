@@ -121,7 +121,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
   public TracedActor(Object self, Frame spawning) {
     this.self = self;
-    TracedActor parent = spawning.cell;
+    TracedActor parent = spawning.traced;
     Object candidate = parent == null ? null : parent.entityOfChild(self);
     // A pool makes its routees on the thread of whoever spawns the pool.
     entity = parent != null && candidate != null && parent.isParentOf(self) ? candidate : null;

@@ -260,17 +260,17 @@ public final class Call {
     }
     Transport transport = ofClient ? protocol.response : protocol.request;
     Read read = Read.ofCall(transport, host, ofClient ? requestClock : 0).within(callsClock);
-    boolean traced = frame.cell == null || frame.cell.role != TracedActor.Role.OPAQUE;
+    boolean isCause = frame.traced == null || frame.traced.role != TracedActor.Role.OPAQUE;
     Stamped stamp = heard;
     boolean links = link == null;
     if (stamp != null && links) {
       frame.open();
-      Node.recorder().crossings().read(frame.context, read, traced, stamp.id(), stamp.bits());
+      Node.recorder().crossings().read(frame.context, read, isCause, stamp.id(), stamp.bits());
       link = frame.pastSoFar();
     }
     // A streamed body may arrive along with its headers. Only gRPC always tells of it by itself.
     if (stamp == null || !(stamp.whole() || (links && protocol == Protocol.GRPC))) {
-      Crossings.read(frame, read, traced);
+      Crossings.read(frame, read, isCause);
     }
   }
 

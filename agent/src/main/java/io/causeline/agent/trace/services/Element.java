@@ -113,20 +113,21 @@ public final class Element {
   /**
    * Returns whether it has recorded a read.
    *
-   * @param traced whether that is known to cause what the frame goes on to do
+   * @param isCause whether that is known to cause what the frame goes on to do
    */
-  private boolean readIn(Frame frame, boolean traced) {
+  private boolean readIn(Frame frame, boolean isCause) {
     if (!frame.isRecorded()
-        || (!traced && (turn == frame.turn() || (stream != null && stream == frame.cell)))
+        || (!isCause && (turn == frame.turn() || (stream != null && stream == frame.traced)))
         || frame.context.isReadingFields()) {
       return false;
     }
     turn = frame.turn();
-    stream = frame.cell != null && frame.cell.role == TracedActor.Role.OPAQUE ? frame.cell : null;
+    stream =
+        frame.traced != null && frame.traced.role == TracedActor.Role.OPAQUE ? frame.traced : null;
     if (commit != null) {
-      commit.readIn(frame, traced);
+      commit.readIn(frame, isCause);
     }
-    Crossings.read(frame, read.withAge(ageOf(writtenAt)), traced);
+    Crossings.read(frame, read.withAge(ageOf(writtenAt)), isCause);
     if (firstReadAt == 0) {
       firstReadAt = Stamp.clock(frame.context.stampBits());
     }

@@ -65,14 +65,14 @@ public final class HttpConnection {
 
   /** Notes what the running actor is for. */
   public static void noteUse(Use use) {
-    TracedActor running = Frames.current().top().cell;
+    TracedActor running = Frames.current().top().traced;
     if (running != null) {
       USES.update(running, unused -> use);
     }
   }
 
   private static @Nullable Use use() {
-    TracedActor running = Frames.current().top().cell;
+    TracedActor running = Frames.current().top().traced;
     return running == null ? null : USES.get(running);
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * most one element in hand, which causes whatever the actor does meanwhile.
  */
 public final class StreamActor extends ElementRecorder {
-  private final TracedActor cell;
+  private final TracedActor traced;
 
   /** Null while no stage can run. */
   private @Nullable Frame frame;
@@ -35,46 +35,46 @@ public final class StreamActor extends ElementRecorder {
   private @Nullable ElementCauses latest;
   private long latestsTurn;
 
-  private StreamActor(TracedActor cell) {
+  private StreamActor(TracedActor traced) {
     super(Node.recorder());
-    this.cell = cell;
+    this.traced = traced;
   }
 
   /** Null unless the thread runs a recorded stream. Artery's are not. */
   public static @Nullable StreamActor running() {
     Frame top = Frames.current().top();
-    TracedActor cell = top.cell;
-    if (top.mode != Frame.Mode.ACTOR || cell == null || cell.role != TracedActor.Role.OPAQUE) {
+    TracedActor traced = top.traced;
+    if (top.mode != Frame.Mode.ACTOR || traced == null || traced.role != TracedActor.Role.OPAQUE) {
       return null;
-    } else if (cell.elements == null) {
-      cell.elements = new StreamActor(cell);
+    } else if (traced.elements == null) {
+      traced.elements = new StreamActor(traced);
     }
-    return (StreamActor) cell.elements;
+    return (StreamActor) traced.elements;
   }
 
   /** The stage that runs in a frame, if its elements are followed. */
   public static @Nullable StreamStage stageIn(Frame frame) {
     return frame.mode == Frame.Mode.ACTOR
-            && frame.cell != null
-            && frame.cell.elements instanceof StreamActor actor
+            && frame.traced != null
+            && frame.traced.elements instanceof StreamActor actor
         ? actor.stage
         : null;
   }
 
   /** Whether a frame is a stream's, and it is unknown which element its next send is for. */
   public static boolean mixesElements(Frame frame) {
-    TracedActor cell = frame.cell;
-    return cell != null
-        && cell.role == TracedActor.Role.OPAQUE
-        && (cell.elements == null || cell.elements.inHand() == null);
+    TracedActor traced = frame.traced;
+    return traced != null
+        && traced.role == TracedActor.Role.OPAQUE
+        && (traced.elements == null || traced.elements.inHand() == null);
   }
 
   /** Notes that stages are about to run. */
   public void beginStages() {
     Frame top = Frames.current().top();
-    if (frame == null && top.mode == Frame.Mode.ACTOR && top.cell == cell) {
+    if (frame == null && top.mode == Frame.Mode.ACTOR && top.traced == traced) {
       top.open();
-      begin(top.context, cell.record, cell.tick);
+      begin(top.context, traced.record, traced.tick);
       frame = top;
     }
   }
@@ -159,8 +159,8 @@ public final class StreamActor extends ElementRecorder {
   ElementCauses ofStep() {
     Frame top = Frames.current().top();
     top.open();
-    boolean begun = top.cell == cell && (top.activation.isInStep() || !cell.hasStepped());
-    return begun ? causesOf(cell) : UNKNOWN;
+    boolean begun = top.traced == traced && (top.activation.isInStep() || !traced.hasStepped());
+    return begun ? causesOf(traced) : UNKNOWN;
   }
 
   static ElementCauses causesOf(Carrier stamp) {

@@ -386,8 +386,8 @@ public final class Continuation {
 
   /** A stream's operator may set several callbacks on one future, but it reads the result once. */
   private boolean isOperators() {
-    return setUp().owner instanceof TracedActor cell
-        && cell.role == TracedActor.Role.OPAQUE
+    return setUp().owner instanceof TracedActor traced
+        && traced.role == TracedActor.Role.OPAQUE
         && !isApplications();
   }
 

@@ -167,17 +167,17 @@ class LaneTest {
               Replicator.class)) {
         Actor actor = new Actor("actor-" + actors.size());
         Frame spawning = Frame.originate();
-        TracedActor cell = new TracedActor(actor, spawning);
+        TracedActor traced = new TracedActor(actor, spawning);
         Frame.leave(spawning);
-        cell.identify(type);
+        traced.identify(type);
         boolean persistent = actors.size() == 3 || actors.size() == 4;
-        cell.typed = actors.size() == 1 || persistent;
-        cell.mayStash = actors.size() == 2 || persistent;
+        traced.typed = actors.size() == 1 || persistent;
+        traced.mayStash = actors.size() == 2 || persistent;
         if (persistent) {
-          cell.journal = new JournalPlace(actor.name, false, 1);
-          cell.journal.read(new JournalProtocol.RecoverySuccess(0));
+          traced.journal = new JournalPlace(actor.name, false, 1);
+          traced.journal.read(new JournalProtocol.RecoverySuccess(0));
         }
-        actor.causelineHold(cell);
+        actor.causelineHold(traced);
         actors.add(actor);
       }
       for (int turn = 0; turn < 1000; turn++) {
@@ -187,7 +187,7 @@ class LaneTest {
         Actor actor = actors.get(random.nextInt(actors.size()));
         receive(
             actor,
-            cellOf(actor).writing != null && random.nextInt(4) > 0
+            tracedActorOf(actor).writing != null && random.nextInt(4) > 0
                 ? confirmation()
                 : mail.remove(mail.size() - 1));
       }
@@ -197,7 +197,7 @@ class LaneTest {
 
     private void receive(Actor actor, Envelope in) {
       Frame frame = usesLane() ? Lane.receive(actor, in) : Arrivals.receive(actor, in);
-      if (cellOf(actor).journal != null) {
+      if (tracedActorOf(actor).journal != null) {
         persist(in);
       } else if (in.message instanceof AdaptMessage) {
         usesLane();
@@ -216,7 +216,7 @@ class LaneTest {
       }
     }
 
-    private static TracedActor cellOf(Actor actor) {
+    private static TracedActor tracedActorOf(Actor actor) {
       return (TracedActor) Objects.requireNonNull(actor.held);
     }
 
@@ -288,7 +288,7 @@ class LaneTest {
           if (random.nextBoolean()) {
             tell(message);
           }
-          output.add("in an actor: " + (Lane.runningCell() != null));
+          output.add("in an actor: " + (Lane.runningTraced() != null));
           leaveTransport(own);
         }
         case 1, 5 -> setUp(message);

@@ -28,11 +28,11 @@ class OpeningTest {
     Node.use(node.recorder());
     Actor stasher = new Actor("stasher");
     Frame spawning = Frame.originate();
-    TracedActor cell = new TracedActor(stasher, spawning);
+    TracedActor traced = new TracedActor(stasher, spawning);
     Frame.leave(spawning);
-    cell.identify(OpeningTest.class);
-    cell.noteStash();
-    stasher.causelineHold(cell);
+    traced.identify(OpeningTest.class);
+    traced.noteStash();
+    stasher.causelineHold(traced);
     Envelope letter = new Envelope(new Load(1));
     letter.causelineCarry(Stamp.NONE, Stamps.NO_PAST, letter.causelineMessage());
 

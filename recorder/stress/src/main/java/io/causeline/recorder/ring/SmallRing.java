@@ -49,7 +49,7 @@ final class SmallRing {
   /** A recorder that writes here, and to which the actor is known. */
   Recorder recorderFor(ActorState actor) {
     RecordWriter recordWriter = new RecordWriter();
-    recordWriter.use(new Recording(new Registration(1, 1, 1, 0, clock, ring), ROLE.catalog));
+    recordWriter.use(new Recording(new Registration(1, 1, 1, 0, clock, ring), ROLE.appliedPlan));
     actor.generation = 1;
     actor.reader = ROLE;
     return new Recorder(recordWriter, null);

@@ -14,9 +14,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for one trigger's events among the records that are related to it, and not in its key. */
-final class CrowdSearch {
+final class BusyKeySearch {
   private final Key key;
-  private final BusyKeyIndex crowd;
+  private final BusyKeyIndex busyIndex;
   private final Trial trial;
   private final Check check;
 
@@ -37,9 +37,9 @@ final class CrowdSearch {
   int work;
 
   /** The trial must have its values. */
-  CrowdSearch(Key key, BusyKeyIndex crowd, Trial trial) {
+  BusyKeySearch(Key key, BusyKeyIndex busyIndex, Trial trial) {
     this.key = key;
-    this.crowd = crowd;
+    this.busyIndex = busyIndex;
     this.trial = trial;
     check = trial.check;
   }
@@ -69,7 +69,7 @@ final class CrowdSearch {
     if (matches == Answer.NO) {
       return false;
     }
-    int use = crowd.useOf(key.row.find(record.id));
+    int use = busyIndex.useOf(key.row.find(record.id));
     related++;
     if (use >= 0 && key.row.is(key.row.cellOf(use), Cell.UNDECIDED)) {
       onlyAwaited = record.id;
