@@ -52,3 +52,9 @@ K11's simulator did not hold its rate. K5e, which is open, passed with every tri
 - The scripts have no types, nor have `history/record.py`, `load/oracle.py`, `leads/stores.py` and the four helpers in `operator`. So the lint does not notice a script that a change of the harness breaks.
 - Some scripts have their own copy of libfaketime's settings, `unshare` or a webhook's receiver. Three raise the heap by replacing the word `384m`.
 - `FileJournal.java` is there twice.
+
+## Folders by subject
+
+Later the scripts moved to folders by subject, and the applications to `harness/apps/`. The ids did not change, and `scripts.tsv` leads from each to its script.
+The scripts of `agent` that only called `run.py` became rows of that table. `stores.py`, `later.py`, `pair.py` and `releases.py` (now `feeds.py`) joined the harness, with types.
+Only imports and paths changed in the other scripts. That settles the first and third points above, and part of the fourth.

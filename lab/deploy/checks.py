@@ -21,7 +21,7 @@ def expect_soon(what: str, read: Callable[[], object], wanted: object) -> None:
 
 def desk_command(run: Workspace) -> list[object]:
     """A Pekko program that takes lines of `pay K` and `ship K`."""
-    source = FINDS / "verdicts/programs/Desk.java"
+    source = FINDS / "harness/apps/programs/Desk.java"
     path = javac(demo_libraries(build()), run.work / "classes", "-nowarn", source)
     return [
         "java",

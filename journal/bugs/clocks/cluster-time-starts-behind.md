@@ -3,7 +3,7 @@
 ## The problem
 
 In two runs under random faults, the cluster's time was 38 and 65 ms behind the machine's clock from the start.
-`lab/finds/load/oracle.py` allows 10 ms, and printed 1,084 misses that were none. `verdicts-2` allows 20 ms, and failed 3 of 7 runs on two cores:
+`lab/finds/random/oracle.py` allows 10 ms, and printed 1,084 misses that were none. `verdicts-2` allows 20 ms, and failed 3 of 7 runs on two cores:
 in the two that were read, the gap named every key but ended 36 and 68 ms before the last send.
 
 No verdict was wrong, since all records share the cluster's time. But a user who holds a gap or a report against the application's own logs meets the same offset.

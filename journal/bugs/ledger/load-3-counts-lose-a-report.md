@@ -2,7 +2,7 @@
 
 **Found by** the tester of the core, load-3.
 
-**How it showed.** Three monitors were killed at once under `lab/finds/load/mill-faults.py`, and time was put aside. At the end two rules each had two reports
+**How it showed.** Three monitors were killed at once under `lab/finds/random/mill-faults.py`, and time was put aside. At the end two rules each had two reports
 more than `violated`. Another run had no time put aside and at most two monitors down, but nodes were cut off and killed. Seven rules were short, by up to 22 of 577.
 No report was lost or false, and Prometheus's counters did not fall.
 

@@ -20,7 +20,7 @@ from ..reports import covers_node, covers_rule, covers_time, reported
 from ..script import FINDS, PORT
 from ..up import UpCluster
 
-SOURCES = FINDS / "leads"
+SOURCES = FINDS / "harness/apps/fleet"
 AKKA = os.environ.get("AKKA") == "1"
 AKKA_OPTIONS = [
     "-Dframework.group=com.typesafe.akka",
@@ -81,7 +81,7 @@ class FleetRun(UpCluster):
         self.rules, self.up, self.install = rules, up, install
 
     def set_up(self) -> None:
-        originals = SOURCES.glob("programs/*.java")
+        originals = SOURCES.glob("*.java")
         sources = [self.file(source.name, branded(source.read_text())) for source in originals]
         self.class_path = javac(libraries(), self.work / "classes", "-nowarn", *sources)
         rules = self.file("case.rules", self.rules)

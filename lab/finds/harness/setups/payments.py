@@ -1,4 +1,4 @@
-"""Monitors with TLS, and review/Payments.java."""
+"""Monitors with TLS, and harness/apps/payments/Payments.java."""
 
 import os
 import signal
@@ -71,7 +71,7 @@ class PaymentsCluster(Cluster):
             demo_libraries(self.home),
             self.work / "classes",
             "-J-XX:TieredStopAtLevel=1",
-            FINDS / "review/Payments.java",
+            FINDS / "harness/apps/payments/Payments.java",
         )
         agent = agent_flag(self.home, monitors or self.addresses(separator="+"), name)
         agent += f",credentials={self.keys / 'agent'}"

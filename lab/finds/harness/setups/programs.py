@@ -1,4 +1,4 @@
-"""Five monitors from `up`, and the small Pekko programs of verdicts/programs."""
+"""Five monitors from `up`, and the small Pekko programs of apps/programs."""
 
 from collections.abc import Iterable
 
@@ -10,7 +10,7 @@ from ..reports import covers_rule, covers_time
 from ..script import FINDS
 from ..up import UpCluster
 
-SOURCES = FINDS / "verdicts"
+SOURCES = FINDS / "harness/apps/programs"
 
 
 def libraries() -> str:
@@ -25,7 +25,7 @@ def enter_own_network() -> None:
 class ProgramRun(UpCluster):
     def __init__(self, rules: str, *sources: str) -> None:
         super().__init__()
-        self.rules, self.sources = rules, [SOURCES / "programs" / name for name in sources]
+        self.rules, self.sources = rules, [SOURCES / name for name in sources]
 
     def set_up(self) -> None:
         self.class_path = javac(libraries(), self.work / "classes", "-nowarn", *self.sources)

@@ -1,4 +1,4 @@
-"""Monitors from `up`, and clients/Shop.java, for scripts about the command, the API and alerts."""
+"""Monitors from `up`, and apps/till/Shop.java, for scripts about the command, the API and alerts."""
 
 import json
 import os
@@ -52,7 +52,7 @@ class TillRun(UpCluster):
         self.paused: set[int] = set()
 
     def set_up(self) -> None:
-        source = FINDS / "clients/Shop.java"
+        source = FINDS / "harness/apps/till/Shop.java"
         self.class_path = javac(
             demo_libraries(build()), self.work / "classes", "-proc:none", source
         )

@@ -1,4 +1,4 @@
-"""Monitors that an operator backs up, restores and upgrades, and operator/Shop.java."""
+"""Monitors that an operator backs up, restores and upgrades, and apps/upkeep/Shop.java."""
 
 import contextlib
 import json
@@ -20,7 +20,7 @@ from ..program import Program
 from ..reports import covers_node, covers_time
 from ..script import BEGAN, FINDS, give_up, instant, say, wait_for
 
-SOURCES = FINDS / "operator"
+SOURCES = FINDS / "harness/apps/upkeep"
 PAID = """rule paid {
   when Dock sends Release(id: s)
   must be preceded by Payment sends Ack(id: s) within 3s
