@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.rules.AccidentalOrder;
 import io.causeline.rules.Explanation;
 import io.causeline.rules.LossExposure;
 import io.causeline.rules.RuleCompiler;
@@ -35,6 +36,7 @@ final class RulesCheckCommand implements Callable<Integer> {
       Out.line("");
     }
     Explanation.warnings(rules).forEach(warning -> Out.line("warning: " + warning));
+    AccidentalOrder.notes(rules).forEach(note -> Out.line("note: " + note));
     LossExposure.notes(rules).forEach(note -> Out.line("note: " + note));
     int count = rules.rules().size();
     Out.line(file + ": " + count + (count == 1 ? " rule compiles" : " rules compile"));
