@@ -70,6 +70,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Keeping other users out of a local cluster](decisions/local-users.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
 - [Losses by node](decisions/losses-by-node.md)
+- [Runs on many machines after the rebuild](decisions/many-machines.md)
 - [Any rules, and not only the twenty](decisions/many-rules.md)
 - [The matcher against hand-written Flink](decisions/matcher-speed.md)
 - [Measuring the agent's effect on p99](decisions/measuring-p99.md)
@@ -353,7 +354,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [stress-1: after an overload, monitors ran out of heap, and state found no room](bugs/overload/stress-1-room-never-came-back.md)
 - [stress-3, rules-7: one costly rule put the others under gaps](bugs/overload/stress-3-costly-rule.md)
 - [stress-4: a full log dropped batches that were confirmed and not yet checked](bugs/overload/stress-4-newest-batches-dropped.md)
-- [The leads of the tester of overload](bugs/overload/stress-leads.md)
+- [The leads of the examination of overload](bugs/overload/stress-leads.md)
 - [turn-2: a monitor that restarts while starved stays at "catching up" (open)](bugs/overload/turn-2-starved-restart.md)
 
 ### Recovery

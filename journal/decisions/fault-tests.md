@@ -14,7 +14,7 @@ same half hour. Each call has a time from before it and one from after, on one m
 "earlier" always means that one call ended before the other began. A slow recorder can therefore
 miss a stale read, but not invent one.
 
-**The tester names the outages.** Inferring "no majority" from refused reads would excuse a cluster that
+**The schedule names the outages.** Inferring "no majority" from refused reads would excuse a cluster that
 hangs with all five monitors up.
 
 ## What failed

@@ -49,7 +49,7 @@ K11's simulator did not hold its rate. K5e, which is open, passed with every tri
 - The folders are still named for the search that found a bug, not for its subject. The applications' sources would move beside their set-ups.
 - `agent/run.py` and `rules/lib.sh` start their own clusters, and so do `lab/audit`, `lab/services` and `lab/calls`.
 - The short scripts of `agent` could be rows of `scripts.tsv`.
-- The scripts have no types, nor have `history/record.py`, `load/oracle.py`, `leads/stores.py` and the four helpers in `operator`. So the lint does not notice a script that a change of the harness breaks.
+- The scripts have no types, nor have `history/record.py`, `load/oracle.py`, `leads/stores.py` and the four shared modules in `operator`. So the lint does not notice a script that a change of the harness breaks.
 - Some scripts have their own copy of libfaketime's settings, `unshare` or a webhook's receiver. Three raise the heap by replacing the word `384m`.
 - `FileJournal.java` is there twice.
 

@@ -1,6 +1,6 @@
 # A handshake on Akka 2.6.8 gave a gap
 
-**Found by** a tester's lead, which `RollingIT` confirmed on that release.
+**Found by** an examination's lead, which `RollingIT` confirmed on that release.
 
 **How it showed.** The node declared the loss "a hook failed with java.lang.IndexOutOfBoundsException" as peers shook hands.
 

@@ -1,6 +1,6 @@
 # Stashes that are read in place, or made late (agent-14, agent-15)
 
-Found by the tester of the agent. Both gave false reports.
+Found by the examination of the agent. Both gave false reports.
 
 ## agent-14: `foreach` handed messages on with no past
 

@@ -1,6 +1,6 @@
 # When a reply is passed on, and when it is sent anew (agent-5, agent-8, agent-12)
 
-Found by the tester of the agent. All three gave false reports, and all lay in the decision whether a callback is transport.
+Found by the examination of the agent. All three gave false reports, and all lay in the decision whether a callback is transport.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

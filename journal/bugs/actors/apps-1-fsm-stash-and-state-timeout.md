@@ -1,6 +1,6 @@
 # apps-1: a state machine that stashed under a state timeout received the message twice
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** `case _ => stash(); stay()` under `when(Closed, stateTimeout = 1.minute)` gave 20 false reports in 20 verdicts. Each stashed message was received at once, sent to self, and received again.
 

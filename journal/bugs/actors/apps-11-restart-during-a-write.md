@@ -1,6 +1,6 @@
 # apps-11: a restart during a write lost its `persists`, with no gap
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** A typed persistent actor's `Terminated` handler threw while it waited for its journal, and it was restarted. All 10 events were in the journal, and 9 or 10 had no `persists`.
 

@@ -1,6 +1,6 @@
 # apps-6: the routees of a pool that is an entity had the shard's id as their kind
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** With `RoundRobinPool(2).props(...)` as an entity's `Props`, the routees were recorded as the entities `7/$a` and `7/$b`: 10 false reports of 10.
 

@@ -1,6 +1,6 @@
 # apps-9 and apps-10: throws that were no `fails`
 
-**Found by** the tester of the clients and connectors. The two finds are of one kind.
+**Found by** the examination of the clients and connectors. The two finds are of one kind.
 
 | Id | How it showed |
 |---|---|

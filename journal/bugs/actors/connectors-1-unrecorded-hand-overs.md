@@ -1,6 +1,6 @@
 # Four events that had no record (connectors-1, connectors-9, connectors-11, connectors-16)
 
-Found by the tester of the connectors.
+Found by the examination of the connectors.
 
 | Id | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A write that was confirmed after its actor's end was no `persists` (connectors-2)
 
-Found by the tester of the connectors. `persist(Closed)` followed by `context.stop(self)`, or by an exception, stored the event. `never ... persists Closed` missed it, and `must cause ... persists Closed` was reported.
+Found by the examination of the connectors. `persist(Closed)` followed by `context.stop(self)`, or by an exception, stored the event. `never ... persists Closed` missed it, and `must cause ... persists Closed` was reported.
 
 **Cause.** A write was noted only when the actor handled the confirmation.
 

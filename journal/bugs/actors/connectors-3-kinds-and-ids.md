@@ -1,6 +1,6 @@
 # More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)
 
-**Found by** the tester of clients and connectors, under those ids.
+**Found by** the examination of clients and connectors, under those ids.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

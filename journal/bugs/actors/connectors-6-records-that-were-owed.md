@@ -2,7 +2,7 @@
 
 [Tentative steps](../../decisions/tentative-steps.md) have since replaced the long waits below.
 
-Found by the testers of the connectors, of the core and of the rules. hooks-6 was found by the tester of the first fix, and agent-15b was left by the fix of agent-15.
+Found by the examinations of the connectors, of the core and of the rules. hooks-6 was found by the examination of the first fix, and agent-15b was left by the fix of agent-15.
 
 | Id | How it showed |
 |---|---|

@@ -1,6 +1,6 @@
 # edge-1: a child that was stopped for a throw died of its parent's latest message
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** A typed child throws and is stopped, which is the default. Its parent hears of the end and releases. `must be caused by` the message that made the child fail was falsely reported,
 and so was `must not cause` for whatever the parent had handled last: 40 of 40. A decider that sends, and an escalation, did the same (edge-1b).

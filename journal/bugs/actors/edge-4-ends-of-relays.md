@@ -1,6 +1,6 @@
 # edge-4: a pool's end came after none of its routees
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** `pool ! Broadcast(PoisonPill)` with a watch is Pekko's own way to wait for a pool's work. What followed the `Terminated` was falsely reported under a plain `preceded by`, 10 of 10.
 So were the ends of a typed pool, a backoff supervisor, a materializer and an actor system, and a routee's restart after its sibling's throw.

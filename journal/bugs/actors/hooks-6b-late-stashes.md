@@ -2,7 +2,7 @@
 
 [Tentative steps](../../decisions/tentative-steps.md) have since replaced the design below.
 
-**Found by** the tester of [the holds](connectors-6-records-that-were-owed.md) (hooks-6b), and by the tester of what the agent sees (seen-3, seen-7).
+**Found by** the examination of [the holds](connectors-6-records-that-were-owed.md) (hooks-6b), and by the examination of what the agent sees (seen-3, seen-7).
 
 | Id | How it showed |
 |---|---|
@@ -28,7 +28,7 @@ From outside, a handler that hangs and one that will stash look alike. The first
 
 `SlowHandlersIT` has 26 handlers, and `HoldTest` the flags. `lab/finds/run hooks-6 seen-3 seen-7`. hooks-6c has 40 false reports without the fix, and none with it.
 
-## What the fix's tester found
+## What the fix's examination found
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 [Tentative steps](../../decisions/tentative-steps.md) have since replaced the design below.
 
-**Found by** the testers of [the look at a slow handler](hooks-6b-late-stashes.md).
+**Found by** the examinations of [the look at a slow handler](hooks-6b-late-stashes.md).
 
 | Id | How it showed | Cause |
 |---|---|---|

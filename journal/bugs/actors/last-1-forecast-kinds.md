@@ -2,7 +2,7 @@
 
 [Tentative steps](../../decisions/tentative-steps.md) have since replaced the long waits below.
 
-**Found by** the tester who tried to break the [fix of connectors-3](connectors-3-kinds-and-ids.md), which caused the first two.
+**Found by** the examination that tried to break the [fix of connectors-3](connectors-3-kinds-and-ids.md), which caused the first two.
 
 | Id | How it showed |
 |---|---|

@@ -1,6 +1,6 @@
 # `sends Object` matched an actor's traffic with its journal (rules-12)
 
-Found by the tester of the rules. `must cause Account sends Object` was held for an actor that only persisted, and its negation was reported for `WriteMessages`.
+Found by the examination of the rules. `must cause Account sends Object` was held for an actor that only persisted, and its negation was reported for `WriteMessages`.
 
 **Cause.** Whatever was sent while an actor ran was recorded under its own class, the framework's inner messages too.
 

@@ -1,6 +1,6 @@
 # Actors got the wrong kind (rules-8, rules-9)
 
-**Found by** the tester of the rule language, rules-8 and rules-9. Generated subclasses were one of that tester's leads.
+**Found by** the examination of the rule language, rules-8 and rules-9. Generated subclasses were one of that examination's leads.
 
 **How it showed.** Rules missed the actor, and its id left in the clear although its kind was hashed.
 

@@ -1,6 +1,6 @@
 # seen-2: a throw that the actor caught itself was a `fails`
 
-**Found by** the tester of the agent's fixes. [The fix of apps-10](apps-9-failures-in-one-step.md) caused it.
+**Found by** the examination of the agent's fixes. [The fix of apps-10](apps-9-failures-in-one-step.md) caused it.
 
 **How it showed.** A classic actor overrides `aroundReceive` and catches what its handler throws. No supervisor hears of it, but `never Guard fails` was reported, 10 of 10.
 

@@ -1,6 +1,6 @@
 # What an actor did under `TestActorRef.receive` was missed
 
-**Found by** the tester of the edges, edge-2. Rules on the actor's receives and sends missed 20 violations of 20, and `gate` passed.
+**Found by** the examination of the edges, edge-2. Rules on the actor's receives and sends missed 20 violations of 20, and `gate` passed.
 
 **Cause.** That method passes by the mailbox and by `ActorCell.invoke`, where a step begins.
 

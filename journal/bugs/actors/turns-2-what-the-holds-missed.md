@@ -1,6 +1,6 @@
 # turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed
 
-**Found by** the tester of the day's changes to the agent. Each was caused by the fix of [last-1](last-1-forecast-kinds.md), [hooks-6](connectors-6-records-that-were-owed.md), [rules-1b](../rules/rules-1-simple-names.md) or [agent-20](../futures/agent-20-unseen-hand-overs.md).
+**Found by** the examination of the day's changes to the agent. Each was caused by the fix of [last-1](last-1-forecast-kinds.md), [hooks-6](connectors-6-records-that-were-owed.md), [rules-1b](../rules/rules-1-simple-names.md) or [agent-20](../futures/agent-20-unseen-hand-overs.md).
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -15,7 +15,7 @@
 **Cost.** A set-up that throws and hides its kind gives a gap under a rule on `starts` or `fails` of any kind. A JVM that is paused for 5 s during such a hold is silent, and has a gap until it goes on.
 Each of the application's pools may write 61,000 more records in its life, 4,096 at a time.
 
-The tester of what the agent sees read that a pool's threads took one lock at each task's end, and waited on it during a fold. The stamps are now a list that changes by compare-and-set,
+The examination of what the agent sees read that a pool's threads took one lock at each task's end, and waited on it during a fold. The stamps are now a list that changes by compare-and-set,
 which costs an object for each task. No test tells the two apart. Past about 65,000 tasks a wait's past is still unknown, since more folds would cost every long-lived pool a record for each task.
 
 ## turns-5
@@ -28,7 +28,7 @@ A field in the rules that the framework's class lacks settles it too. Otherwise 
 **Tests.** `NamesIT`, `RouteTest` and `lab/finds/run turns-5`, whose 10 triggers are now under a gap. rules-1b has no false report, as before.
 
 **Cost.** The thread that first meets such a message reads up to 1,000 of the application's class files, once for each namesake. A classic message that is only sent as an `Object`, or only from another JVM's code, leaves the name in doubt.
-The fix's tester found two faults. A message that was only piped gave a gap (wary-4), so a lambda's result that goes to `pipe` now counts as sent.
+The fix's examination found two faults. A message that was only piped gave a gap (wary-4), so a lambda's result that goes to `pipe` now counts as sent.
 And with 30,000 classes the reading stalled an actor for 2.6 s. A thread of the agent's now reads a large application, ahead of time for common names such as `Done`, and the name is in doubt until it ends (`NamesakesTest`).
 No format's number changed: an older monitor takes `Done?` for no match.
 
@@ -41,6 +41,6 @@ No format's number changed: an older monitor takes `Done?` for no match.
 | Declare a loss for each hidden message | A loss touches every rule of the node |
 | Let only a top-level class hide | Typed protocols nest their messages |
 
-**wary-4b.** A result that was piped from another method's future did not count as sent, so its rule was under a gap. The tester of this fix found it.
+**wary-4b.** A result that was piped from another method's future did not count as sent, so its rule was under a gap. The examination of this fix found it.
 `Pipes` now takes the declared result of the method whose future goes unchanged to `pipe`. That loads the method's class, and does not initialize it.
 `SendsTest`, and `lab/finds/run wary-4b`, which is now decided. A future that comes from a field or a parameter still leaves the name in doubt, as a message that is sent as an `Object` does.

@@ -1,6 +1,6 @@
 # A persistent actor started twice
 
-The tester of verdicts under faults found verdicts-5 and verdicts-6. With no fault, a step window forgot a classic persistent actor's earlier incarnation, and said
+The examination of verdicts under faults found verdicts-5 and verdicts-6. With no fault, a step window forgot a classic persistent actor's earlier incarnation, and said
 "held" for 20 violations of 20. And `when Truck(k) starts` counted 40 triggers for 20 actors, and reported each.
 
 **Cause.** The agent learnt the persistence id at the end of `aroundPreStart`. By then the actor had asked for leave to recover, so its start was recorded, and it got a second one

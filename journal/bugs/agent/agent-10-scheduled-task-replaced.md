@@ -1,6 +1,6 @@
 # A scheduled task never ran on a pool with a priority queue (agent-10)
 
-Found by the tester of the agent. `scheduleOnce(delay, job)(pool)` threw a `ClassCastException` inside the pool, and the job was lost.
+Found by the examination of the agent. `scheduleOnce(delay, job)(pool)` threw a `ClassCastException` inside the pool, and the job was lost.
 
 **Cause.** The agent wrapped each timer's task, and the scheduler gave the wrapper to the application's executor.
 
@@ -15,7 +15,7 @@ No format changed.
 
 ## The regression, and a second leak of order (hooks-2, hooks-1)
 
-Found by the tester of these fixes. The first fix gave every executor the bare task. On an event loop with a queue and a thread of its own, the firing then became a root, and correct code was reported. That had been
+Found by the examination of these fixes. The first fix gave every executor the bare task. On an event loop with a queue and a thread of its own, the firing then became a root, and correct code was reported. That had been
 written down as a cost, but a false report is none.
 
 A lambda or an anonymous `Runnable` cannot be cast to anything, so it is wrapped again for an executor that is none of the JDK's pools (`eventLoop`). A task of a named class stays bare, and if the agent

@@ -1,6 +1,6 @@
 # An application that waits for its children never exits (agent-17)
 
-**Found by** the tester of the agent, agent-17.
+**Found by** the examination of the agent, agent-17.
 
 **How it showed.** An application called `destroy()` on each of `ProcessHandle.current().children()` and waited for it. One child was the
 agent's process, which ignores `SIGTERM` until the application has ended. Each waited for the other.

@@ -1,6 +1,6 @@
 # Complete futures kept their sources (agent-2, agent-9, agent-11a)
 
-Found by the tester of the agent. The three finds have one cause.
+Found by the examination of the agent. The three finds have one cause.
 
 | Id | How it showed |
 |---|---|
@@ -51,6 +51,6 @@ An `allOf` of asks still holds their replies until its first callback or read, b
 | Found by | How it showed | Cause and fix | Scene of `OrderIT` |
 |---|---|---|---|
 | `agent/matrix` | On Akka, `context.ask` and Java's pipe sometimes doubled their reply | Opening `java.util.concurrent` let the search for a function's author into a converter's pending callbacks, where it found the application's. It now stops at a future | `LocalLinksIT`, on Akka only |
-| The tester of these fixes, hooks-3 | The read of a complete `minimalCompletionStage` was no cause | A copy that is born complete had no maker. It has one now | `minimalStage` |
+| The examination of these fixes, hooks-3 | The read of a complete `minimalCompletionStage` was no cause | A copy that is born complete had no maker. It has one now | `minimalStage` |
 | hooks-4 | `obtrudeValue` lost its caller's past | It had no hook | `obtrude` |
 | hooks-5 | `acceptEitherAsync` followed the wrong source if the value given was null | Null was taken for no value | `eitherOvertakenByNull` |

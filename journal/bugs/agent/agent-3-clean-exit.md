@@ -1,6 +1,6 @@
 # A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)
 
-**Found by** the testers of the agent (agent-3), of verdicts (verdicts-3) and of real clusters (leads-6).
+**Found by** the examinations of the agent (agent-3), of verdicts (verdicts-3) and of real clusters (leads-6).
 
 **How it showed.** With no shutdown hook of the framework's, actors ran on for up to 450 ms after the recording had ended. Their violations were missed,
 their sends gave false reports on other nodes, and the node was `exited` with no gap. And an actor with a stash that was inside a long step at the exit never had that step recorded.

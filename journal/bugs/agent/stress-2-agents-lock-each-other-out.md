@@ -1,6 +1,6 @@
 # Without TLS, a crowd of agents locked each other out
 
-The tester of overload found stress-2: of 600 agents, 221 connected, and then no more.
+The examination of overload found stress-2: of 600 agents, 221 connected, and then no more.
 
 Without TLS, each new connection waits while its owner is looked up in `/proc/net`. That took 28 ms each, on one thread, and six times as long for a connection that had been
 closed meanwhile. An agent gives up after 1.2 s and comes again, so the queue grew faster than it drained.

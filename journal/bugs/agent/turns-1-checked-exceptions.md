@@ -1,6 +1,6 @@
 # turns-1: the agent changed a checked exception
 
-**Found by** the tester of the day's changes to the agent.
+**Found by** the examination of the day's changes to the agent.
 
 **How it showed.** A persistent actor's signal handler threw an `IOException` under `onFailure[IOException](restart)`. With the agent the actor stopped for good: 6 of 6.
 

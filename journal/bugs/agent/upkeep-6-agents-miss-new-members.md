@@ -1,6 +1,6 @@
 # An agent that stayed connected never heard of new monitors
 
-The second tester of the operator's tools found upkeep-6. Five monitors were replaced one by one. The agents of the last then knew only old addresses, and were cut off until their JVMs restarted.
+The second examination of the operator's tools found upkeep-6. Five monitors were replaced one by one. The agents of the last then knew only old addresses, and were cut off until their JVMs restarted.
 
 The members came only in a welcome. A monitor now sends them again whenever they change, and the agent moves to its new home as it would after any other move. It is part of agent protocol 3.
 

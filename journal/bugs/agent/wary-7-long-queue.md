@@ -1,6 +1,6 @@
 # wary-7: a long queue of tasks ran the application out of memory
 
-**Found by** the tester of the agent's fixes, before the release. The fix of edge-8 caused it.
+**Found by** the examination of the agent's fixes, before the release. The fix of edge-8 caused it.
 
 **How it showed.** A main thread queued a million tasks on a fixed pool, in a heap of 256 MB. Each took 340 bytes, against 47 with no agent.
 

@@ -1,6 +1,6 @@
 # K9: a webhook gave up items that its receiver would have taken
 
-**Found in** the project's [own journal](../../decisions/webhook-refusals.md). The tester of the clients saw by the code that it has a steady form.
+**Found in** the project's [own journal](../../decisions/webhook-refusals.md). The examination of the clients saw by the code that it has a steady form.
 
 **How it showed.** A receiver with a broken database answers 500 whenever it has something to store, and takes the notice of a refusal, which is empty.
 The webhook took that for proof that the item was at fault, and gave up item after item.

@@ -1,6 +1,6 @@
 # clients-2 and K3: counts that doubled, or went below zero
 
-**Found by** the tester of the clients, clients-2. K3 is from the project's own journal, and the tester of faults under load reproduced it.
+**Found by** the examination of the clients, clients-2. K3 is from the project's own journal, and the examination of faults under load reproduced it.
 
 **How it showed.** A node was paused, late checking corrected the counts, and a monitor was killed within seconds. `status` then had 300 triggers,
 354 held and -54 unchecked. Every monitor answered `/metrics` with 500 for good, since the library refuses a negative counter. In other takeovers,

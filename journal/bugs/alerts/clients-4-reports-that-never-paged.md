@@ -1,6 +1,6 @@
 # clients-4: a reported violation never paged
 
-**Found by** the tester of the clients, clients-4.
+**Found by** the examination of the clients, clients-4.
 
 **How it showed.** Twenty open triggers lay under a short gap, and their forbidden events came later. Twenty reports were stored, the counts said
 0 violated and 20 unchecked, and a real Prometheus with the shipped alerts never paged.

@@ -1,6 +1,6 @@
 # A monitor that was out of touch silenced alerts (edge-7)
 
-**Found by** the tester of the edges of plain use (edge-7).
+**Found by** the examination of the edges of plain use (edge-7).
 
 **How it showed.** A removed monitor still ran and was scraped. The only application exited, and `CauselineNoAgent` never paged.
 

@@ -1,6 +1,6 @@
 # post-1: a webhook offered a refused item for ever
 
-**Found by** the tester of the clients' fixes, by reading K9's fix.
+**Found by** the examination of the clients' fixes, by reading K9's fix.
 
 **How it showed.** A receiver answers 500 to one report, which is set aside. Once mended, it answers 400 to that report. The webhook offered it every 30 s for ever,
 `WebhookStuck` never ended, and each new leader repeated everything since that report.

@@ -1,6 +1,6 @@
 # post-2: two webhooks shared one cursor
 
-**Found by** the tester of the clients' fixes, by reading.
+**Found by** the examination of the clients' fixes, by reading.
 
 **How it showed.** It was not seen on real processes. With `--webhook URL --webhook URL#values`, two threads posted to one receiver and moved one cursor. After a takeover, what
 only the plain one had posted was never sent with its values.

@@ -1,6 +1,6 @@
 # store-4: a webhook counted items that it had delivered as given up
 
-**Found by** the tester who tried to break the fixes to stored data, store-4. The [fix of K9](K9-webhook-gives-up.md) caused it.
+**Found by** the examination that tried to break the fixes to stored data, store-4. The [fix of K9](K9-webhook-gives-up.md) caused it.
 
 **How it showed.** With one report set aside, `reports delete --all` counted 13 as given up, of which 12 had been taken. The deleted one was still posted every 30 s.
 

@@ -1,6 +1,6 @@
 # tell-1: a webhook lost a gap that was first held back and then set aside
 
-**Found by** the tester of the clients, by reading the cursors' code. [The fix of K9](K9-webhook-gives-up.md) left it.
+**Found by** the examination of the clients, by reading the cursors' code. [The fix of K9](K9-webhook-gives-up.md) left it.
 
 **How it showed.** A receiver answered 500 to a gap that had been held back for 15 s, so the gap was set aside. The leader was killed and the receiver mended.
 The gap was never posted, and nothing counted it as given up.

@@ -1,6 +1,6 @@
 # tell-3 and tell-4: two alerts outlived the edit that mended them
 
-**Found by** the tester of the clients, who followed each alert's own advice.
+**Found by** the examination of the clients, who followed each alert's own advice.
 
 | | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -10,7 +10,7 @@
 **What was considered.** Both could be cleared in the ledger at the edit. But findings from before the edit are still on their way then, and under load they
 would put the old figure back. Deciding it when it is read has no such race.
 
-**Cost.** An error that 0.4.0 stored names no pattern, so it stays until the rule's counts begin anew. The first version also hid an error after an edit of spacing alone, which the same tester saw; `PatternTest` covers that. If an edit only renames a pattern's variables,
+**Cost.** An error that 0.4.0 stored names no pattern, so it stays until the rule's counts begin anew. The first version also hid an error after an edit of spacing alone, which the same examination saw; `PatternTest` covers that. If an edit only renames a pattern's variables,
 its error goes until the next event shows it again.
 
 **Tests.** `MetricsTest.aRuleThatWasGivenATimeWindowHasNoOldestOpenMatch` and `MonitorTest.anErrorEndsWithItsPatternThoughAnotherClauseIsKept`, both seen

@@ -1,6 +1,6 @@
 # tell-6: a webhook gave up a report at its first 403
 
-**Found by** the tester of the clients. [The fix of K9](K9-webhook-gives-up.md) caused it.
+**Found by** the examination of the clients. [The fix of K9](K9-webhook-gives-up.md) caused it.
 
 **How it showed.** A receiver answered 500 to items, and then 403 to everything for 20 s. The report in hand was given up at the first 403.
 

@@ -1,6 +1,6 @@
 # apps-7: `reports --groups` left out whole bugs
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** After one report of one rule and 6,000 of another, `reports --groups --from T` showed one group of 5,000, and exited 0.
 

@@ -1,6 +1,6 @@
 # clients-10 and page-2: a reader kept its place in another cluster's feed
 
-**Found by** the tester of the clients (clients-10) and the tester of the page (page-2).
+**Found by** the examination of the clients (clients-10) and the examination of the page (page-2).
 
 **How it showed.** `reports --follow` printed 10 of a new cluster's 60 reports. An open Coverage tab showed a green bar and the old cluster's gaps.
 

@@ -1,6 +1,6 @@
 # clients-11: a filter that could not be decoded was dropped
 
-**Found by** the tester of the clients, clients-11.
+**Found by** the examination of the clients, clients-11.
 
 **How it showed.** `GET /api/v1/reports?key=50%` answered 200 with every report.
 

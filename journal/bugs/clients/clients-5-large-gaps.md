@@ -1,6 +1,6 @@
 # clients-5 and clients-8: one large gap killed a monitor, or stopped its feed
 
-**Found by** the tester of the clients, clients-5 and clients-8.
+**Found by** the examination of the clients, clients-5 and clients-8.
 
 **How it showed.** A gap with 100 suspects of 1,000 events each was one feed item of 23 to 28 MB. Eight readers of `stream` ran a 512 MB monitor out of heap.
 A monitor with no vote answered 500 at that position for good, because the item passed Jackson's limit for one string.

@@ -1,6 +1,6 @@
 # clients-9: with no locale, a search missed and output lost its letters
 
-**Found by** the tester of the clients, clients-9.
+**Found by** the examination of the clients, clients-9.
 
 **How it showed.** With `LANG` unset, `reports --key Zürich` said that no report fits. On JDK 25, `rules show` printed `Z?rich`.
 

@@ -1,6 +1,6 @@
 # Three leads in the clients
 
-**Found by** the two testers of the clients, as leads.
+**Found by** the two examinations of the clients, as leads.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # connectors-12 and connectors-15: a search missed its value, and `reports` was out of order
 
-**Found by** the second tester of the clients and connectors, connectors-12 and connectors-15.
+**Found by** the second examination of the clients and connectors, connectors-12 and connectors-15.
 
 **How it showed.** `--key` found nothing for `12.50`, `100.0`, `0.0000005` or a text of 322 characters. A report that had grown was printed last by plain `reports`.
 

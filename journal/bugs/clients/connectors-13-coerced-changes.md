@@ -1,6 +1,6 @@
 # connectors-13: a malformed change switched checking off
 
-**Found by** the second tester of the clients and connectors, connectors-13.
+**Found by** the second examination of the clients and connectors, connectors-13.
 
 **How it showed.** `"on": ""`, as from an unset variable, switched a rule off, and `fleet` with a node's name switched every node off. Both got 200.
 

@@ -1,6 +1,6 @@
 # Under a retention, the open page missed new reports (edge-5)
 
-**Found by** the tester of the edges of plain use (edge-5).
+**Found by** the examination of the edges of plain use (edge-5).
 
 **How it showed.** At `retention --reports-size`, each new report pushed an old one out. The open page did not list it, and its badge was green.
 

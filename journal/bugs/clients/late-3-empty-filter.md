@@ -1,6 +1,6 @@
 # An empty filter was dropped (late-3)
 
-**Found by** the tester of the clients, as a lead.
+**Found by** the examination of the clients, as a lead.
 
 **How it showed.** `reports?key=` gave every report. The page links to that for a variable that is the empty text, and `reports --key ""` sends it.
 

@@ -1,6 +1,6 @@
 # Deleted reports came back
 
-Found three times: as operator-10 by the tester of the operator's tools, as clients-6 by that of the clients, and as history-8 by the one who checked a record of requests.
+Found three times: as operator-10 by the examination of the operator's tools, as clients-6 by that of the clients, and as history-8 by the one who checked a record of requests.
 
 **How it showed.** Reports were deleted, and then a silent node returned or a monitor died. Up to all of them were stored again.
 
@@ -9,7 +9,7 @@ Found three times: as operator-10 by the tester of the operator's tools, as clie
 **Fix.** `DeletedReports` keeps a mark for each, which also stops it from returning as a suspect. No age is safe for dropping a mark, since a node can return after any time. So old marks
 are folded into one time for each rule. A report from before that time may or may not be a deleted one, and a gap is stored in its place.
 
-**A wrong first version** was found as store-1 by a tester of this fix. It dropped such a report without a word, on the ground that a late violation is under a gap already. But the late pass
+**A wrong first version** was found as store-1 by an examination of this fix. It dropped such a report without a word, on the ground that a late violation is under a gap already. But the late pass
 then marks that gap as checked. It also let retention move the time directly, to save marks, on the ground that retention would delete an older report anyway. That is false once the limit is
 lifted: 20 of 20 late violations got no report.
 

@@ -1,6 +1,6 @@
 # page-1 to page-11: what the page got wrong
 
-**Found by** the tester of the page, in a real browser. page-2 is with [clients-10](clients-10-place-in-the-feed.md).
+**Found by** the examination of the page, in a real browser. page-2 is with [clients-10](clients-10-place-in-the-feed.md).
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -20,7 +20,7 @@ What an earlier format deleted counts for every rule, and so does everything onc
 
 For page-6, a browser that has dropped the page from its cache shows its own error, which no page can mend.
 
-The test of page-5 was first written over an existing `ElectionTest`, which dropped six tests of the ledger until a tester noticed. They are now `MajorityTest`.
+The test of page-5 was first written over an existing `ElectionTest`, which dropped six tests of the ledger until an examination noticed. They are now `MajorityTest`.
 
 **Cost.** With the fleet off, the chart shows no green at all, since nothing says since when it has been off.
 A true loss of the majority is named 3.5 s later than before.

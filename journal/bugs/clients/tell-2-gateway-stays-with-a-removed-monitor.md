@@ -1,6 +1,6 @@
 # tell-2: the page behind `causeline web` stayed with a removed monitor
 
-**Found by** the tester of the clients.
+**Found by** the examination of the clients.
 
 **How it showed.** The monitor that the gateway had chosen was removed, and ran on. The page said "4 monitors down" for good, and listed no new report.
 

@@ -1,6 +1,6 @@
 # tell-8: followers of a monitor that was given a vote skipped reports
 
-**Found by** the tester of the clients, tell-8.
+**Found by** the examination of the clients, tell-8.
 
 **How it showed.** A voter was removed, and the sixth monitor got its vote. Readers of its feed never got 57 of 6,602 reports, from 3 of 12 such changes.
 

@@ -1,6 +1,6 @@
 # A frozen machine's stale times decided deadlines
 
-The tester of the core found core-1. A machine is frozen for 3 s, and its monotonic clock with it. Twenty messages that it then receives, 2.9 s late, met a deadline of 1 s, and broke the negated clause.
+The examination of the core found core-1. A machine is frozen for 3 s, and its monotonic clock with it. Twenty messages that it then receives, 2.9 s late, met a deadline of 1 s, and broke the negated clause.
 
 **Cause.** A clock error of over 500 ms was made a loss, and left out of the skew. But the batch's records were still matched, and a seen event decides a trigger whatever was lost.
 

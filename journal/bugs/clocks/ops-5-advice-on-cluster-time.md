@@ -1,6 +1,6 @@
 # ops-5: `status` advised a restart that no longer reset cluster time
 
-**Found by** the tester of the operator's tools, ops-5.
+**Found by** the examination of the operator's tools, ops-5.
 
 **How it showed.** Cluster time was an hour behind, as after a suspend, and a JVM ran. `status` said to restart all monitors. After that the time and the advice were the same.
 

@@ -1,6 +1,6 @@
 # A growing clock error made sequence rules pass over events (record-1)
 
-**Found by** the tester of the core, record-1.
+**Found by** the examination of the core, record-1.
 
 **How it showed.** An unrelated JVM joined over a slow link. `when Book then Pay must be followed by Release` reported 26 of 1,526 correct flows.
 

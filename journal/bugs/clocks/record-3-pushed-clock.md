@@ -1,6 +1,6 @@
 # A fast clock pushed a healthy node's clock ahead (record-3)
 
-**Found by** the tester of the core, record-3.
+**Found by** the examination of the core, record-3.
 
 **How it showed.** One member's clock was slewed 1.5 s ahead while its agent could not reach the monitors. Its messages set the clock of a healthy
 member, where two events 1.8 s apart were recorded 0.34 s apart: 20 false reports and 20 silent misses, of 20.

@@ -1,6 +1,6 @@
 # One slow node blurred every later history's end
 
-**Found by** the tester of the core, as a lead from reading the code. It was not shown on real processes.
+**Found by** the examination of the core, as a lead from reading the code. It was not shown on real processes.
 
 **How it showed.** A node stated a clock error of 400 ms once. A minute later, a concurrency trigger 300 ms before its history's end was unchecked, and so would any have been for the rest of the run.
 

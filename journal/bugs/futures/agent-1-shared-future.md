@@ -1,6 +1,6 @@
 # `flatMap` onto a shared future linked unrelated requests (agent-1, agent-11b)
 
-Found by the tester of the agent. With `check(request).flatMap(_ => cache.get(key))`, everybody who waited for the cached future was put after every
+Found by the examination of the agent. With `check(request).flatMap(_ => cache.get(key))`, everybody who waited for the cached future was put after every
 other request's callback. That gave false links, false reports and silent misses (agent-1). With 50,000 waiters, each later callback took 1 to 2 ms (agent-11b).
 
 ## Cause

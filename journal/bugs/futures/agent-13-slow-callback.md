@@ -1,6 +1,6 @@
 # A slow callback's sends stopped matching its actor (agent-13)
 
-Found by the tester of the agent. With `Future { gateway.call(); replyTo ! Ack }` and a call of 1.3 s, `preceded by Gateway sends Ack` gave false reports, and
+Found by the examination of the agent. With `Future { gateway.call(); replyTo ! Ack }` and a call of 1.3 s, `preceded by Gateway sends Ack` gave false reports, and
 `when Shipment sends Release` missed its triggers. There was no gap.
 
 **Cause.** After a second a task may be a loop that polls the outside, so it goes on as its thread. A thread has no kind, so a pattern that named the giver was a plain mismatch.

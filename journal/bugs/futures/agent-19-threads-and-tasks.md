@@ -1,6 +1,6 @@
 # Order through threads, parallel streams and routers (agent-16, agent-18, agent-19)
 
-Found by the tester of the agent. Each gave false reports, because a hand-over had no record.
+Found by the examination of the agent. Each gave false reports, because a hand-over had no record.
 
 | Id | How it showed | Cause | Fix | Scenes of `OrderIT` |
 |---|---|---|---|---|
@@ -12,7 +12,7 @@ A thread is the application's if application code calls `start`. Its class and i
 actor first needed it (`poolThread`). Kotlin's coroutines, cats-effect and ZIO start their own workers, and are
 left out by name, which no test covers. Another library's worker counts as a task of whoever first needed it. A subclass overrides `run`, so the task begins when the thread first needs a frame, and its second is counted from `start`.
 
-## The tester's leads
+## The examination's leads
 
 | Lead | Outcome |
 |---|---|

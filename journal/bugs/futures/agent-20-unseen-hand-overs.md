@@ -1,6 +1,6 @@
 # agent-20: a `SubmissionPublisher` and a wait for a pool's end ordered nothing
 
-**Found in** the leads of the tester of the agent, while agent-19 was being fixed.
+**Found in** the leads of the examination of the agent, while agent-19 was being fixed.
 
 **How it showed.** A flow that passed through a publisher's buffer, or that waited with `awaitTermination`, was correct and was reported: 14 false reports in 20 verdicts.
 

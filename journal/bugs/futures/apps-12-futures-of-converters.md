@@ -1,6 +1,6 @@
 # apps-12, apps-13 and foldAsync: three more ways of futures
 
-**Found by** the tester of the clients, with a survey of small applications.
+**Found by** the examination of the clients, with a survey of small applications.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

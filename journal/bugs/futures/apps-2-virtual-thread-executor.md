@@ -1,6 +1,6 @@
 # apps-2: on virtual threads, the framework's own tasks counted as the application's
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** With `executor = virtual-thread-executor`, a persistent actor that stashed its first command received it twice: 20 false reports in 20 verdicts.
 

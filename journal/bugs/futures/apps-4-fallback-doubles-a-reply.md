@@ -1,6 +1,6 @@
 # apps-4: a `fallbackTo` that never fell back doubled the reply
 
-**Found by** the tester of the clients and connectors. It is agent-12 in another combinator.
+**Found by** the examination of the clients and connectors. It is agent-12 in another combinator.
 
 **How it showed.** `(payment ? Capture).fallbackTo(other).pipeTo(self)` recorded two receives of one `Ack`: 10 false reports of 10 under an at-most-once rule.
 

@@ -1,6 +1,6 @@
 # close-1: a task that was put in a pool's queue passed for a root
 
-**Found by** the tester of [wary-7's fix](../agent/wary-7-long-queue.md), which caused it.
+**Found by** the examination of [wary-7's fix](../agent/wary-7-long-queue.md), which caused it.
 
 **How it showed.** A main thread cancelled ten tasks. Callbacks later put theirs straight in the pool's queue: 20 false reports of 20.
 

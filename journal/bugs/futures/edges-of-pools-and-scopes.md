@@ -1,6 +1,6 @@
 # Edges of pools, publishers, timers and task scopes
 
-**Found by** the tester of the agent's fixes, seen-4 and seen-5.
+**Found by** the examination of the agent's fixes, seen-4 and seen-5.
 
 | What showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # gone-4: another future's result was taken for the piped one
 
-**Found by** the tester of [wary-4b's fix](../actors/turns-2-what-the-holds-missed.md), which caused it. It was never released.
+**Found by** the examination of [wary-4b's fix](../actors/turns-2-what-the-holds-missed.md), which caused it. It was never released.
 
 **How it showed.** After `save().onComplete(..)`, a method piped another future. The result of `save` passed for a message and hid Pekko's `Done`: 10 false reports of 10.
 

@@ -1,6 +1,6 @@
 # gone-6: two runs of one task swapped their givers
 
-**Found by** the tester of the agent's fixes, gone-6. 0.4.0 has it too.
+**Found by** the examination of the agent's fixes, gone-6. 0.4.0 has it too.
 
 **How it showed.** A thread with no past queued a `Runnable`, and an actor then queued the same object. The actor's run passed for the root's: 10 false reports of 10.
 

@@ -1,6 +1,6 @@
 # seen-1: `through` did not pass a wait for more than 32 tasks
 
-**Found by** the tester of the agent's fixes.
+**Found by** the examination of the agent's fixes.
 
 **How it showed.** An actor gives 40 tasks to its pool, waits for the pool's end, and sends. Under `through` that actor, the order from a task was falsely reported as missing, and its `must not` was missed: 10 of 10 each.
 With 20 tasks all was right. A thread that joins an `allOf` of 64 futures showed the same (seen-1b).

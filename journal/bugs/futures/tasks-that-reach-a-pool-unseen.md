@@ -1,6 +1,6 @@
 # A task that a rejection handler queued was a root
 
-**Found by** the tester of the edges, edge-8. With a handler that calls `getQueue().put(task)`, a full pool gave 20 false reports of 20.
+**Found by** the examination of the edges, edge-8. With a handler that calls `getQueue().put(task)`, a full pool gave 20 false reports of 20.
 
 **Cause.** The agent forgot a task's giver when the pool refused it, and took any task with no known giver for a root.
 

@@ -1,6 +1,6 @@
 # The leader's gap had no room for an election
 
-K11 came from the audit, and the tester of overload found its three causes. When the leader was killed in a burst, `checkedThrough` got 10.5 and 12.9 s old, and 18 and 220 violations were told late.
+K11 came from the audit, and the examination of overload found its three causes. When the leader was killed in a burst, `checkedThrough` got 10.5 and 12.9 s old, and 18 and 220 violations were told late.
 
 | Cause | Fix |
 |---|---|

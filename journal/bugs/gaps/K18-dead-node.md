@@ -30,7 +30,7 @@ An earlier `container-killed`, on cores shared with other runs, was overloaded b
 
 ## `long-pause`: late checking makes a rule give way (audit-1)
 
-**Found by** the tester who ran the audit. For about 20 s after the node's return, `paid-release` has gaps for new keys, as a rule that takes more than its share. Nothing was false, missed or late.
+**Found by** the examination that ran the audit. For about 20 s after the node's return, `paid-release` has gaps for new keys, as a rule that takes more than its share. Nothing was false, missed or late.
 
 **Cause.** A late pass goes on until the present is 2 s behind. A heavy clause that has just given way does so again at 1.5 s, and the late pass's own account goes by the same lag.
 

@@ -12,7 +12,7 @@
 **Fix.** The record that was not written lies in a loss of its node, which is declared no later than the next record. `Graph.previousSince` says that there is none since a time if that node has lost nothing since.
 `Search`, `Related` and `Steps` ask it. An unknown cause still counts where it is seen, since a message may have been sent at any time.
 
-**A false report that the fix brought (again-1, found by the tester of the engine's fixes).** When the agent's process is killed in an idle JVM, the JVM joins as a new node that has lost nothing.
+**A false report that the fix brought (again-1, found by the examination of the engine's fixes).** When the agent's process is killed in an idle JVM, the JVM joins as a new node that has lost nothing.
 Its actors' earlier records are under the old node's id. They were taken for none, and two receives of one actor were reported as concurrent, 20 of 20. The node must also have joined before that time.
 `lab/finds/run again-1` shows it, and CI repeats it.
 

@@ -1,6 +1,6 @@
 # K4: gaps came for time that `checkedThrough` had long passed (open, in part)
 
-**Found by** the audit. The tester of overload found the first cause, and its script showed the others.
+**Found by** the audit. The examination of overload found the first cause, and its script showed the others.
 
 | Cause | Fix |
 |---|---|

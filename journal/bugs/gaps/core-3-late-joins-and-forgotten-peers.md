@@ -1,6 +1,6 @@
 # Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)
 
-**Found by** the tester of the core (core-3 and core-4) and the tester of the operator's tools (upkeep-8).
+**Found by** the examination of the core (core-3 and core-4) and the examination of the operator's tools (upkeep-8).
 
 | Id | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A peer's gap closed with the last node that knew it (core-4c)
 
-**Found by** the tester of the core, as the rest of [core-4](core-3-late-joins-and-forgotten-peers.md).
+**Found by** the examination of the core, as the rest of [core-4](core-3-late-joins-and-forgotten-peers.md).
 
 **How it showed.** Of two members only one had the agent, and it exited for good. The other broke a rule 20 times, under no gap.
 

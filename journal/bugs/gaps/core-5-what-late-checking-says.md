@@ -1,6 +1,6 @@
 # Three things that late checking said wrongly
 
-The tester of the core found all three, each with a node that is silent and returns.
+The examination of the core found all three, each with a node that is silent and returns.
 
 | Id | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

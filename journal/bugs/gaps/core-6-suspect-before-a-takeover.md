@@ -1,6 +1,6 @@
 # core-6: a suspect that was shown just before a takeover was never cleared
 
-**Found by** reading the [first fix](core-5-what-late-checking-says.md) for core-6, of the tester of the core.
+**Found by** reading the [first fix](core-5-what-late-checking-says.md) for core-6, of the examination of the core.
 
 **How it showed.** A node is silent, and a correct flow becomes a suspect. Its partition's owner dies before its next checkpoint, and the node returns.
 The new owner has all the records, finds that the trigger held, and does not know that there is a suspect to clear.

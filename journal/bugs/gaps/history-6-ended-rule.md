@@ -1,6 +1,6 @@
 # The leader's gap left out rules that had ended
 
-The tester who recorded requests under faults found history-6. Some partitions stood still, and a rule was removed. `checkedThrough` then passed 35 of that rule's
+The examination that recorded requests under faults found history-6. Some partitions stood still, and a rule was removed. `checkedThrough` then passed 35 of that rule's
 violations, which had neither a report nor a gap.
 
 The leader's gap named only the installed rules, but its cursor moves `checkedThrough` for all. An ended rule's gap came from each partition's owner, which was the one that stood still.

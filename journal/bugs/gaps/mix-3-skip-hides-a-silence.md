@@ -1,6 +1,6 @@
 # Time was called checked late though a silent node's triggers in it were not (mix-3)
 
-**Found by** the tester of mixed applications, mix-3.
+**Found by** the examination of mixed applications, mix-3.
 
 **How it showed.** All monitors were frozen for 21 s. Meanwhile a job broke a rule 20 times and exited, and its agent gave up. The job's gap began 20 s after those triggers.
 The gap of the time that was put aside held them, and said that it had been checked late with no trigger left unchecked.

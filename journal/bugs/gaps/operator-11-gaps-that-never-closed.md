@@ -1,6 +1,6 @@
 # Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)
 
-**Found by** the tester of the operator's tools (operator-11 and operator-12), and by the audit's random faults (K2).
+**Found by** the examination of the operator's tools (operator-11 and operator-12), and by the audit's random faults (K2).
 
 | Id | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

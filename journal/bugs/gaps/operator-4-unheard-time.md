@@ -1,6 +1,6 @@
 # Time of which the ledger knew nothing read as healthy
 
-Covers operator-4 and operator-7, which the tester of the operator's tools found.
+Covers operator-4 and operator-7, which the examination of the operator's tools found.
 
 A JVM ran and exited between the backup and the restore (21 of 21 violations had no report and no gap), or within an outage of the monitors (13 of 13).
 Every gap was made from the roster, and such a JVM is on none.

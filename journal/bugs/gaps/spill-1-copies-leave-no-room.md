@@ -1,6 +1,6 @@
 # spill-1: copies for late checking left no room for any late pass
 
-**Found by** the tester of the [fix of K10b](K10-late-checking.md), spill-1. That fix caused it.
+**Found by** the examination of the [fix of K10b](K10-late-checking.md), spill-1. That fix caused it.
 
 **How it showed.** With `--state-size` nearly full, none of 40 late violations was reported. Before that fix, 19 were.
 

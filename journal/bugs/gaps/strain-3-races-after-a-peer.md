@@ -1,6 +1,6 @@
 # Races with a peer were held once it was gone (strain-3)
 
-**Found by** the tester of the verdicts under strain (strain-3).
+**Found by** the examination of the verdicts under strain (strain-3).
 
 **How it showed.** A member with no agent outlived the last monitored one, took payments, and stopped. The operator ran `nodes gone`. Releases of 3 s later were concurrent with those payments, and all 20 were held.
 

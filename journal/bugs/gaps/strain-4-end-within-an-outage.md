@@ -1,6 +1,6 @@
 # A history's end on a JVM that ran only in an outage was missed (strain-4)
 
-**Found by** the tester of the verdicts under strain (strain-4).
+**Found by** the examination of the verdicts under strain (strain-4).
 
 **How it showed.** While the monitors were frozen for about 15 s, a job closed 20 unpaid orders and was killed. Their `must be followed by` matches stayed open, with no gap.
 

@@ -1,6 +1,6 @@
 # tally-2: a gap stayed open for good for a peer that has the agent
 
-**Found by** the tester of the cluster's fixes, first in a run of random faults.
+**Found by** the examination of the cluster's fixes, first in a run of random faults.
 
 **How it showed.** A JVM's agent process was killed, and the JVM exited just as the new process had reached a monitor. A gap on all rules, "a peer with no agent may run on unseen",
 named a live, monitored member, and stayed until `nodes gone`.
@@ -14,4 +14,4 @@ If it exited first, it was [the last node that knew such a peer](core-4c-peer-ou
 
 **Cost.** None while a node is registered. A node that exits just after its very first registration can still leave such a gap, for a peer that it met before.
 
-**Test.** `lab/finds/run tally-2`, which the tester saw fail. It depends on timing, so CI does not repeat it.
+**Test.** `lab/finds/run tally-2`, which failed before. It depends on timing, so CI does not repeat it.

@@ -1,6 +1,6 @@
 # The roster was taken for all of history
 
-The second tester of the operator's tools found upkeep-2. `retention --nodes` had deleted a JVM whose triggers were still open. When the checkpoints were then lost, 18 of 18 missed deadlines had no report
+The second examination of the operator's tools found upkeep-2. `retention --nodes` had deleted a JVM whose triggers were still open. When the checkpoints were then lost, 18 of 18 missed deadlines had no report
 and no gap, and 18 races counted as held.
 
 Four places asked the roster when the first node had joined, or whether any had run in some time: a pass that begins with no state, two kinds of gap, and the leader's gap. A search's earliest slice

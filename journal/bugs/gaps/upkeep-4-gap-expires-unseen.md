@@ -1,6 +1,6 @@
 # Retention deleted a new gap at once
 
-Found as upkeep-4 by a second tester of the operator's tools.
+Found as upkeep-4 by a second examination of the operator's tools.
 
 **How it showed.** With `retention --gaps 1h`, a rule with a window of 3 h was edited. The gap for its open matches could be read for 0.1 s.
 

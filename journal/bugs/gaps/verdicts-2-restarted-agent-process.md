@@ -1,6 +1,6 @@
 # A JVM that joins as a new node (verdicts-2, verdicts-10)
 
-**Found by** the tester of verdicts: verdicts-2 and verdicts-10.
+**Found by** the examination of verdicts: verdicts-2 and verdicts-10.
 
 | Id | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Records that did arrive were never checked (verdicts-8, verdicts-9)
 
-**Found by** the tester of verdicts: verdicts-8 and verdicts-9.
+**Found by** the examination of verdicts: verdicts-8 and verdicts-9.
 
 **How it showed.** What a killed node's spool delivered stayed under its gap for good. And while any node was silent, no other node's late records were checked.
 

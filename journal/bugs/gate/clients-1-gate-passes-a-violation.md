@@ -1,6 +1,6 @@
 # clients-1: `gate` passed a run that broke a rule
 
-**Found by** the tester of the clients, clients-1.
+**Found by** the examination of the clients, clients-1.
 
 **How it showed.** A test script ended its server with `kill $!` and did not wait. The server drained for 3 s and broke the rule as it did so.
 `gate` printed `PASSED` in 3 of 3 runs.

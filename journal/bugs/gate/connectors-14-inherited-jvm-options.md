@@ -1,6 +1,6 @@
 # connectors-14: `gate` could not start if `JAVA_TOOL_OPTIONS` chose a collector
 
-**Found by** the second tester of the clients and connectors, connectors-14.
+**Found by** the second examination of the clients and connectors, connectors-14.
 
 **How it showed.** With `-XX:+UseSerialGC` there, the gate's monitor ended with "Multiple garbage collectors selected".
 

@@ -1,6 +1,6 @@
 # connectors-17: a strict gate passed a misspelt declaration
 
-**Found by** the second tester of the clients and connectors, connectors-17.
+**Found by** the second examination of the clients and connectors, connectors-17.
 
 **How it showed.** With `actor Cashier = class Tilll` and `never Cashier sends Ship`, a run in which `Till` shipped passed `gate --strict`.
 

@@ -1,6 +1,6 @@
 # `gate` passed before a background job had started its actor system (late-1)
 
-**Found by** the tester of the clients, as a lead.
+**Found by** the examination of the clients, as a lead.
 
 **How it showed.** A test script left a JVM that made its actor system 15 s later, and broke the rule. `gate` had passed by then.
 So it did for a shell that started the JVM later.

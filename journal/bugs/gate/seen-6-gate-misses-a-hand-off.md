@@ -1,6 +1,6 @@
 # The gate missed a job that handed over to its child (seen-6)
 
-**Found by** the tester of the latest fixes to the agent and the gate (seen-6).
+**Found by** the examination of the latest fixes to the agent and the gate (seen-6).
 
 **How it showed.** A test left a job that waited by starting itself again in the background. `gate` passed before `--wait` was over, and the job then broke the rule.
 

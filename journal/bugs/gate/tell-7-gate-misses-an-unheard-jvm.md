@@ -1,6 +1,6 @@
 # tell-7: `gate` passed though one of its JVMs never reached the monitor
 
-**Found by** the tester of the clients.
+**Found by** the examination of the clients.
 
 **How it showed.** A script ran two JVMs, the second with no network, as a sandboxed test has. That one broke the rule, and the gate passed.
 
@@ -14,4 +14,4 @@
 
 **Cost.** One small write in each JVM under `gate`, and none elsewhere.
 
-**Tests.** `GateIT.failsOnAJvmThatNeverReachesTheMonitor`, and `lab/finds/run tell-7`, which the tester saw fail.
+**Tests.** `GateIT.failsOnAJvmThatNeverReachesTheMonitor`, and `lab/finds/run tell-7`, which failed before.

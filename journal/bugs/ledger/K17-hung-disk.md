@@ -1,6 +1,6 @@
 # K17: a hung disk held the other monitors up
 
-**Found by** the audit, as slow disks. The tester who recorded requests wrote the script, in which the leader's disk hangs.
+**Found by** the audit, as slow disks. The examination that recorded requests wrote the script, in which the leader's disk hangs.
 
 **How it showed.** Checking fell over 8 s behind, and the leader flagged every rule.
 

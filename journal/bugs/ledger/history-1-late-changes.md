@@ -1,6 +1,6 @@
 # A failed change came back, and undid later ones
 
-Found as history-1 by the tester who checked a record of clients' requests, and as clients-3 and clients-7 by the tester of the clients.
+Found as history-1 by the examination that checked a record of clients' requests, and as clients-3 and clients-7 by the examination of the clients.
 
 **How it showed.** A rule file went to a monitor that was cut off or paused, and failed. The operator installed it elsewhere, and then a newer one. When the monitor returned,
 the old file was installed again. The command also gave up on a paused monitor, where four others were well (clients-7).

@@ -1,6 +1,6 @@
 # A monitor that had left the ledger kept its agents
 
-The tester who recorded requests under faults found history-2. One monitor's disk filled, and its agents never got a new rule or `off fleet`.
+The examination that recorded requests under faults found history-2. One monitor's disk filled, and its agents never got a new rule or `off fleet`.
 `Intake` turned agents away only when it was out of touch with its peers, and never asked how old its view was.
 
 Heartbeats now say how far each monitor's view reaches. One that is 3 s behind a live peer gives up its agents, and takes none.

@@ -1,6 +1,6 @@
 # Two monitors gave up their votes behind a one-way cut
 
-Found as history-3 by the tester who checked a record of clients' requests.
+Found as history-3 by the examination that checked a record of clients' requests.
 
 **How it showed.** Two monitors could call but not be called. The leader then died and the network was mended, and four connected monitors waited for the fifth.
 

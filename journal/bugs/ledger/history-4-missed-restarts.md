@@ -1,6 +1,6 @@
 # A voter that had missed two restarts could not vote
 
-Found as history-4 by the tester who checked a record of clients' requests.
+Found as history-4 by the examination that checked a record of clients' requests.
 
 **How it showed.** One monitor was paused while two others restarted. The last two died, it resumed, and the three never elected a leader.
 

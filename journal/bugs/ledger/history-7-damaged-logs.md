@@ -1,6 +1,6 @@
 # Damaged logs passed for sound ones
 
-Found as history-7 by the tester who checked a record of clients' requests.
+Found as history-7 by the examination that checked a record of clients' requests.
 
 **How it showed.** On the only three disks with the latest reports, 16 bytes were overwritten in RocksDB's write-ahead log and 16 in the Raft log. The cluster came
 back by itself, without 153 of 267 acknowledged reports and a rule file, and without a word.

@@ -1,6 +1,6 @@
 # load-2: while a rule was off, the leader waited for the ledger at every tick
 
-**Found by** the tester of faults under load, load-2.
+**Found by** the examination of faults under load, load-2.
 
 **How it showed.** With one rule off and all disks stalling, the leader had 7 internal errors, and `checkedThrough` was 20.6 s old with no gap.
 

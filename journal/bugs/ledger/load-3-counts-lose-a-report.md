@@ -1,6 +1,6 @@
 # load-3: `violated` was below the stored reports
 
-**Found by** the tester of the core, load-3.
+**Found by** the examination of the core, load-3.
 
 **How it showed.** Three monitors were killed at once under `lab/finds/random/mill-faults.py`, and time was put aside. At the end two rules each had two reports
 more than `violated`. Another run had no time put aside and at most two monitors down, but nodes were cut off and killed. Seven rules were short, by up to 22 of 577.

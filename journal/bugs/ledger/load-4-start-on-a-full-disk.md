@@ -1,6 +1,6 @@
 # load-4: a monitor that started on a full disk exited
 
-**Found by** the tester of the core, load-4.
+**Found by** the examination of the core, load-4.
 
 **How it showed.** A monitor with no `spare` file and 1 MB free printed `No space left on device` and exited with 2. It stayed away after room was made.
 

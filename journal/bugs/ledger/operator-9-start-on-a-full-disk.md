@@ -1,6 +1,6 @@
 # A monitor could not start on a nearly full disk
 
-Found as operator-9 by the tester of the operator's tools.
+Found as operator-9 by the examination of the operator's tools.
 
 **How it showed.** With 8 MB free, each monitor exited with "No space left on device", beside its own spare file of 32 MB. So none was left for `reports delete`.
 

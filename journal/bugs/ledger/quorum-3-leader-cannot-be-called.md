@@ -1,6 +1,6 @@
 # A leader that could not be called stopped the cluster
 
-Found as quorum-3 by a tester of the cluster's fixes.
+Found as quorum-3 by an examination of the cluster's fixes.
 
 **How it showed.** Only the calls to the leader's ledger port were blocked. It led for ever, and the other four refused all reads and stored no report.
 

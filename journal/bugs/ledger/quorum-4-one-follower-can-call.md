@@ -1,6 +1,6 @@
 # quorum-4: a leader that only some followers could call kept the lead
 
-**Found by** the tester who tried to break the [fix of quorum-3](quorum-3-leader-cannot-be-called.md).
+**Found by** the examination that tried to break the [fix of quorum-3](quorum-3-leader-cannot-be-called.md).
 
 **How it showed.** Three of the four followers could not call the leader's ledger port. They served nothing and stored nothing, and their share went under gaps.
 

@@ -1,6 +1,6 @@
 # record-4: an acknowledged report changed though it gained no match
 
-**Found by** the tester of the core, first in its random runs.
+**Found by** the examination of the core, first in its random runs.
 
 **How it showed.** A forbidden order was reported while one node was silent. After its return all 10 reports went from 3 events to 8 and took new places in the feed, with the same matches. What they gained was true.
 

@@ -1,6 +1,6 @@
 # tell-9: two voters that could not write passed for up
 
-**Found by** the tester of the clients, tell-9.
+**Found by** the examination of the clients, tell-9.
 
 **How it showed.** Every write of two voters failed, and they left the ledger. The others' `status` had no warning, `monitors_up` was 5, and no alert fired in 150 s.
 

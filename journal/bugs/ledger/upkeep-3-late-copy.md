@@ -1,6 +1,6 @@
 # A copy that ended late put the store back
 
-Read from the code as lead 4 of the review of the ledger, and reproduced as upkeep-3 by a second tester of the operator's tools.
+Read from the code as lead 4 of the review of the ledger, and reproduced as upkeep-3 by a second examination of the operator's tools.
 
 **How it showed.** One `fsync` of a copied database hung, while the monitor caught up through a new leader's log. When it returned, the old copy replaced the store. After a restart of all five, that monitor served without
 four acknowledged reports and a rule.

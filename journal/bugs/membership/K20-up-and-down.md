@@ -1,6 +1,6 @@
 # K20, upkeep-11 and upkeep-12: `up` and `down` on a cluster that changes
 
-**Found by** the project's own records (K20), and the second tester of the operator's tools (upkeep-11, upkeep-12).
+**Found by** the project's own records (K20), and the second examination of the operator's tools (upkeep-11, upkeep-12).
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # `steady` did not wait for the records' copies
 
-Covers history-9, from the tester who recorded requests under faults, and K8, from the audit, which was never reproduced by itself.
+Covers history-9, from the examination that recorded requests under faults, and K8, from the audit, which was never reproduced by itself.
 
 Disks were replaced two at a time, each pair once all five monitors were `steady`. About 22 of 1,200 violations then never got a report, because records had lost all three copies.
 

@@ -1,6 +1,6 @@
 # Monitors left for another cluster's leader
 
-Found as operator-6 by the tester of the operator's tools.
+Found as operator-6 by the examination of the operator's tools.
 
 **How it showed.** A replaced monitor's address served another cluster. After a pause of three monitors, the other two said that their own intact data
 was another cluster's, advised emptying it, and never returned.

@@ -1,6 +1,6 @@
 # A removal left no majority
 
-Found as operator-8 by the tester of the operator's tools.
+Found as operator-8 by the examination of the operator's tools.
 
 **How it showed.** With two monitors down, a live one was removed. The change needed three of the four that were left, so it could neither finish nor be undone, and the cluster stopped.
 

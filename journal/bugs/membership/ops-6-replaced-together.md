@@ -1,6 +1,6 @@
 # ops-6: replacing several monitors at once lost records
 
-**Found by** the tester of the operator's tools, ops-6.
+**Found by** the examination of the operator's tools, ops-6.
 
 **How it showed.** `monitors replace` was given for all five, and the new ones were started together. 24 reports had cut chains, and a gap said that no monitor had kept some records. None had failed.
 
@@ -17,7 +17,7 @@ So a single replacement does not wait. In a cluster of one or two, the successor
 
 ## What the fix broke (anew-2, anew-3, fixed)
 
-**Found by** the tester of these fixes.
+**Found by** the examination of these fixes.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

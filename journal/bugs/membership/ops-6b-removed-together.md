@@ -1,6 +1,6 @@
 # ops-6b: removing several monitors at once lost records
 
-**Found by** reading what the [fix of ops-6](ops-6-replaced-together.md) had left, and then shown on real processes. The tester of the operator's tools showed it too, with five requests in a row, as shift-6.
+**Found by** reading what the [fix of ops-6](ops-6-replaced-together.md) had left, and then shown on real processes. The examination of the operator's tools showed it too, with five requests in a row, as shift-6.
 
 **How it showed.** `monitors remove` was given for three of eight monitors at once. Five reports had cut chains, and a gap said that no monitor had kept some keys' events. None had failed.
 Three commands in a row, about 3 s apart, lost nothing under that light load, since the others had fetched their copies by then.

@@ -1,6 +1,6 @@
 # shift-2, shift-3, shift-4: a monitor was replaced while it had the only copies
 
-**Found by** the tester of the operator's tools.
+**Found by** the examination of the operator's tools.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # shift-7: a partition started empty though its checkpoints were on intact disks
 
-**Found by** the tester of the operator's tools, shift-7.
+**Found by** the examination of the operator's tools, shift-7.
 
 **How it showed.** A monitor was replaced. Just as its successor got the vote, three others were killed, and started again with their disks.
 One partition got the gap "no monitor had kept these keys' earlier events", and its open matches were gone.
@@ -18,6 +18,6 @@ A monitor reads its checkpoints only once the ledger is back, so at that moment 
 | A disk hangs, or a member comes and goes | The wait ends after 30 s |
 
 **Tests.** `TakeoverTest`, whose four cases of returning disks failed without the fix. `lab/finds/run shift-7` passed its five tries with `PORT=12500`.
-That proves little: on the same crowded cores 0.4.0 passed too, though it had failed at the tester's first try in two runs.
+That proves little: on the same crowded cores 0.4.0 passed too, though it had failed at the examination's first try in two runs.
 
 **Cost.** If no running monitor has a recent checkpoint and one hangs as it starts, that partition waits 30 s, not 3, and lies under the leader's gap meanwhile. A takeover that finds a recent checkpoint waits no longer than before.

@@ -1,6 +1,6 @@
 # turn-1: a lone monitor was removed with the only copies
 
-**Found by** the tester of the fixes to membership. 0.4.0 has it too.
+**Found by** the examination of the fixes to membership. 0.4.0 has it too.
 
 **How it showed.** A second monitor was added to a cluster of one, and the first was removed as soon as the second had its vote. The open matches were lost,
 so 49 and 50 of 67 violations lay under a gap and had no report.

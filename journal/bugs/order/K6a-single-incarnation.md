@@ -1,6 +1,6 @@
 # The assumption of a single incarnation is withdrawn
 
-K6a was known from the project's own records, and the tester of the leads showed it on real processes: in a split brain, a twin is paid on a machine that then dies, and all 20 releases
+K6a was known from the project's own records, and the examination of the leads showed it on real processes: in a split brain, a twin is paid on a machine that then dies, and all 20 releases
 are reported. Each report named its assumption, but a report must be true.
 
 **Cause.** A missing event that one entity owed was reported in spite of a loss, if that entity or its shard was known to have lived on another node. That proves nothing about a twin.

@@ -1,6 +1,6 @@
 # K6b: a report that assumes `history` or `no outside order` can be false (open)
 
-**Found in** the project's own records. The tester of the leads showed both on real processes.
+**Found in** the project's own records. The examination of the leads showed both on real processes.
 
 **Why no monitor can do better.** Each case is a pair of runs that give the monitors the same records, and differ in the truth.
 
@@ -23,7 +23,7 @@ We went through each way in which a report can rest on an absence.
 | No earlier event, back to the history's start | `history` | Yes |
 | A window that `until` closes | `history` | Yes |
 | No order between a match and the trigger, where one has a root later than the other | `no outside order` | Yes |
-| No order between an event of `unless` and either end, with such a root | `no outside order` | It was not, as the tester of the core also found (record-7). `lab/finds/run record-7` and `ReportContentTest.anInterruptionThatARootMayHaveMissedAssumesNoOutsideOrder` show the fix |
+| No order between an event of `unless` and either end, with such a root | `no outside order` | It was not, as the examination of the core also found (record-7). `lab/finds/run record-7` and `ReportContentTest.anInterruptionThatARootMayHaveMissedAssumesNoOutsideOrder` show the fix |
 
 An order can also enter where no root shows it, as when a handler reads a database, or a request reaches an actor whose steps a window counts. Every absence of an order would then need the label, and it would say nothing.
 Those reports are true by the rules' own meaning of "before", which is by messages, and the manual lists such causality as unseen.

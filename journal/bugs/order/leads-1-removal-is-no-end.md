@@ -1,6 +1,6 @@
 # Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)
 
-**Found by** the tester of verdicts on real clusters: leads-1, leads-4 and leads-9.
+**Found by** the examination of verdicts on real clusters: leads-1, leads-4 and leads-9.
 
 **How it showed.**
 
@@ -33,7 +33,7 @@
 quarantined the dead member keeps order unchecked too. Agents of 0.2.0 say no partings, so with them every verdict that a dead member touches waits for the operator.
 Formats: a new notice in batch format 3, a new remark, and more in a checkpoint.
 
-**The journal was missed at first** (order-3, from the tester of these fixes). A cut-off member persisted a payment, a live one recovered it, and 20 correct releases of 20 were reported. The fix had relied on the
+**The journal was missed at first** (order-3, from the examination of these fixes). A cut-off member persisted a payment, a live one recovered it, and 20 correct releases of 20 were reported. The fix had relied on the
 check for writers with no agent, which a busy system saturates. Now `preceded by` needs that check's proof, that all which the trigger's past recovered has a known writer, whenever a cut-off node could have written in the window
 (`RemovedNodeTest.whatItMayHaveWrittenToTheJournalSinceCounts`). Those proofs are rationed, so on a busy persistent cluster some such triggers stay unchecked until `nodes gone`.
 

@@ -1,6 +1,6 @@
 # record-5: an event was reported as concurrent with itself
 
-**Found by** the tester of the core.
+**Found by** the examination of the core.
 
 **How it showed.** With 64 rules of 32 concurrency clauses on one message, which is within every limit, each of 5 lone payments was reported, as its own match.
 

@@ -1,6 +1,6 @@
 # `through` mistook which records are a persistent actor's own (strain-1, strain-1b)
 
-**Found by** reading the fix for entities of another cluster, and at the same time by the tester of the verdicts under strain (strain-1). The test for that showed strain-1b.
+**Found by** reading the fix for entities of another cluster, and at the same time by the examination of the verdicts under strain (strain-1). The test for that showed strain-1b.
 
 | Script | Run | With 0f09c91f |
 |---|---|---|

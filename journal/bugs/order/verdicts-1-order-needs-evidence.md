@@ -1,7 +1,7 @@
 # Incarnations are ordered by evidence
 
-This is about verdicts-1, verdicts-4 and verdicts-7, which the tester of verdicts under faults found, and leads-2, leads-3, leads-5, leads-7
-and leads-8, which the tester of that one's leads found. K1 was known from the project's own journal.
+This is about verdicts-1, verdicts-4 and verdicts-7, which the examination of verdicts under faults found, and leads-2, leads-3, leads-5, leads-7
+and leads-8, which the examination of that one's leads found. K1 was known from the project's own journal.
 
 ## How they showed
 

@@ -1,6 +1,6 @@
 # The leads about order and incarnations
 
-The testers of verdicts left these from reading the code.
+The examinations of verdicts left these from reading the code.
 
 | Lead | Outcome |
 |---|---|

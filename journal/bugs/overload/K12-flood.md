@@ -1,6 +1,6 @@
 # K12: a flood of violations put the other rules under gaps
 
-**Found by** the audit's `flood`. The tester of overload wrote the script.
+**Found by** the audit's `flood`. The examination of overload wrote the script.
 
 **How it showed.** One rule was broken 4,000 times a second. The monitors skipped, the leader flagged every rule, and some violations were told late.
 

@@ -5,7 +5,7 @@
 | Cause | Fix |
 |---|---|
 | A slow key's triggers are counted as unchecked at the time when they are flagged. Their report took that back at the earlier time when it was settled, so for a moment the count was below zero | Both changes go with the latest counts |
-| A trigger that was forgotten for lack of room was never counted as unchecked. This was a lead of the tester of overload | It is counted when it is dropped |
+| A trigger that was forgotten for lack of room was never counted as unchecked. This was a lead of the examination of overload | It is counted when it is dropped |
 
 The simulation's oracle now checks the counts after every write, and at the end that no rule has more triggers than the run had. The first check failed in 4 of 160 seeds and 2 of 8 bursts.
 The second never failed, also before the fix, so no trigger was found that counts twice.

@@ -1,6 +1,6 @@
 # Nodes that died long ago overloaded an idle monitor (review-4)
 
-**Found by** the reviewer of the code, review-4.
+**Found by** a review of the code, review-4.
 
 **How it showed.** With 1,200 silent nodes, one monitor took a whole core, kept putting time aside, and reported 3 of 30 violations.
 

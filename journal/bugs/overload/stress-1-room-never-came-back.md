@@ -1,6 +1,6 @@
 # stress-1: after an overload, monitors ran out of heap, and state found no room
 
-**Found by** the tester of overload and full limits, stress-1.
+**Found by** the examination of overload and full limits, stress-1.
 
 **How it showed.** A burst filled `--state-size` once, and the state then fell to a fraction. When a monitor was killed, its partitions got "no room" gaps for ever.
 Monitors of 256m ran out of heap one after another, some before any kill.

@@ -1,6 +1,6 @@
 # stress-3, rules-7: one costly rule put the others under gaps
 
-**Found by** the testers of overload (stress-3) and of rules (rules-7).
+**Found by** the examinations of overload (stress-3) and of rules (rules-7).
 
 **How it showed.** A `through` clause on a skewed key, or a sequence with many earlier events in each key, made the monitors fall behind and skip. In stress-3, 93,826 of another rule's 152,658 triggers lay under gaps.
 

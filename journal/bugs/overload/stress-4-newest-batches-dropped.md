@@ -1,6 +1,6 @@
 # stress-4: a full log dropped batches that were confirmed and not yet checked
 
-**Found by** the tester of overload, stress-4. With 500 nodes and heaps of 256m, every node got a gap "they did not arrive" about every 18 s.
+**Found by** the examination of overload, stress-4. With 500 nodes and heaps of 256m, every node got a gap "they did not arrive" about every 18 s.
 
 **Cause.** The index of batches is trimmed a segment at a time, and a segment ended only at 8 MB or 20 s. Many nodes send many small batches, so one segment
 held more than the whole index had room for. As soon as it was closed it was dropped. Nothing asked whether its batches had been checked, and no agent was asked for them again.

@@ -1,6 +1,6 @@
-# The leads of the tester of overload
+# The leads of the examination of overload
 
-**Found by** that tester, most of them by reading.
+**Found by** that examination, most of them by reading.
 
 | Lead | Outcome |
 |---|---|

@@ -1,6 +1,6 @@
 # turn-2: a monitor that restarts while starved stays at "catching up" (open)
 
-**Found by** the tester of the fixes to membership, twice in this release and once in 0.4.0.
+**Found by** the examination of the fixes to membership, twice in this release and once in 0.4.0.
 
 **How it shows.** Five monitors share two cores under a 25-fold burst, and two are restarted. They said "this monitor is catching up" for over 90 s, a minute or more past the end of the load,
 while the others checked late. Only three of five worked in that time. K21's script gives no result in the same way when its six JVMs share one core.

@@ -1,6 +1,6 @@
 # What was made under a lost history outlived it
 
-Covers operator-1, operator-2, operator-13 and review-5, and the further cases upkeep-9 and upkeep-13. The tester of the operator's tools found the first three, and the review of the
+Covers operator-1, operator-2, operator-13 and review-5, and the further cases upkeep-9 and upkeep-13. The examination of the operator's tools found the first three, and the review of the
 ledger and the recorder found the last, with its lead about a spool file that blocks its folder.
 
 ## How it showed

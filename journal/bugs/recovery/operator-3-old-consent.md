@@ -1,6 +1,6 @@
 # An old `monitors recover` forced a later recovery
 
-Found as operator-3 by the tester of the operator's tools, and as review-2 by the review of the ledger.
+Found as operator-3 by the examination of the operator's tools, and as review-2 by the review of the ledger.
 
 **How it showed.** A cluster of six was recovered once. In a later outage three monitors started before their volumes were mounted. The cluster
 went on from the two old disks with no operator, and the three then gave up their intact copies: 11 of 11 acknowledged reports were lost.
@@ -15,7 +15,7 @@ number first and sends it along, so a request that was delayed into another outa
 The reports were lost for good only because the returning monitors deleted their copies. The ledger now notes the position that each forced recovery
 went on from, and a copy that reaches past it is kept as `replaced-N/`, in the form of a backup. No message advises emptying a folder any more.
 
-The second tester of the operator's tools read one more way round the operator. An empty disk that had accepted a proposal no longer counted as bad, so a forced recovery that
+The second examination of the operator's tools read one more way round the operator. An empty disk that had accepted a proposal no longer counted as bad, so a forced recovery that
 was interrupted went on later as an ordinary one, with no gap. Such a disk is now excused only if nothing has been added to the starting state that it accepted
 (`aRecoveryThatACrashInterruptsMustBeForcedAgain`).
 

@@ -1,6 +1,6 @@
 # A backup at a new address was passed over
 
-Found as operator-5 by the tester of the operator's tools.
+Found as operator-5 by the examination of the operator's tools.
 
 **How it showed.** The backup was put on a monitor with a new address. `monitors recover --without OLD` succeeded, and the four empty monitors founded
 a new cluster with no reports. With five new addresses the command was refused, with the advice to run it.

@@ -1,6 +1,6 @@
 # ops-3: a backup that was put back a second time passed for a restart
 
-**Found by** the tester of the operator's tools, ops-3.
+**Found by** the examination of the operator's tools, ops-3.
 
 **How it showed.** One backup was put on every monitor, and the cluster rightly waited. The operator put a newer one in its place. The cluster went on by itself in the old lineage,
 and a reader that resumed the feed missed 8 of 63 reports.

@@ -1,6 +1,6 @@
 # tools-1: a backup beside two older survivors gave false reports
 
-**Found by** the tester of the operator's tools, as tools-1.
+**Found by** the examination of the operator's tools, as tools-1.
 
 **How it showed.** Three disks were lost, and a backup was put on one. The cluster went on in the same lineage from the two monitors that had been down. A node that they had never heard of got its old id again,
 and 470 correct flows were reported, with links between different flows.

@@ -1,6 +1,6 @@
 # A recovery dismissed lost voters that it did not need to (tools-3)
 
-**Found by** the tester of the operator's tools, tools-3.
+**Found by** the examination of the operator's tools, tools-3.
 
 **How it showed.** Six monitors were recovered without two voters, from three intact disks. One of the two then said that it was not one of the cluster's.
 

@@ -1,6 +1,6 @@
 # A majority that was given up went on as a second cluster
 
-Found as upkeep-1 by a second tester of the operator's tools.
+Found as upkeep-1 by a second examination of the operator's tools.
 
 **How it showed.** Three monitors were cut off, and the operator recovered without them. When the network was mended, the three still had a leader of their own, and went on acknowledging.
 

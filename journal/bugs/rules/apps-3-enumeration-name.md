@@ -1,6 +1,6 @@
 # apps-3: the `name` of a Scala `Enumeration` value was null
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** With `val Approved, Refused = Value`, the pattern `verdict.name: "Refused"` missed 10 of 10 violations with no gap, and `where n != "Approved"` gave 10 false reports.
 

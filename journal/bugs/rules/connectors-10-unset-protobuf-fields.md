@@ -1,6 +1,6 @@
 # connectors-10: an unset `optional` protobuf field was read as "" or 0
 
-**Found by** the tester of the clients and connectors, connectors-10, from a lead of the tester of the rule language.
+**Found by** the examination of the clients and connectors, connectors-10, from a lead of the examination of the rule language.
 
 **How it showed.** `Load(driver: null)` missed 10 of 10 unset fields, and `where d != null` gave 10 false reports. An unset message read as its defaults, and every
 number that an enum's class lacked read as the same text.

@@ -1,6 +1,6 @@
 # After an edit of spacing, a pattern had "never matched" (edge-6)
 
-**Found by** the tester of the edges of plain use (edge-6).
+**Found by** the examination of the edges of plain use (edge-6).
 
 **How it showed.** `Pay(order: o)` matched, and was then edited to `Pay(order:o)`. `status` said that it had never matched.
 

@@ -1,6 +1,6 @@
 # load-1: a late pass put an edited rule's held triggers under a gap
 
-**Found by** the tester of faults under load, load-1.
+**Found by** the examination of faults under load, load-1.
 
 **How it showed.** A JVM was frozen, a rule was edited, and the JVM returned. Triggers on another node that had held 30 s earlier got a gap, which said that the rule was changed while their match was open.
 

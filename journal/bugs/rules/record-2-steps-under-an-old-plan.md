@@ -1,6 +1,6 @@
 # Steps under an older plan counted as none (record-2)
 
-**Found by** the tester of the core, record-2.
+**Found by** the examination of the core, record-2.
 
 **How it showed.** A rule with a step window on a declared kind was applied while one agent was paused for 3 s. All 22 flows on that node gave a silent miss, and a false report of the negated clause.
 
@@ -13,5 +13,5 @@ The absence of an event already asked this, and that covers `through`, `unless` 
 
 **Cost.** A step window that opens before every node has its rule is unchecked, unless its event comes in time.
 
-The second look also cures a lead of the same tester: an open `must not` got its gap only at its deadline, if the node that lacked the rule had been idle.
+The second look also cures a lead of the same examination: an open `must not` got its gap only at its deadline, if the node that lacked the rule had been idle.
 `RuleChangeTest.anOpenMatchIsFlaggedWhenAnIdleNodeTurnsOutToLackItsRule` fails without it.

@@ -1,6 +1,6 @@
 # Every edit of the rules added to every checkpoint (record-6, record-6b)
 
-**Found by** the tester of the core, record-6.
+**Found by** the examination of the core, record-6.
 
 **How it showed.** 150 edits of a comment took a partition's checkpoint from 13 KB to 173 KB. A restart did not help.
 

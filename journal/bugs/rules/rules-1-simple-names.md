@@ -1,6 +1,6 @@
 # rules-1: a message class named `Product` matched every case class
 
-**Found by** the tester of the rule language, rules-1.
+**Found by** the examination of the rule language, rules-1.
 
 **How it showed.** `Catalog sends Product(sku: s)` also matched `NotFound(sku)`, which gave 10 of 10 misses under one rule and 10 false reports under another.
 A Java message named `Record` did the same.

@@ -1,6 +1,6 @@
 # What comes after a history's end
 
-The tester of the rule language found both of these, with no fault.
+The examination of the rule language found both of these, with no fault.
 
 ## rules-10: a second start was taken for the first
 
@@ -19,7 +19,7 @@ the rule, so it gets a gap only after as long as an end is remembered, and stays
 
 The first try also counted an end that was in the row but not yet old enough to be judged, and so gave up on triggers before their end. Four of the property test's cases showed that.
 
-The fix at first also dropped that trigger then (order-4, from the tester of these fixes). So a new rule reported no flow in flight that lasted over 10 minutes, where 0.2.0 had. Such a flow is decided again.
+The fix at first also dropped that trigger then (order-4, from the examination of these fixes). So a new rule reported no flow in flight that lasted over 10 minutes, where 0.2.0 had. Such a flow is decided again.
 
 That fix also left out the gap under any rule that came to a running system, so there a trigger after a forgotten end stayed open for ever (rules-11b). It cannot be told from one of an old flow. Both now get the gap, and stay open.
 Only a trigger of the rule's first 10 minutes is spared, since no end can have been forgotten by then. It may still follow an end from before the rule, so it gets its gap after a day.

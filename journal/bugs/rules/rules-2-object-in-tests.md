@@ -1,6 +1,6 @@
 # rules-2: `Object` matched no message in `rules test`
 
-**Found by** the tester of the rule language, rules-2.
+**Found by** the examination of the rule language, rules-2.
 
 **How it showed.** The manual's own rule with `Object` was untriggered in a test, and reported on a live cluster.
 

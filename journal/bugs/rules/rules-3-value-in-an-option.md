@@ -1,6 +1,6 @@
 # rules-3: a field named `value` inside an `Option` was read as something else
 
-**Found by** the tester of the rule language, rules-3.
+**Found by** the examination of the rule language, rules-3.
 
 **How it showed.** For an `Option[Hazard]`, `hazard.value` gave the object's name and not its number: 10 of 10 misses, and 10 false reports.
 

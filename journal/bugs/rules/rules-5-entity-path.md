@@ -1,6 +1,6 @@
 # rules-5: an entity had one path in `rules test` and another on a live cluster
 
-**Found by** the tester of the rule language, rules-5.
+**Found by** the examination of the rule language, rules-5.
 
 **How it showed.** With `path "/system/sharding/Customer/vip-*"` a test predicted reports, and the live cluster missed 10 of 10 with no gap.
 

@@ -1,6 +1,6 @@
 # rules-6: a text literal was changed
 
-**Found by** the tester of the rule language, rules-6.
+**Found by** the examination of the rule language, rules-6.
 
 **How it showed.** A rule spelt "Göteborg" with a combining diaeresis, as the application did. Its test passed, and the cluster missed 10 of 10.
 

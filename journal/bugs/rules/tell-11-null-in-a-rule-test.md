@@ -1,6 +1,6 @@
 # tell-11: `expect ... with (o: null)` failed though the report was there
 
-**Found by** the tester of the clients, with `rules test`.
+**Found by** the examination of the clients, with `rules test`.
 
 **Cause.** A report leaves out a variable whose value is null, and the expectation looked for the entry.
 

@@ -1,6 +1,6 @@
 # Many switches stopped all checking, with no gap (tools-2)
 
-**Found by** the tester of the operator's tools, tools-2.
+**Found by** the examination of the operator's tools, tools-2.
 
 **How it showed.** 40 rules of a file of 200 were switched off in turn. `checkedThrough` stood still for over 40 s, and 30 violations of another rule had neither a report nor a gap.
 

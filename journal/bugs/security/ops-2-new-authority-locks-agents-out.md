@@ -1,6 +1,6 @@
 # ops-2: a new authority locked every agent out
 
-**Found by** the tester of the operator's tools.
+**Found by** the examination of the operator's tools.
 
 **How it showed.** The authority was changed by the manual's steps. The agents were cut off once the old one was taken out, and never got back in: `certificate_required`, until the monitors were restarted.
 

@@ -1,6 +1,6 @@
 # A replaced authority's admin still got in
 
-Found as upkeep-5 by a second tester of the operator's tools.
+Found as upkeep-5 by a second examination of the operator's tools.
 
 **How it showed.** After every credential was replaced, a client with the old admin's folder resumed its last TLS session, and cleared the rules.
 

@@ -1,6 +1,6 @@
 # upkeep-7: renewing the agents' certificate brought back the old hash key
 
-**Found by** the second tester of the operator's tools, upkeep-7.
+**Found by** the second examination of the operator's tools, upkeep-7.
 
 **How it showed.** The key was changed, and the `agent` folder later renewed, both as documented. New JVMs had the first key, and 11 of 11 violations went unreported, under gaps.
 

@@ -1,6 +1,6 @@
 # A request with a late body came after earlier requests (agent-6)
 
-Found by the tester of the agent. A race between two `POST`s was held if the second one's body came in a packet after its headers.
+Found by the examination of the agent. A race between two `POST`s was held if the second one's body came in a packet after its headers.
 
 **Cause.** Only the call of the handler was a root. A body that is not strict comes through the connection's stream, which is after every earlier request of that
 connection and of closed ones. The rest of the route is a callback on the body.

@@ -1,6 +1,6 @@
 # apps-8: requests to a handler of one connection were put in order
 
-**Found by** the tester of the clients and connectors.
+**Found by** the examination of the clients and connectors.
 
 **How it showed.** With `connectionSource()` and `handleWithSyncHandler` or `handleWithAsyncHandler`, 20 of 20 races between two requests were missed, with no gap.
 

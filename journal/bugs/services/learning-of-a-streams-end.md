@@ -1,6 +1,6 @@
 # Learning late of a stream's end had no order
 
-**Found by** the tester of the edges, edge-3. What followed a failed `offer`, or a producer that a closed `MergeHub` cancelled, gave 20 false reports of 20.
+**Found by** the examination of the edges, edge-3. What followed a failed `offer`, or a producer that a closed `MergeHub` cancelled, gave 20 false reports of 20.
 So did a late watch of a `Source.actorRef`'s reference, edge-3b.
 
 **Cause.** Each reads a flag that the stream left, and no message passes.

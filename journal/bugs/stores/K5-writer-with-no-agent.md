@@ -1,6 +1,6 @@
 # A journal's writer had no agent
 
-K5 was known from the project's own records, and the tester of the leads showed it: a JVM with no agent persists 20 payments and exits, and its monitored successor recovers them and releases
+K5 was known from the project's own records, and the examination of the leads showed it: a JVM with no agent persists 20 payments and exits, and its monitored successor recovers them and releases
 the goods. That gave 20 false reports and 20 silent misses. No payment had a record, so no search was ever made.
 
 ## What was weighed

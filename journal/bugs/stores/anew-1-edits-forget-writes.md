@@ -1,6 +1,6 @@
 # Edits of the rules made a monitor forget the journals' writes (anew-1)
 
-**Found by** the tester of the fixes to verdicts (anew-1). The [renewal of a key owner](../rules/record-6-edits-pile-up.md) caused it, and has since been undone.
+**Found by** the examination of the fixes to verdicts (anew-1). The [renewal of a key owner](../rules/record-6-edits-pile-up.md) caused it, and has since been undone.
 
 **How it showed.** On a busy journal, after 55 edits, a writer with no agent went unnoticed: 20 false reports and 20 silent misses of 20.
 

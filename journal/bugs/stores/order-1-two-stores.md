@@ -1,6 +1,6 @@
 # Two stores were taken for one (order-1)
 
-Found by the tester of the fixes to verdicts. It gave 20 false reports and 20 silent misses of 20.
+Found by the examination of the fixes to verdicts. It gave 20 false reports and 20 silent misses of 20.
 
 This was a regression from the marks that put a recovery after its write. An event-sourced actor and one with durable state used the same id, and the second's recovery was linked to the first's write.
 

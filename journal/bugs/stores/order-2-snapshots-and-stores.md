@@ -1,6 +1,6 @@
 # A snapshot was not ordered after its save, and two stores of one sort were taken for one (order-2)
 
-**Found by** the tester of the fixes to verdicts (order-2). The first fix covered only snapshots of no event, and left the rest as a known issue.
+**Found by** the examination of the fixes to verdicts (order-2). The first fix covered only snapshots of no event, and left the rest as a known issue.
 
 | Script | Run | With 0.3.0 |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A monitor that had been away missed a writer with no agent (shift-1)
 
-**Found by** the tester of the operator's tools, shift-1.
+**Found by** the examination of the operator's tools, shift-1.
 
 **How it showed.** On a busy journal, one of five monitors was paused for 15 s, or its disk refused writes. Once the cluster was steady, a JVM with no agent persisted 40 payments, and the monitored JVM recovered them.
 Four monitors noticed [that writer](K5-writer-with-no-agent.md). The fifth gave 8 false reports and 8 silent misses.

@@ -1,6 +1,6 @@
 # After time was put aside, gaps blamed a JVM that did not exist (shift-5)
 
-**Found by** the tester of the operator's tools, shift-5.
+**Found by** the examination of the operator's tools, shift-5.
 
 **How it showed.** The only JVM had its agent. The monitors were stopped for 20 s, and put that time aside. For 10 s after their return, gaps said that a JVM that is not monitored may share the journal. Late checking then held all those triggers.
 

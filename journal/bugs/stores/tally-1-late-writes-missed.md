@@ -1,6 +1,6 @@
 # A monitor that was away blamed a JVM that did not exist (tally-1)
 
-**Found by** the tester of the fixes for counts and verdicts, tally-1. [The fix of shift-1](shift-1-absence-forgets-writes.md) brought it, and no release has it.
+**Found by** the examination of the fixes for counts and verdicts, tally-1. [The fix of shift-1](shift-1-absence-forgets-writes.md) brought it, and no release has it.
 
 **How it showed.** A node was silent while it persisted. One monitor was paused while the others checked that time late. When those entities were recovered, it opened a gap for a JVM that is not monitored, and 6 of 40 true violations had no report.
 

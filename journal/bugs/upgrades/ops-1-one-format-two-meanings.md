@@ -1,6 +1,6 @@
 # ops-1: two releases did different things for one entry of the ledger
 
-**Found by** the tester of the operator's tools, before the release.
+**Found by** the examination of the operator's tools, before the release.
 
 **How it showed.** In a rolling upgrade from 0.3.0, a node was silent for 20 s and was checked late. One monitor's feed then ended at 480 and the others' at 425, for good. A webhook never got 55 of 416 acknowledged reports.
 

@@ -1,6 +1,6 @@
 # store-3: an upgrade from 0.2.0 blinds the clauses that look far back
 
-**Found by** the tester who tried to break the fixes to stored data, store-3. The day's changes of format caused it.
+**Found by** the examination that tried to break the fixes to stored data, store-3. The day's changes of format caused it.
 
 **How it showed.** After the upgrade, 0 of 20 violations of `preceded by ... within 1h` were reported, also for new keys. They lay under a gap. A JVM that had exited
 cleanly before it got a gap that said it had fallen silent.

@@ -1,6 +1,6 @@
 # Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)
 
-**Found by** the tester of the operator's tools, tools-4.
+**Found by** the examination of the operator's tools, tools-4.
 
 **How it showed.** After the upgrade, `off rule` and `on rule` gave a gap from the rule's first installation.
 

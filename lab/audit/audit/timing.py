@@ -1,4 +1,4 @@
-"""Promises about time, which are suspended only while the tester has taken the majority away."""
+"""Promises about time, which are suspended only while the test has taken the majority away."""
 
 import math
 from collections.abc import Iterator
