@@ -9,7 +9,7 @@ restart of all five monitors, new keys can lie in a gap for more than 10 s, and 
 ## Half an hour on separate machines
 
 Commit a8621a9, with `schedule 99033`. Two clusters took the same faults at the same moments, once: one under `sim`, and one
-under the [dispatch application](../../docs/lab.md#the-dispatch-application) with the real agent. Each monitor (`-Xmx5g`), simulator process
+under the [dispatch application](../../lab/README.md#the-dispatch-application) with the real agent. Each monitor (`-Xmx5g`), simulator process
 and application JVM had an AMD EPYC virtual machine of 2 cores. In 1,848 s there were 48 faults in 34 episodes. Two overlapped
 in 14 of those, and in 13 one machine's clock was also stepped by an hour.
 

@@ -31,7 +31,7 @@ The copy leaves `nodes gone` out, so for f7636bf9 it is the same scenario again.
 | | Unchecked triggers that are not exempt. The limit is about 2,095 and 2,040 | 2,198; 1,970; 2,023 | 2,175; 2,019; 2,492 |
 | | Planted violations reported, of 4 in flows in flight | 4; 4; 4 | 3; 3; 3 |
 | | Those in later flows, in each run | 129 of 137 | 128 of 136 |
-| | Of [the four limits](../../docs/verifying.md#a-dead-node), those kept | 2; 3; 3 | 1; 2; 1 |
+| | Of [the four limits](../../lab/verifier/README.md#a-dead-node), those kept | 2; 3; 3 | 1; 2; 1 |
 | Without `nodes gone` | Triggers under a gap | 4.51%; 4.54%; 4.54% | 15.22%; 15.19%; 15.20% |
 | | Violations reported | 288 of 427; 283 of 425; 286 of 428 | 283 of 431; 283 of 427; 283 of 430 |
 | | Unchecked triggers that are not exempt | 2,000; 2,349; 2,243 | 218,694; 216,197; 215,931 |

@@ -1,6 +1,6 @@
 # A fleet's day in ten minutes
 
-Each fault had been tried alone. `lab/check fleet-day` has [all of them at once](../../docs/lab.md#the-fleet-load), under flows that outlive them.
+Each fault had been tried alone. `lab/check fleet-day` has [all of them at once](../../lab/README.md#the-fleet-load), under flows that outlive them.
 
 ## Runs
 

@@ -21,7 +21,7 @@
         <include>LICENSE</include><include>README.md</include><include>CHANGELOG.md</include>
         <include>docs/**</include><include>examples/**</include><include>deploy/**</include>
         <!-- What the pages link to. -->
-        <include>journal/**</include><include>experiments/**</include><include>lab/audit/*.md</include><include>lab/audit/audit/*</include>
+        <include>journal/**</include><include>experiments/**</include><include>lab/**/*.md</include><include>bench/*.md</include><include>lab/audit/audit/*</include>
         <include>lab/workload/src/main/**/*.rules</include><include>lab/workload/src/main/**/Script.java</include>
       </includes>
       <excludes><exclude>**/target/**</exclude></excludes>
