@@ -11,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpDateTime;
-import org.jspecify.annotations.Nullable;
 
 /** The far end of a webhook. Its URL is often its secret, so it is never logged. */
 final class Receiver {
@@ -72,12 +70,6 @@ final class Receiver {
     this.url = ApiConfig.webhook(url);
     this.cursor = cursor;
     this.audience = audience;
-  }
-
-  /** The id of a webhook that is added, so that adding it again changes nothing. */
-  static String idOf(URI url, @Nullable String set) {
-    String both = Objects.toString(set, "") + " " + withoutValues(url);
-    return digest(both).replace("-", "").substring(0, 12);
   }
 
   static String withoutValues(URI url) {

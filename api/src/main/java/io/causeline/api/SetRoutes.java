@@ -185,10 +185,15 @@ final class SetRoutes {
     try {
       URI parsed = ApiConfig.webhook(new URI(url));
       refuseToPostTwice(Receiver.withoutValues(parsed), set);
-      var webhook = new StoredWebhook(Receiver.idOf(parsed, set), url, set);
-      return to.addWebhook(webhook).thenApply(done -> WebhookInfo.of(webhook));
+      var webhook = StoredWebhook.withNewId(url, set);
+      return to.addWebhook(webhook).thenApplyAsync(done -> WebhookInfo.of(asStored(webhook)));
     } catch (URISyntaxException e) {
       throw Refusal.badInput("the webhook's URL is malformed: " + e.getReason());
     }
+  }
+
+  /** One that was added before has kept its first id. */
+  private StoredWebhook asStored(StoredWebhook added) {
+    return current().webhooks().stream().filter(added::hasSetAndUrlOf).findAny().orElse(added);
   }
 }

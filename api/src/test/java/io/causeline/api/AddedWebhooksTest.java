@@ -128,6 +128,21 @@ class AddedWebhooksTest {
     }
   }
 
+  @Test
+  void anIdLastsAsLongAsItsWebhookAndDoesNotFollowFromTheUrl() {
+    try (ApiServer server = monitor.serve()) {
+      SetsClient sets = new ApiClient(List.of("127.0.0.1:" + server.port()), null).sets();
+      String id = sets.addWebhook(url, null).id();
+
+      WebhookInfo again = sets.addWebhook(url + "#values", null);
+      assertThat(again.id()).isEqualTo(id);
+      assertThat(sets.webhooks()).containsExactly(again).allMatch(WebhookInfo::values);
+
+      ledger.removeWebhook(id).join();
+      assertThat(sets.addWebhook(url, null).id()).isNotEqualTo(id);
+    }
+  }
+
   private Instant install(boolean shadow) {
     var rules = List.of(new StoredRules.Definition("paid", "f", List.of("c")));
     var tags = Map.of("paid", new RuleTags("payments", Map.of(), shadow));

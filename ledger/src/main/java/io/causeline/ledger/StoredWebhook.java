@@ -1,5 +1,7 @@
 package io.causeline.ledger;
 
+import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredWebhook(String id, String url, @Nullable String set) {
   public static final String CURSORS = "added-webhook-";
+
+  /** The id is random: every reader sees it, and could test guesses of the URL against a digest. */
+  public static StoredWebhook withNewId(String url, @Nullable String set) {
+    return new StoredWebhook(
+        UUID.randomUUID().toString().replace("-", "").substring(0, 12), url, set);
+  }
+
+  /** A URL's fragment is never sent, so it makes no difference. */
+  public boolean hasSetAndUrlOf(StoredWebhook other) {
+    return Objects.equals(set, other.set)
+        && url.split("#", 2)[0].equals(other.url.split("#", 2)[0]);
+  }
 
   /** How the names of its cursors begin. The ledger drops them with it. */
   public String cursor() {

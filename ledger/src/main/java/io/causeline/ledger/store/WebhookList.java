@@ -16,8 +16,11 @@ record WebhookList(List<StoredWebhook> all) {
   /** Each has a thread, and cursors that are written with every entry. */
   private static final int MOST = 50;
 
-  WebhookList with(StoredWebhook added) {
-    List<StoredWebhook> others = all.stream().filter(it -> !it.id().equals(added.id())).toList();
+  /** One that is added again keeps its id, and so its cursors. */
+  WebhookList with(StoredWebhook wanted) {
+    String id = all.stream().filter(wanted::hasSetAndUrlOf).findFirst().orElse(wanted).id();
+    var added = new StoredWebhook(id, wanted.url(), wanted.set());
+    List<StoredWebhook> others = all.stream().filter(it -> !it.id().equals(id)).toList();
     if (others.size() >= MOST) {
       throw new RefusedException("at most " + MOST + " webhooks can be added");
     }
