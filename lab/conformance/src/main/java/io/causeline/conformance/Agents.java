@@ -68,7 +68,7 @@ final class Agents {
 
   private final Map<Role, Role> oldRoles = new HashMap<>();
   private final Map<Role, Role> provisionalRoles = new HashMap<>();
-  private final Map<String, Shape> oldShapes = new HashMap<>();
+  private final Map<Shape, Shape> oldShapes = new HashMap<>();
 
   /** A batch, and when it reaches the engine. */
   record Arrival(long at, int node, byte[] batch) {}
@@ -312,9 +312,7 @@ final class Agents {
         writer.value(disguise.builtInValue(node, entry, field));
       }
     } else if (oldPlan && entry.shape != null) {
-      writer.message(
-          oldShapes.computeIfAbsent(
-              entry.shape.name(), name -> new Shape(name, List.of(), List.of(), PLAN_VERSION - 1)));
+      writer.message(oldShapes.computeIfAbsent(underOldPlan(entry.shape), first -> first));
     } else {
       Shape shape =
           edits == null || entry.shape == null
@@ -341,6 +339,11 @@ final class Agents {
         ? role
         : new Role(
             role.kind(), List.of(role.kind()), role.className(), role.nature(), PLAN_VERSION - 1);
+  }
+
+  private static Shape underOldPlan(Shape shape) {
+    Shape unnamed = new Shape(shape.name(), List.of(), List.of(), PLAN_VERSION - 1);
+    return shape.standsFor() == null ? unnamed : unnamed.standingFor(shape.standsFor());
   }
 
   private long sentAs(long record) {

@@ -202,11 +202,27 @@ final class Placement {
     }
   }
 
+  /** Places each receive by its time alone, and not by what a report's chain would have to hold. */
+  Placement withReceivesByTime() {
+    slots.forEach(
+        (id, slot) -> {
+          long time = descriptions.time(slot.described);
+          slot.options
+              .intStream()
+              .boxed()
+              .min(Comparator.comparingLong(event -> Math.abs(run.time(event) - time)))
+              .filter(any -> slot.described.kind() == Event.Kind.RECEIVE)
+              .ifPresent(event -> choose(id, event));
+        });
+    return this;
+  }
+
   /** Settles what is still open, and returns the chain in the log's terms. */
   Chain finish() {
     List<Slot> open = slots.values().stream().filter(slot -> slot.options.size() > 1).toList();
     if (!open.isEmpty()) {
       findCauses();
+      excludeSettled(open);
       open.forEach(this::preferJoinsToWaits);
     }
     Map<String, Integer> events = new HashMap<>();

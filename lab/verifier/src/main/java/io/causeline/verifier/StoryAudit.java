@@ -34,6 +34,11 @@ public final class StoryAudit {
             null,
             story.events(),
             story.links());
-    return new Placement(chain, descriptions).finish().falsehoods;
+    // A story is true if any placement fits. The usual one guesses among a strand's equal waits
+    // that it shows a trigger's causes, but a story has effects too.
+    List<String> found = new Placement(chain, descriptions).finish().falsehoods;
+    return found.isEmpty()
+        ? found
+        : new Placement(chain, descriptions).withReceivesByTime().finish().falsehoods;
   }
 }
