@@ -79,8 +79,8 @@ public final class BatchReader {
   }
 
   /**
-   * Whether an id or a field of a batch has this {@link Keys#code}. It decodes no record, and so
-   * takes a fraction of the time of {@link #open}, whose results it spoils.
+   * Whether an id, a field or an element of a batch has this {@link Keys#code}. It decodes no
+   * record, and so takes a fraction of the time of {@link #open}, whose results it spoils.
    */
   public boolean holds(byte[] batch, long code) {
     if (BatchHeader.read(in.reset(inColumns(batch), 0)).records() == 0) {

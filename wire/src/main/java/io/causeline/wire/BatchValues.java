@@ -39,6 +39,14 @@ public final class BatchValues {
         : Long.reverseBytes((long) ByteReader.WORDS.get(others, (int) word));
   }
 
+  /** As {@link Elements#isOrHas}. It makes objects only of a collection. */
+  public boolean isOrHas(int place, long code) {
+    long word = words[place];
+    return word < 0 && Values.beginsElements(others[start(word)])
+        ? Elements.isOrHas(get(place), code)
+        : code(place) == code;
+  }
+
   /** The value if it is a whole number of 64 bits. It makes no object of a text. */
   public long whole(int place, long otherwise) {
     long word = words[place];

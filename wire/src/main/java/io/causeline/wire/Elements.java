@@ -48,6 +48,13 @@ public record Elements(List<@Nullable Object> values) {
     return value;
   }
 
+  /** Whether a value, or one of its elements, has this {@link Keys#code}. */
+  public static boolean isOrHas(@Nullable Object value, long code) {
+    return value instanceof Elements all
+        ? all.values.stream().anyMatch(each -> Keys.code(each) == code)
+        : Keys.code(value) == code;
+  }
+
   public Elements map(Function<@Nullable Object, @Nullable Object> change) {
     return new Elements(values.stream().map(change).toList());
   }

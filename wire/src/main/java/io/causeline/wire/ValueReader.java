@@ -38,7 +38,7 @@ final class ValueReader {
     long[] others = spellOthers(in, count);
     var spelling = new BatchValues(others, spelt.bytes(), hasUnreadable);
     for (int at = 0; at < columns.templates.count; at++) {
-      found |= spelling.code(at) == code;
+      found |= spelling.isOrHas(at, code);
     }
     return found;
   }

@@ -254,6 +254,10 @@ public final class Values {
     return first == TEXT;
   }
 
+  static boolean beginsElements(byte first) {
+    return first == ELEMENTS;
+  }
+
   /** The length of a usual value, from its first eight bytes with the first one lowest; else -1. */
   public static int lengthFrom(long bytes) {
     if ((bytes & 1) == 0) {

@@ -243,6 +243,10 @@ final class Records {
     return valuesOf(position).code(fieldsPlace(position) + field);
   }
 
+  boolean fieldIsOrHas(int position, int field, long code) {
+    return valuesOf(position).isOrHas(fieldsPlace(position) + field, code);
+  }
+
   @Nullable Object actorId(int position) {
     return valuesOf(position).get(idPlace(position));
   }

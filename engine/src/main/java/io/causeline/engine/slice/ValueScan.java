@@ -159,7 +159,7 @@ final class ValueScan {
   private boolean matches(int position) {
     RecordType type = records.type(position);
     for (int field = 0; field < type.fields().size(); field++) {
-      if (records.fieldCode(position, field) == code && scan.counts(type, field + 1)) {
+      if (records.fieldIsOrHas(position, field, code) && scan.counts(type, field + 1)) {
         return true;
       }
     }

@@ -6,6 +6,8 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.StoryQuery;
 import io.causeline.rules.Spelling;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Elements;
+import io.causeline.wire.Keys;
 import io.causeline.wire.TraceFields;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -110,10 +112,11 @@ final class StoryCaveats {
   /** The fields in which the matches carry the value. */
   static Set<String> carriers(Collection<Vertex> matches, Scan scan) {
     Set<String> names = new TreeSet<>();
+    long code = Keys.code(scan.value());
     for (Vertex match : matches) {
       @Nullable Object[] values = match.values();
       for (int place = 1; place < values.length; place++) {
-        if (scan.value().equals(values[place]) && scan.counts(match.type, place)) {
+        if (Elements.isOrHas(values[place], code) && scan.counts(match.type, place)) {
           names.add(match.type.fields().get(place - 1));
         }
       }

@@ -81,14 +81,27 @@ final class Verdicts {
     addStored(Outcome.SUSPECT, stored);
     addGaps(stored);
     addStored(Outcome.VIOLATED, stored);
-    return triggers.stream()
-        .map(
-            it ->
-                stored.containsKey(it)
-                    ? stored.get(it)
-                    : verdict(it, byItself(it, decided.contains(it)), null))
-        .distinct()
-        .toList();
+    List<Verdict> each =
+        triggers.stream()
+            .map(
+                it ->
+                    stored.containsKey(it)
+                        ? stored.get(it)
+                        : verdict(it, byItself(it, decided.contains(it)), null))
+            .distinct()
+            .toList();
+    // An event triggers once for each element of a collection, and holds only if they all do.
+    Set<List<Object>> notHeld =
+        each.stream().filter(it -> !holds(it)).map(Verdicts::subject).collect(Collectors.toSet());
+    return each.stream().filter(it -> !holds(it) || !notHeld.contains(subject(it))).toList();
+  }
+
+  private static boolean holds(Verdict verdict) {
+    return verdict.outcome() == Outcome.HELD || verdict.outcome() == Outcome.NOT_VIOLATED;
+  }
+
+  private static List<Object> subject(Verdict verdict) {
+    return List.of(verdict.trigger(), verdict.rule(), verdict.clause());
   }
 
   private boolean isDecided(Trigger trigger) {

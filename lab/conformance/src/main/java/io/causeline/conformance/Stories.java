@@ -13,6 +13,7 @@ import io.causeline.truth.Truth;
 import io.causeline.truth.TruthEvent;
 import io.causeline.verifier.StoryAudit;
 import io.causeline.verifier.Verifier;
+import io.causeline.wire.Elements;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,9 +32,11 @@ final class Stories {
   private static final String WHOLE_RUN = "30d";
   private static final int ASKED_EVERY_TURNS = 16;
   private static final int ACTORS = 3;
+  private static final int COLLECTIONS = 3;
   private static final int SMALL_PAGE = 7;
 
   final AtomicLong links = new AtomicLong();
+  final AtomicLong elementsFound = new AtomicLong();
   final Set<Outcome> outcomes = ConcurrentHashMap.newKeySet();
 
   Case.Result run(Case drawn) {
@@ -88,11 +91,43 @@ final class Stories {
       stepsByActor().entrySet().stream()
           .limit(ACTORS)
           .forEach(actor -> checkActor(monitors, actor.getKey(), actor.getValue()));
+      monitors.ledger.reports.values().stream()
+          .flatMap(report -> report.events().stream())
+          .filter(event -> event.fields().keySet().stream().anyMatch(Elements::areReadBy))
+          .filter(event -> !event.id().contains("."))
+          .limit(COLLECTIONS)
+          .forEach(event -> checkElements(monitors, event));
       if (!Edits.areIn(drawn.twists())) {
         monitors.ledger.reports.values().stream()
             .filter(this::wasSaidToHold)
             .forEach(report -> faults.add("a story said held: of report " + report.id()));
       }
+    }
+
+    /** The event must be in the story of each element that a report shows of it. */
+    private void checkElements(Monitors monitors, Event event) {
+      event.fields().entrySet().stream()
+          .filter(field -> Elements.areReadBy(field.getKey()))
+          .flatMap(field -> Stream.of(String.valueOf(field.getValue()).split("\\[|, |]")))
+          .filter(element -> element.matches("\\d+"))
+          .distinct()
+          .forEach(
+              element -> {
+                var query = StoryQuery.ofKey(element, WHOLE_RUN);
+                Story story = tell(monitors, query.inPagesOf(StoryQuery.LIMIT_MOST, null));
+                if (story.matches().contains(event.id())) {
+                  elementsFound.incrementAndGet();
+                } else if (hasAllRecords(story)) {
+                  faults.add("a story lacks an element: " + element + " of " + event);
+                }
+              });
+    }
+
+    private static boolean hasAllRecords(Story story) {
+      return story.recordsFrom() != null
+          && Times.micros(story.recordsFrom()) <= RandomRun.START_MICROS
+          && story.losses().isEmpty()
+          && story.next() == null;
     }
 
     private boolean wasSaidToHold(Report report) {
@@ -125,15 +160,7 @@ final class Stories {
                           && !it.continuation()
                           && whole.matches().contains(it.id()))
               .count();
-      boolean reachesBack =
-          whole.recordsFrom() != null
-              && Times.micros(whole.recordsFrom()) <= RandomRun.START_MICROS;
-      if (receives < steps
-          && reachesBack
-          && whole.losses().isEmpty()
-          && whole.notes().isEmpty()
-          && whole.next() == null
-          && !hidesIds()) {
+      if (receives < steps && hasAllRecords(whole) && whole.notes().isEmpty() && !hidesIds()) {
         faults.add("a story lacks steps: %s has %d, not %d".formatted(actor, steps, receives));
       }
       List<String> paged = new ArrayList<>();

@@ -9,6 +9,22 @@ import org.junit.jupiter.api.Test;
 
 class StoriesTest {
   @Test
+  void equalWaitsOfOneStrandAndPersistsUnderAnOlderPlanAreFoundInTheLog() {
+    LongStream seeds = LongStream.of(70_000_000_488L, 100_000_001_183L, 100_000_001_382L);
+
+    assertThat(Campaign.run(seeds, new Stories()::run).failures).isEmpty();
+  }
+
+  @Test
+  void aKeyIsFoundInsideACollection() {
+    var stories = new Stories();
+    LongStream seeds = LongStream.range(Twist.FIRST_COLLECTION, Twist.FIRST_COLLECTION + 20);
+
+    assertThat(Campaign.run(seeds, stories::run).failures).isEmpty();
+    assertThat(stories.elementsFound).hasValueGreaterThan(20);
+  }
+
+  @Test
   void everyLinkIsRealAndNoVerdictIsTakenBack() {
     var stories = new Stories();
     Campaign campaign =
