@@ -117,7 +117,7 @@ class RecoveryTest {
     assertThat(ledger.archive().versionsOf(NamedSet.DEFAULT, version))
         .map(SetVersion::text)
         .containsExactly("text");
-    var webhook = new StoredWebhook("of-" + monitor, "http://127.0.0.1/", null);
+    var webhook = new StoredWebhook("of-" + monitor, "http://127.0.0.1/" + monitor, null);
     ledger.addWebhook(webhook).get();
     assertThat(ledger.view().webhooks()).contains(webhook);
     int node = ledger.registerNode("run", "node", 0, 0).get().id();
