@@ -28,6 +28,9 @@ public final class Holdings {
   /** No stretch of bits is longer. It is over a year. */
   private static final int SLICES_MAX = 1 << 29;
 
+  /** Fewer bytes are sent as they are, since a deflater costs more than most answers do. */
+  private static final int DEFLATED_BYTES_MIN = 1024;
+
   /** By the nodes of which the slices lack a piece. */
   private final Map<IntList, Bits> held = new LinkedHashMap<>(0);
 
@@ -55,6 +58,11 @@ public final class Holdings {
       long[] moved = new long[words.length + (int) by / Long.SIZE];
       System.arraycopy(words, 0, moved, moved.length - words.length, words.length);
       return BitSet.valueOf(moved);
+    }
+
+    boolean hasAny(long from, long to) {
+      int next = bits.nextSetBit((int) Math.max(0, Math.min(SLICES_MAX, from - first)));
+      return next >= 0 && first + next <= to;
     }
 
     void addAll(Bits other, long from, long to) {
@@ -85,7 +93,13 @@ public final class Holdings {
 
   /** Adds at least those of another's slices that are in {@code first..last}. */
   public void addAll(Holdings other, long first, long last) {
-    other.held.forEach((lacking, bits) -> of(lacking).addAll(bits, first, last));
+    // Each silence of a node has an entry, and few of those lie in any one question's time.
+    other.held.forEach(
+        (lacking, bits) -> {
+          if (bits.hasAny(first, last)) {
+            of(lacking).addAll(bits, first, last);
+          }
+        });
   }
 
   /** Whether each of {@code first..last} is held, with the pieces of all the nodes that count. */
@@ -128,8 +142,7 @@ public final class Holdings {
   /** Whether any of {@code first..last} is held, with whatever pieces. */
   public boolean hasAny(long first, long last) {
     for (Bits own : held.values()) {
-      int next = own.bits.nextSetBit((int) Math.max(0, Math.min(SLICES_MAX, first - own.first)));
-      if (next >= 0 && own.first + next <= last) {
+      if (own.hasAny(first, last)) {
         return true;
       }
     }
@@ -176,12 +189,9 @@ public final class Holdings {
     held.forEach(
         (lacking, own) -> {
           Messages.writeNodes(out.varint(own.first), lacking);
-          try (InputStream packed =
-              new DeflaterInputStream(new ByteArrayInputStream(own.bits.toByteArray()))) {
-            out.blob(packed.readAllBytes());
-          } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
-          }
+          byte[] plain = own.bits.toByteArray();
+          boolean deflates = plain.length >= DEFLATED_BYTES_MIN;
+          out.int8(deflates ? 1 : 0).blob(deflates ? deflated(plain) : plain);
         });
   }
 
@@ -190,12 +200,24 @@ public final class Holdings {
     for (int left = in.count(); left > 0; left--) {
       long first = in.varint();
       Bits own = of(Messages.nodes(in));
-      try (InputStream bits = new InflaterInputStream(new ByteArrayInputStream(in.blob()))) {
-        own.add(first, BitSet.valueOf(bits.readNBytes(SLICES_MAX / Byte.SIZE)));
-      } catch (IOException damaged) {
-        throw new WireException("an archive's holdings cannot be read");
-      }
+      own.add(first, BitSet.valueOf(in.int8() == 0 ? in.blob() : inflated(in.blob())));
     }
     return this;
+  }
+
+  private static byte[] deflated(byte[] plain) {
+    try (InputStream packed = new DeflaterInputStream(new ByteArrayInputStream(plain))) {
+      return packed.readAllBytes();
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  private static byte[] inflated(byte[] packed) {
+    try (InputStream plain = new InflaterInputStream(new ByteArrayInputStream(packed))) {
+      return plain.readNBytes(SLICES_MAX / Byte.SIZE);
+    } catch (IOException damaged) {
+      throw new WireException("an archive's holdings cannot be read");
+    }
   }
 }
