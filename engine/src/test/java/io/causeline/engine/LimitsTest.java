@@ -130,6 +130,7 @@ class LimitsTest {
   void aRareSearchAgainstTheClocksIsFinished() throws RuleException {
     Scene scene = new Scene(PAID);
     Scene.Node job = scene.join("job");
+    job.start("Batch", 1);
     Entity relay = scene.east.start("Relay", 1);
     Entity echo = scene.west.start("Echo", 1);
     Entity dock = scene.east.start("Dock", 1);

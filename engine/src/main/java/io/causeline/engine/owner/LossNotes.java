@@ -80,10 +80,27 @@ final class LossNotes {
     Extent extent = delivery.outline.extent();
     long earliest = Slices.firstMicro(extent.slice()) - delivery.outline.clockErrors().worst();
     ClockErrors clocks = scope.coverage.clocks;
-    if (clocks.exceeds(delivery.noFallWithin, earliest)) {
+    if (clocks.exceeds(delivery.noFallWithin, earliest) || exitMayHideStop(delivery.outline)) {
       long end = Math.max(Slices.lastMicro(extent.lastSlice()), extent.latest());
       clocks.noteFall(Math.max(end, extent.latestEarlier()));
     }
+  }
+
+  /** An entity whose start went unrecorded may end with its node, and then has no stop either. */
+  private boolean exitMayHideStop(Outline outline) {
+    Coverage coverage = scope.coverage;
+    for (Announcement exit : outline.announcements()) {
+      if (exit.kind() == Announcement.Kind.ENTITIES_STOPPED) {
+        NodeState node = roster.get(exit.node());
+        long joined = node == null ? 0 : node.joinedAt();
+        if (coverage.mayHideStart(exit.node(), joined, exit.to())
+            || coverage.hasLost(exit.node(), joined, exit.to())
+            || coverage.lacksState(joined, exit.to())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void noteLosses(Outline outline) {

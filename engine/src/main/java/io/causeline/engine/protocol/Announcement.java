@@ -106,7 +106,9 @@ public record Announcement(
     /** The application has a class of its own whose simple name has the number as its code. */
     OWN_NAME,
     /** Positions in journals were recorded in the form that the number stands for. */
-    POSITION_SCHEME
+    POSITION_SCHEME,
+    /** The node has exited, and has recorded as many stops of entities as starts. */
+    ENTITIES_STOPPED
   }
 
   /** One that tells of no missing or lost records. */

@@ -121,6 +121,8 @@ final class Announcements {
     }
     if (header.abandonsEntities()) {
       add(Announcement.of(Announcement.Kind.HIDDEN_HAND_OFF, node, end, end));
+    } else if (header.last()) {
+      add(Announcement.of(Announcement.Kind.ENTITIES_STOPPED, node, end, end));
     }
     if (header.firstSeq() + header.records() > 0) {
       // Only a node that is behind the rules is named, since only that leaves a gap.

@@ -83,8 +83,7 @@ final class ClockFalls {
         new RecordIndex(
             actors, IntStream.range(0, actors.length).toArray(), actors.length, actors.length);
 
-    // The entities of a node that exits may end with no record of it.
-    showsAllStops = sealed.pieces().stream().noneMatch(piece -> piece.header().last());
+    showsAllStops = sealed.pieces().stream().noneMatch(piece -> piece.header().abandonsEntities());
     // The slices' own errors vary, so the search allows for half as much again.
     long worst =
         Math.max(errorByNode.values().intStream().max().orElse(0), errorBefore(sealed, index));
