@@ -1,6 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
+import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -92,7 +94,8 @@ final class Collector {
             openSince.mergedWith(
                 partition.census.take(partition.pass.rows, plan, partition.settledThrough()));
       }
-      lateChecking.review(partition, all, situation.rosterTime(), checkedLate);
+      lateChecking.review(partition, all, situation.rosterTime());
+      partition.checkedGaps.moveDueTo(checkedLate, partition.pass);
     }
     return new Findings(
         reports,
@@ -144,7 +147,12 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    Predicate<Unchecked> isCovered =
+        trigger -> gaps.isCovered(trigger, covered, situation.openSince());
+    if (!pass.scope.isLate && !partition.checkedGaps.isEmpty()) {
+      output.unchecked.stream().filter(isCovered).forEach(partition.checkedGaps::noteLeft);
+    }
+    output.unchecked.removeIf(isCovered);
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     output.unchecked.removeIf(trigger -> pass.scope.isLate && trigger.doubt() == Doubt.REMOVED);
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));

@@ -477,7 +477,7 @@ public final class KeyOwner {
 
   /** Those that it is checking late, or has yet to. */
   public int partitionsCheckedLate() {
-    return (int) partitions.values().stream().filter(Partition::owesLateCheck).count();
+    return (int) partitions.values().stream().filter(Partition::isCheckingLate).count();
   }
 
   /** The bytes that open matches and look-back events take up. */

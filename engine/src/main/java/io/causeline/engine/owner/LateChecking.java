@@ -9,7 +9,6 @@ import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Chunks;
-import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.wire.Pages;
 import io.causeline.wire.Slices;
@@ -292,8 +291,8 @@ final class LateChecking {
     }
   }
 
-  /** Starts or ends the partition's late pass, if either is due. Its end adds to the gaps. */
-  void review(Partition partition, List<Partition> all, long present, List<Gap> checked) {
+  /** Starts or ends the partition's late pass, if either is due. */
+  void review(Partition partition, List<Partition> all, long present) {
     restoredBytes = isNewTurn && pacing.hasTimeToSpare() ? 0 : restoredBytes;
     isNewTurn = false;
     dropLostCopies(partition);
@@ -322,7 +321,7 @@ final class LateChecking {
       if (late.nextSlice >= partition.pass.nextSlice
           && partition.pass.hasSwept()
           && late.judgedThrough() >= partition.pass.judgedOrFlaggedThrough() - CALM_MICROS) {
-        replace(partition, copy, late, checked);
+        replace(partition, copy, late);
       } else if (late.nextSlice >= stopsAt) {
         keepProgress(partition, copy, late);
       }
@@ -390,14 +389,15 @@ final class LateChecking {
   }
 
   /** The late pass's counts take the place of the first one's. */
-  private void replace(Partition partition, Copy copy, Pass late, List<Gap> checked) {
+  private void replace(Partition partition, Copy copy, Pass late) {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
     late.rows.arena().takesOnlySpareMemory = false;
     partition.pass = late;
     partition.latePass = null;
-    checked.addAll(copy.gaps.checked(partition, plan.edition(), partition.leftByLatePass));
+    partition.checkedGaps.add(
+        copy.gaps.checked(partition, plan.edition(), partition.leftByLatePass), partition.covered);
     copy.skipped = false;
     copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);

@@ -33,6 +33,8 @@ final class Partition {
   /** Those that the present late pass has left unchecked. */
   final UncheckedTimes leftByLatePass = new UncheckedTimes();
 
+  final CheckedGaps checkedGaps = new CheckedGaps();
+
   /** As {@link StoredGaps#position}. */
   long gapPosition;
 
@@ -79,6 +81,11 @@ final class Partition {
 
   boolean owesLateCheck() {
     return copy != null && copy.isDue();
+  }
+
+  /** Whether it owes one, or has yet to say that one is done. */
+  boolean isCheckingLate() {
+    return owesLateCheck() || !checkedGaps.isEmpty();
   }
 
   /** When it could first have been judged beyond a time. */

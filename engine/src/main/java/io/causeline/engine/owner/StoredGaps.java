@@ -55,7 +55,7 @@ public final class StoredGaps {
   /** Whether all keys have been judged through this time, and no late pass is owed. */
   public boolean areCheckedThrough(long time) {
     return partitions.stream()
-        .allMatch(each -> !each.owesLateCheck() && each.pass.judgedThrough() > time);
+        .allMatch(each -> !each.isCheckingLate() && each.pass.judgedThrough() > time);
   }
 
   /** Of these stored gaps, those that must be stated again to say where they were checked. */

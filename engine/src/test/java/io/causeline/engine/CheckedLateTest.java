@@ -1,0 +1,59 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gap that says "checked late, 0 unchecked" tells a reader that it has all its reports. */
+class CheckedLateTest {
+  private static final int PARTITION = Keys.partition("r", List.of(7L));
+
+  /** A second slow search holds the first pass back, so the late one catches up while it waits. */
+  @ParameterizedTest(name = "the first pass waits too: {0}")
+  @ValueSource(booleans = {false, true})
+  void aGapIsCheckedLateOnlyOnceItsReportsAreOut(boolean firstPassWaits) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s)"
+                + " must not be preceded by Dock sends Ack(shipment: s) within 1s }");
+    Entity relay = scene.west.start("Relay", 1);
+    Sent hop = scene.fromOutside("hop");
+    for (int hops = 0; hops < 25; hops++) {
+      hop = relay.receives(hop).sends("hop");
+      scene.pass(ofMillis(200));
+    }
+    breaksTheRule(scene.east.start("Dock", 1).receives(hop));
+    Instant broken = scene.now();
+    scene.skip(ofMillis(200));
+    scene.pass(ofMillis(100));
+    scene.delayMessages(ofMillis(100));
+    if (firstPassWaits) {
+      breaksTheRule(scene.east.start("Dock", 2).receives(hop));
+    }
+
+    for (int round = 0; round < 300 && !isCheckedLate(scene); round++) {
+      scene.pass(ofMillis(100));
+    }
+    assertThat(isCheckedLate(scene)).isTrue();
+    assertThat(scene.reports()).anyMatch(report -> !report.settledAt().isAfter(broken));
+  }
+
+  private static void breaksTheRule(Entity dock) {
+    dock.sends(new Ack(7));
+    dock.sends(new Release(7));
+  }
+
+  private static boolean isCheckedLate(Scene scene) {
+    return scene.gaps().stream().anyMatch(gap -> gap.checkedLate().containsKey(PARTITION));
+  }
+}
