@@ -141,7 +141,8 @@ final class Judge {
     long clock = row.clock(cell);
     long skew = skew(check, clock);
     long to = key.moment.frontier();
-    Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check, clock, to) : null;
+    long begins = key.futureBegins(check, cell);
+    Doubt uncountable = check.hasSteps ? key.coverage.uncountable(check, begins, to) : null;
     if (uncountable != null) {
       return uncountable;
     } else if (check.hasSteps && mayStepOnLostNode(check, cell)) {
@@ -153,7 +154,7 @@ final class Judge {
       long lookBack = clock - Math.min(clock, check.target.lookBack) - skew;
       long from =
           check.relation.forward()
-              ? clock
+              ? begins
               : Math.max(key.earliest(check, check.target, skew), lookBack);
       Doubt unseen = key.unseen(check, cell, check.target, from, to);
       return unseen != null
@@ -223,7 +224,7 @@ final class Judge {
    */
   private boolean mayStepOnLostNode(Check check, int trigger) {
     return check.clause.reachMicros() > Timing.NODE_SILENT
-        && key.coverage.anyNodeLacksRecords(row.clock(trigger), key.moment.frontier())
+        && key.coverage.anyNodeLacksRecords(key.futureBegins(check, trigger), key.moment.frontier())
         && absence.mayHaveLedToWrite(check, trigger, Relation.FOLLOWED_BY);
   }
 
@@ -231,7 +232,7 @@ final class Judge {
     Check check = trial.check;
     long from =
         check.relation.forward()
-            ? trial.from
+            ? key.futureBegins(check, trial.cell)
             : Math.max(trial.from, key.earliest(check, check.target, trial.skew));
     // Losses are widened by the clocks' error already.
     long end = check.relation.backward() ? trial.clock : to;

@@ -25,6 +25,7 @@ import io.causeline.engine.state.Rows;
 import io.causeline.engine.state.ShownSuspects;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Elements;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -228,7 +229,15 @@ final class Key {
 
   /** How long before a time a query may have read a {@code persists} that a clause names. */
   long readEarlyBy(Check check, long clock) {
-    return check.namesPersists ? coverage.crossings().readEarlyBy(clock) : 0;
+    return check.namesPersists ? coverage.readEarlyBy(clock) : 0;
+  }
+
+  /** The lowest clock, but for its error, of anything that can follow an event. */
+  long futureBegins(Check check, int cell) {
+    long clock = row.clock(cell);
+    return check.namesPersists && type(cell).event() == EventKind.PERSIST
+        ? clock - readEarlyBy(check, clock)
+        : clock;
   }
 
   /**

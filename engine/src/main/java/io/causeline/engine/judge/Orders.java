@@ -278,9 +278,8 @@ final class Orders {
     if (!isLaterOnNode(a, b) && row.clock(a) <= row.clock(b) + fall) {
       return false;
     }
-    long early =
-        key.type(a).event() == EventKind.PERSIST ? key.readEarlyBy(asker.check, row.clock(a)) : 0;
-    return early == 0 || a == b || row.clock(a) - early > row.clock(b) + anyFall;
+    long begins = key.futureBegins(asker.check, a);
+    return begins == row.clock(a) || a == b || begins > row.clock(b) + anyFall;
   }
 
   /** How far apart the clocks of two cells could be if their events were simultaneous. */

@@ -13,7 +13,6 @@ import io.causeline.engine.protocol.Use;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.state.Notes;
 import io.causeline.engine.state.Row;
-import io.causeline.wire.EventKind;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -120,9 +119,7 @@ final class StepWindow {
 
   /** A query may read a stored event, and so lead to steps, before its persist is recorded. */
   private long readEarlyBy(Trial trial) {
-    return key.type(trial.cell).event() == EventKind.PERSIST
-        ? key.readEarlyBy(trial.check, trial.clock)
-        : 0;
+    return trial.clock - key.futureBegins(trial.check, trial.cell);
   }
 
   /** The same for the steps on the node of a record. */
@@ -203,7 +200,8 @@ final class StepWindow {
       long counted = row.notes.get(actorsNote);
       doubt = doubt != null || last == null ? doubt : namesake(counted, last);
       if (doubt == null && last != null && count.last != Stamp.NONE) {
-        doubt = Steps.breakBetween(key.graph(), count.last, counted, trial.clock, steps.get(0));
+        long begins = key.futureBegins(trial.check, trial.cell);
+        doubt = Steps.breakBetween(key.graph(), count.last, counted, begins, steps.get(0));
       }
       // Only now can no question interrupt, after which the count would read its own note.
       if (last != null) {

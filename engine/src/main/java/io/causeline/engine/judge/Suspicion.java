@@ -76,7 +76,7 @@ final class Suspicion {
         Steps.timeOfSeen(
             key.graph(),
             trial.address(),
-            trial.clock - trial.skew,
+            key.futureBegins(trial.check, trial.cell) - trial.skew,
             key.moment.frontier(),
             allowed + 1,
             trial.record);

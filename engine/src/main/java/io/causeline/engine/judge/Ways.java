@@ -52,7 +52,8 @@ final class Ways {
     StepWindow.Count count = ruling.steps;
     List<Vertex> steps = List.of();
     if (count != null) {
-      long from = trial.clock - key.skewSince(trial.clock);
+      long begins = key.futureBegins(trial.check, trial.cell);
+      long from = begins - key.skewSince(begins);
       boolean known = count.doubt() == null;
       if (count.undecided() != null) {
         key.graph().noteUndecidedInChain(count.through());

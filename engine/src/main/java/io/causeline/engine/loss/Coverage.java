@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.Channels;
 import io.causeline.engine.protocol.Groups;
 import io.causeline.report.Outage;
 import io.causeline.rules.Relation;
@@ -117,6 +118,24 @@ public final class Coverage {
 
   public CrossingUse crossings() {
     return known.crossings;
+  }
+
+  /**
+   * How long before a {@code persists} of this time, or later, a query may have read its event. The
+   * read itself may be lost.
+   */
+  public long readEarlyBy(long time) {
+    long longest = known.crossings.writtenEarlierBy(time);
+    boolean may =
+        longest != 0
+            && (known.crossings.wasRead(Channels.JOURNAL, time - longest, Long.MAX_VALUE)
+                || mayLackRead(time - longest, time));
+    return may ? longest : 0;
+  }
+
+  /** Whether a crossing may have been read in this time, unknown to {@link #crossings}. */
+  public boolean mayLackRead(long from, long to) {
+    return anyNodeLacksRecords(from, to) || lacksState(from, to);
   }
 
   /** Whether a path within this time may take a crossing. */

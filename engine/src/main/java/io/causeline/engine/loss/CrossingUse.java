@@ -184,10 +184,9 @@ public final class CrossingUse {
     return unlisted.overlaps(from, to);
   }
 
-  /** How long before a {@code persists} of this time, or later, a query may have read its event. */
-  public long readEarlyBy(long time) {
-    long longest = Math.max(confirmations.skewSince(time), time - unconfirmedSince);
-    return longest != 0 && wasRead(Channels.JOURNAL, time - longest, Long.MAX_VALUE) ? longest : 0;
+  /** How long before a {@code persists} of this time, or later, its write may have begun. */
+  public long writtenEarlierBy(long time) {
+    return Math.max(confirmations.skewSince(time), time - unconfirmedSince);
   }
 
   void write(ByteWriter out) {

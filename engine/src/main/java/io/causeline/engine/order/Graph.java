@@ -516,8 +516,8 @@ public final class Graph {
         cover.slices(), unknown, cover.whole() && !skipped && unknown.isEmpty());
   }
 
-  /** See {@link io.causeline.engine.loss.CrossingUse#readEarlyBy}. */
+  /** See {@link Coverage#readEarlyBy}. */
   public long readEarlyBy(long time) {
-    return coverage.crossings().readEarlyBy(time);
+    return coverage.readEarlyBy(time);
   }
 }

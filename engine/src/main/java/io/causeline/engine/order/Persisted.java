@@ -23,16 +23,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ofItsEvent the sure reads that are of its own event, which it causes
  * @param doubt why the possible reads are not sure, or why there may be more
+ * @param lostReadsFrom the lowest clock of a read that a loss may hide, or {@code Long.MAX_VALUE}
  */
 public record Persisted(
-    List<Vertex> sure, List<Vertex> ofItsEvent, List<Vertex> possible, @Nullable Doubt doubt) {
+    List<Vertex> sure,
+    List<Vertex> ofItsEvent,
+    List<Vertex> possible,
+    @Nullable Doubt doubt,
+    long lostReadsFrom) {
   static final Persisted NONE = unknown(null);
   private static final int RECORDS_BETWEEN_MAX = 2_000;
 
   private record Key(long event) {}
 
   private static Persisted unknown(@Nullable Doubt doubt) {
-    return new Persisted(List.of(), List.of(), List.of(), doubt);
+    return new Persisted(List.of(), List.of(), List.of(), doubt, Long.MAX_VALUE);
   }
 
   /** It has no reads for any other event. It throws while it waits. */
@@ -42,9 +47,14 @@ public record Persisted(
     }
     long since = Math.max(0, event.clock - Timing.WRITE_AWAITED);
     CrossingUse use = graph.coverage.crossings();
-    return use.wasRead(Channels.JOURNAL, since, Long.MAX_VALUE) || use.readEarlyBy(event.clock) > 0
-        ? graph.resume(new Key(event.id), () -> find(graph, event, since))
-        : NONE;
+    long written = event.clock - use.writtenEarlierBy(event.clock);
+    Persisted seen =
+        use.wasRead(Channels.JOURNAL, Math.min(since, written), Long.MAX_VALUE)
+            ? graph.resume(new Key(event.id), () -> find(graph, event, since))
+            : NONE;
+    return graph.coverage.mayLackRead(written, graph.moment.frontier())
+        ? new Persisted(seen.sure, seen.ofItsEvent, seen.possible, seen.doubt, written)
+        : seen;
   }
 
   private static Persisted find(Graph graph, Vertex event, long since) {
@@ -82,7 +92,8 @@ public record Persisted(
         sure,
         confirmation == null ? List.of() : positions.readsOf(own, true),
         possible,
-        writes.stream().anyMatch(positions::mayLackReads) ? Doubt.ORDER : null);
+        writes.stream().anyMatch(positions::mayLackReads) ? Doubt.ORDER : null,
+        Long.MAX_VALUE);
   }
 
   /**
@@ -110,7 +121,9 @@ public record Persisted(
   long earliest(Vertex event) {
     return !mayLeadBack()
         ? event.clock
-        : reads().mapToLong(read -> read.clock).reduce(event.clock, Math::min);
+        : reads()
+            .mapToLong(read -> read.clock)
+            .reduce(Math.min(event.clock, lostReadsFrom), Math::min);
   }
 
   Stream<Vertex> reads() {
@@ -119,7 +132,10 @@ public record Persisted(
 
   /** Whether it may lead to a record with a lower clock, or an earlier one of its node. */
   boolean mayLeadBack() {
-    return doubt != null || !sure.isEmpty() || !possible.isEmpty();
+    return doubt != null
+        || !sure.isEmpty()
+        || !possible.isEmpty()
+        || lostReadsFrom != Long.MAX_VALUE;
   }
 
   /**

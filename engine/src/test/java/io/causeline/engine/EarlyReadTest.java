@@ -1,0 +1,128 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Services.PROOF;
+import static io.causeline.engine.Services.event;
+import static io.causeline.engine.Services.persists;
+import static io.causeline.engine.Services.reads;
+import static io.causeline.engine.Services.stores;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.Scene.Strand;
+import io.causeline.report.Event;
+import io.causeline.report.Report;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A query reads an event before the journal confirms it. All that follows the read is then after
+ * the {@code persists}, though its clock is lower.
+ */
+@SuppressWarnings("NullAway.Init") // Each test begins with write().
+class EarlyReadTest {
+  private Scene scene;
+  private Entity payment;
+  private Sent write;
+
+  @Test
+  void aChainHoldsTheStepsFromBeforeTheConfirmation() throws RuleException {
+    write("be followed by", "2 steps or 5s");
+    Entity dock = scene.west.start("Dock", 7).receives(read());
+    scene.pass(ofSeconds(1));
+    confirm();
+    scene.pass(ofMillis(500));
+    dock.wakes().wakes();
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+    assertThat(scene.reports().get(0).events())
+        .filteredOn(event -> "Dock/7".equals(event.actor()))
+        .extracting(Event::step)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aCountGoesOnAcrossAMoveThatBeganBeforeTheConfirmation() throws RuleException {
+    write("be followed by", "1 steps or 1h");
+    scene.west.start("Dock", 7).receives(read()).stops();
+    scene.pass(ofSeconds(1));
+    confirm();
+    scene.pass(ofSeconds(4));
+    scene.east.start("Dock", 7).wakes();
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).singleElement().matches(Report::complete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "be followed by, 5s, true",
+    "cause, 5s, true",
+    "cause, 3 steps or 5s, true",
+    "not be followed by, 5s, true",
+    "not cause, 5s, true",
+    "not cause, 1h, true",
+    "not cause, 3 steps, true",
+    "be followed by, 5s, false",
+    "cause, 5s, false",
+    "not be followed by, 5s, false",
+    "not cause, 5s, false",
+    "not be concurrent with, 5s, false"
+  })
+  void aLossBeforeTheConfirmationMayHideTheRead(String relation, String window, boolean releaseToo)
+      throws RuleException {
+    write(relation, window);
+    Entity dock = scene.west.start("Dock", 7);
+    scene.pass(ofMillis(300));
+    dock.receives(read());
+    if (releaseToo) {
+      dock.sends(new Release(7));
+    }
+    scene.west.losesItsBatch();
+    scene.pass(ofMillis(500));
+    if (!releaseToo) {
+      dock.wakes().sends(new Release(7));
+    }
+    scene.pass(ofSeconds(2));
+    Instant confirmed = confirm();
+    scene.pass(ofSeconds(9));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap("r", 7, confirmed)).isTrue();
+  }
+
+  private void write(String relation, String window) throws RuleException {
+    scene =
+        new Scene(
+            """
+            rule r {
+              when Payment persists Ack(shipment: s)
+              must %s Dock(s) sends Release(shipment: s) within %s
+            }
+            """
+                .formatted(relation, window));
+    scene.pass(ofSeconds(1));
+    payment = scene.east.start("Payment", 7);
+    write = payment.wakes().records(stores(2));
+  }
+
+  private Sent read() {
+    Strand reader = scene.west.thread("reader");
+    reader.records(reads(event(2, PROOF)));
+    return reader.sends("paid");
+  }
+
+  private Instant confirm() {
+    payment.wakes().records(persists(new Ack(7), 2, write));
+    return scene.now();
+  }
+}
