@@ -88,6 +88,25 @@ class AgendaTest {
     assertThat(scene.reports()).hasSize(1);
   }
 
+  @Test
+  void anEventThatOverhangsItsSliceWaitsForAnEndThatIsYetToBeRead() throws RuleException {
+    var yard =
+        new SlowDock(
+            """
+            history from Shop sends Open(shipment: s) until Dock sends Close(shipment: s)
+            when Shop sends Load(shipment: s) must be followed by Shop sends Bill(shipment: s)""");
+    yard.shop.sends("Open");
+    yard.shop.sends("Load");
+    yard.shop.microsAhead = 400_000;
+    yard.shop.sends("Bill");
+    yard.scene.pass(ofMillis(200));
+    yard.dock.sends("Close");
+    yard.scene.pass(ofSeconds(3));
+
+    assertThat(yard.scene.counts("r").triggers()).isEqualTo(1);
+    assertThat(yard.scene.counts("r").held()).isZero();
+  }
+
   /**
    * A send is a type and a value. One actor makes them, but for those in lower case. A number lets
    * so many tenths of a second pass, and "next" goes on to another key. After a "relay", a new

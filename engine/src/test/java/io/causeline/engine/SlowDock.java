@@ -84,6 +84,9 @@ final class SlowDock {
     long last = Stamp.NONE;
     long head;
 
+    /** How far a stamp has pushed its clock. */
+    long microsAhead;
+
     Player(Role role) {
       this.role = role;
       head = begin(START);
@@ -114,7 +117,9 @@ final class SlowDock {
     }
 
     private long begin(RecordKind kind) {
-      last = writer.begin(kind, Times.micros(scene.now()), this, role, 7, step, false, last);
+      last =
+          writer.begin(
+              kind, Times.micros(scene.now()) + microsAhead, this, role, 7, step, false, last);
       return last;
     }
   }
