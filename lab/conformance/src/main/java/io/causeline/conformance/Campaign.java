@@ -3,9 +3,13 @@ package io.causeline.conformance;
 import io.causeline.report.Json;
 import io.causeline.verifier.Outcome;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,19 +18,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Runs many cases. Arguments: {@code COUNT [FIRST_SEED [TWIST]]}, or {@code seed SEED...} to
+ * Runs many cases. Arguments: {@code COUNT [FIRST_SEED,... [TWIST]]}, or {@code seed SEED...} to
  * explain some. After {@code compare}, the cases go to {@link BothPaths}, and after {@code stories}
  * to {@link Stories}.
  */
 public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
   private static final int CASE_SECONDS_MAX = 60;
-  private static final int PROGRESS_EVERY = 10_000;
+  private static final int BLOCKED_SECONDS_MAX = 1_200;
+  private static final int PROGRESS_EVERY = 5_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   long cases;
   long triggers;
@@ -35,6 +43,9 @@ public final class Campaign {
 
   /** Failing seeds, by kind of fault and twists. */
   final Map<String, TreeSet<Long>> failures = new TreeMap<>();
+
+  /** A case counts once for each kind of fault that it has. */
+  private final Map<String, Integer> casesByKind = new TreeMap<>();
 
   private Campaign() {}
 
@@ -54,10 +65,14 @@ public final class Campaign {
       System.exit(allPass ? 0 : 1);
     }
     long count = args.length > 0 ? Long.parseLong(args[0]) : 10_000;
-    long firstSeed = args.length > 1 ? Long.parseLong(args[1]) : 0;
+    long[] firsts =
+        Arrays.stream((args.length > 1 ? args[1] : "0").split(",", -1))
+            .mapToLong(Long::parseLong)
+            .toArray();
     Campaign campaign =
         run(
-            LongStream.iterate(firstSeed, seed -> seed + 1)
+            LongStream.iterate(0, turn -> turn + 1)
+                .map(turn -> firsts[(int) (turn % firsts.length)] + turn / firsts.length)
                 .filter(seed -> args.length < 3 || isChosen(Case.twistsOf(seed), args[2]))
                 .limit(count),
             other == null ? Case::run : other);
@@ -96,14 +111,30 @@ public final class Campaign {
     return campaign;
   }
 
-  /** A case takes milliseconds, so one that reaches the limit is in an endless loop. */
+  /**
+   * A case takes milliseconds, so one that reaches the limit is in an endless loop. Only its own
+   * processor time counts, since a long run may get little of a busy machine.
+   */
   private void runWithLimit(Case drawn, Function<Case, Case.Result> test, ExecutorService runners) {
+    var spentNanos = new AtomicReference<LongSupplier>(() -> 0);
+    CompletableFuture<Case.Result> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long thread = Thread.currentThread().getId();
+              long before = THREADS.getThreadCpuTime(thread);
+              spentNanos.set(() -> THREADS.getThreadCpuTime(thread) - before);
+              return test.apply(drawn);
+            },
+            runners);
     var hung = Case.Result.broken("hang: no end in " + CASE_SECONDS_MAX + " s");
-    add(
-        drawn,
-        CompletableFuture.supplyAsync(() -> test.apply(drawn), runners)
-            .completeOnTimeout(hung, CASE_SECONDS_MAX, TimeUnit.SECONDS)
-            .join());
+    for (int seconds = 0; !result.isDone(); seconds++) {
+      result.copy().completeOnTimeout(hung, 1, TimeUnit.SECONDS).join();
+      long spent = Objects.requireNonNull(spentNanos.get()).getAsLong();
+      if (spent > TimeUnit.SECONDS.toNanos(CASE_SECONDS_MAX) || seconds > BLOCKED_SECONDS_MAX) {
+        result.complete(hung);
+      }
+    }
+    add(drawn, result.join());
   }
 
   private static Thread daemon(Runnable task) {
@@ -126,9 +157,6 @@ public final class Campaign {
   }
 
   private synchronized void add(Case ran, Case.Result result) {
-    if (++cases % PROGRESS_EVERY == 0) {
-      System.err.println(cases + " cases have run");
-    }
     Outcome outcome = result.outcome();
     if (outcome != null) {
       triggers += outcome.triggers();
@@ -138,10 +166,29 @@ public final class Campaign {
     if (!result.faults().isEmpty()) {
       List<Twist> others = ran.twists().stream().filter(twist -> twist != Twist.TIES).toList();
       Object twists = others.size() > 1 ? "[several]" : others;
-      String kind = result.faults().get(0).split(":")[0] + " " + twists;
+      String kind = kindOf(result.faults().get(0)) + " " + twists;
       failures.computeIfAbsent(kind, key -> new TreeSet<>()).add(ran.seed());
       System.err.println("seed " + ran.seed() + " " + ran.twists() + " " + result.faults().get(0));
+      result.faults().stream()
+          .map(Campaign::kindOf)
+          .distinct()
+          .skip(1)
+          .forEach(other -> System.err.println("seed " + ran.seed() + " also: " + other));
+      result.faults().stream()
+          .map(Campaign::kindOf)
+          .distinct()
+          .forEach(each -> casesByKind.merge(each, 1, Integer::sum));
     }
+    if (++cases % PROGRESS_EVERY == 0) {
+      Duration spent = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+      System.err.printf(
+          "%d cases have run in %d core-seconds; faults: %s%n",
+          cases, spent.toSeconds(), casesByKind);
+    }
+  }
+
+  private static String kindOf(String fault) {
+    return fault.split(":", -1)[0];
   }
 
   private static boolean explain(Case drawn) throws IOException {

@@ -228,6 +228,12 @@ final class Monitors {
   }
 
   private void turn(List<byte[]> batches) {
+    boolean sliceIsLate =
+        roster.stream()
+            .anyMatch(
+                it ->
+                    it.status() == Status.LIVE
+                        && now - watermarks[it.id() - 1] > BACK_WITHIN_MICROS);
     // As in a monitor, silence goes by the age of a node's watermark, so an old batch ends none.
     for (NodeState node : roster) {
       if (node.status() == Status.LIVE
@@ -257,8 +263,11 @@ final class Monitors {
     } else if (now >= stalledFrom && stalledUntil != Long.MAX_VALUE) {
       return;
     }
+    // A write's position is awaited as a slow step's outcome is.
+    boolean waitsAddUp =
+        twists.contains(Twist.SLOW_STEPS) || (twists.contains(Twist.CROSSINGS) && sliceIsLate);
     if (!Collections.disjoint(twists, MAY_RUN_LATE)
-        || (twists.contains(Twist.SLOW_STEPS) && !Collections.disjoint(twists, DELAY_SLICES))) {
+        || (waitsAddUp && !Collections.disjoint(twists, DELAY_SLICES))) {
       rules.forEach(it -> ledger.flagIfOverdue(it.rule().name(), it.rule().reachMicros(), now));
     }
     Findings findings = engine.advance();

@@ -126,7 +126,10 @@ final class RandomRun {
         twists.contains(Twist.REMOVED_NODE) ? new Dice(seed, "removal").pick(15, 30, 60) : events;
     while (run.events < events) {
       if (run.events >= removedAfter && run.logs.size() > 1) {
-        run.living.remove(run.logs.get(run.logs.size() - 1));
+        TruthLog last = run.logs.get(run.logs.size() - 1);
+        if (run.living.remove(last) && Twist.diesWhileStarting(seed, twists)) {
+          run.startWithNoStep(last);
+        }
       }
       run.advance();
     }
@@ -140,6 +143,18 @@ final class RandomRun {
       return Truth.of(run.logs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Only an actor that has done nothing else can have a start that its agent still owes. */
+  private void startWithNoStep(TruthLog log) {
+    long id = openKeys.isEmpty() || dice.percent(40) ? dice.below(3) : dice.pick(openKeys);
+    Life before = entities.get(id);
+    now++;
+    if ((before == null || before.stopped) && topology.hostsEntities(logs.indexOf(log))) {
+      entities.put(id, startEntity(log, id));
+    } else {
+      workers.add(new Life(log, log.start(words.worker(), workers.size())));
     }
   }
 

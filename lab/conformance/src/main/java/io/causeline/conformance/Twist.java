@@ -365,6 +365,13 @@ enum Twist {
     }
   }
 
+  /** Earlier seeds keep their runs. */
+  static boolean diesWhileStarting(long seed, Set<Twist> twists) {
+    return seed >= 160_000_000_000L
+        && twists.contains(KILLED_CONTAINER)
+        && new Dice(seed, "last start").percent(50);
+  }
+
   /** The twists that it replaces disguise plain values. */
   static void addCollections(long seed, Set<Twist> twists) {
     if (seed / 1_000_000_000_000L == FIRST_COLLECTION / 1_000_000_000_000L) {

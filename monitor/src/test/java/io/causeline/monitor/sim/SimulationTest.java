@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** {@code -Dseeds=N} runs more seeds, and {@code -DfirstSeed=S -Dseeds=1} repeats a failure. */
 class SimulationTest {
@@ -23,10 +23,9 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      names = {"BURST", "BACKLOG", "FULL_DISKS", "RESTART", "WIPED_IN_TURN", "REFUSED_WRITES"})
+  @FieldSource("io.causeline.monitor.sim.Sweep#HARDER")
   void degradesGracefully(Scenario scenario) {
-    assertPasses(Math.max(1, SEEDS / 20), seed -> Simulation.run(seed, scenario));
+    assertPasses(Math.max(1, SEEDS / Sweep.HARDER_EVERY), seed -> Simulation.run(seed, scenario));
   }
 
   /** For the seeds that lab/finds lists. */
