@@ -30,6 +30,14 @@ The fault was older than collections: two alternatives that read different field
 
 A trigger is counted once for each key, as a sequence is. So where elements share a key, the test demands only that the count is not too high.
 
+## In stories
+
+At first `trace --key` compared whole fields, so an item's story lacked its batch. The sieve and the scan now decode a value if its first byte says that it is a collection.
+The property test asks for the story of each element that a report shows. It failed in 7 of 20 cases before the change, and in none after it.
+
+A verdict belongs to an event, so the story of one item says `violated` if another item of its batch broke the rule. Keeping only that item's verdict would need a report's
+variables to be compared with the trigger's, and any mismatch in their spelling would turn a violation into `held`.
+
 ## Not done
 
-`trace --key` does not find a value inside a collection. The property test has no hashed collection, and the verifier does not translate one.
+The property test has no hashed collection, and the verifier does not translate one.

@@ -47,6 +47,6 @@ From the archives alone, the first run's 225 million messages took 6.3 s just af
 |---|---|
 | 119 | Fixed, as above |
 | 40000000221 | Timed out on hours of empty slices. These are now passed over in blocks |
-| 70000000488 | The verifier seems to place two like waits the other way round. Not fixed |
-| 100000001183, 100000001382 | The harness's shapes of an older plan seem to turn a persist into a send. Not fixed |
+| 70000000488 | The story was true. The verifier placed three equal waits of one strand as a report's chain would have them, and never took a choice back. It now also tries them by their times |
+| 100000001183, 100000001382 | The stories showed what they were sent. The test's agents turned a persist under an older plan into a send, which the recorder never does. They now keep it |
 | 100000001181, 130000000298 | They failed without stories too |
