@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -24,8 +25,11 @@ public final class Cost {
   private static final int ROUNDS = 300;
   private static final int WARM_ROUNDS = 200;
   private static final int RECORDS = 2_000;
-  private static final int WARM_CALLS = 15_000;
-  private static final int CALLS = 5_000;
+  private static final int WARM_CALLS = 80_000;
+  private static final int CALLS = 16_000;
+
+  /** Most of a lone call's time goes to waking threads, which hides what an agent adds. */
+  private static final int AT_ONCE = 16;
 
   private Cost() {}
 
@@ -61,25 +65,37 @@ public final class Cost {
       Thread.sleep(20);
     }
     long records = (long) RECORDS * (ROUNDS - WARM_ROUNDS);
-    long call = nanosOfCall(system, Integer.parseInt(args[1]));
+    HttpRequest request = serve(system, Integer.parseInt(args[1]));
+    nanosOfCall(system, request, WARM_CALLS, AT_ONCE);
     System.out.printf(
-        "publish %d ns, read %d ns, call %d ns%n", publishing / records, reading / records, call);
+        "publish %d ns, read %d ns, call %d ns, one of %d calls at once %d ns%n",
+        publishing / records,
+        reading / records,
+        nanosOfCall(system, request, CALLS, 1),
+        AT_ONCE,
+        nanosOfCall(system, request, 3 * CALLS, AT_ONCE));
     System.exit(0);
   }
 
-  private static long nanosOfCall(ActorSystem system, int port) {
+  private static HttpRequest serve(ActorSystem system, int port) {
     Http http = Http.get(system);
     http.newServerAt(Setup.HOST, port)
         .bindSync(request -> HttpResponse.create().withEntity("paid"))
         .toCompletableFuture()
         .join();
-    var request = HttpRequest.GET("http://" + Setup.HOST + ":" + port + "/");
-    long begun = 0;
-    for (int call = 0; call < WARM_CALLS + CALLS; call++) {
-      begun = call == WARM_CALLS ? nanos() : begun;
-      http.singleRequest(request).toCompletableFuture().join().discardEntityBytes(system);
+    return HttpRequest.GET("http://" + Setup.HOST + ":" + port + "/");
+  }
+
+  private static long nanosOfCall(ActorSystem system, HttpRequest request, int calls, int atOnce) {
+    Http http = Http.get(system);
+    long begun = nanos();
+    for (int call = 0; call < calls; call += atOnce) {
+      Stream.generate(() -> http.singleRequest(request).toCompletableFuture())
+          .limit(atOnce)
+          .toList()
+          .forEach(response -> response.join().discardEntityBytes(system));
     }
-    return (nanos() - begun) / CALLS;
+    return (nanos() - begun) / calls;
   }
 
   private static long nanos() {
