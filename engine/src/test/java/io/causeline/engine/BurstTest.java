@@ -15,6 +15,7 @@ import io.causeline.rules.RuleException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** What would feed on itself when the monitors are nearly full. */
@@ -96,7 +97,28 @@ class BurstTest {
     assertThat(threadsStarted).hasPositiveValue();
   }
 
-  private List<Report> reportsAfterOldAcks(int threads) throws RuleException {
+  @Test
+  void aSlowTurnIsSharedAmongThreadsHoweverSmall() throws RuleException {
+    reportTwentyReleases(1);
+    assertThat(threadsStarted).hasValue(0);
+
+    reportTwentyReleases(4_000);
+    assertThat(threadsStarted).hasPositiveValue();
+  }
+
+  private void reportTwentyReleases(long microsPerReading) throws RuleException {
+    EngineConfig config = withThreads(4);
+    AtomicLong time = new AtomicLong();
+    config.stopwatch = () -> time.addAndGet(microsPerReading);
+    Scene scene = new Scene(config, PAID);
+    for (int shipment = 0; shipment < 20; shipment++) {
+      scene.east.start("Dock", shipment).wakes().sends(new Release(shipment));
+    }
+    scene.pass(ofSeconds(1));
+    assertThat(scene.reports()).hasSize(20);
+  }
+
+  private EngineConfig withThreads(int threads) {
     var config = new EngineConfig(64 << 20);
     config.threads = threads;
     config.recordsWorthAThread = Integer.MAX_VALUE;
@@ -105,7 +127,11 @@ class BurstTest {
           threadsStarted.incrementAndGet();
           new Thread(task).start();
         };
-    Scene scene = new Scene(config, PAID);
+    return config;
+  }
+
+  private List<Report> reportsAfterOldAcks(int threads) throws RuleException {
+    Scene scene = new Scene(withThreads(threads), PAID);
     for (int shipment = 0; shipment < 20; shipment++) {
       Sent word = scene.west.start("Payment", shipment).wakes().sends(new Ack(shipment));
       Entity clerk = scene.west.start("Clerk", shipment);

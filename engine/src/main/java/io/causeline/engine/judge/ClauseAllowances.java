@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -44,6 +45,12 @@ public final class ClauseAllowances {
 
   public final WitnessMisses misses;
 
+  /**
+   * How long the threads have been judging, in all. As in a clause's own time, waiting for a core
+   * counts, or busy cores would make the clause look costly beside the rest.
+   */
+  public final LongAdder busyMicros = new LongAdder();
+
   private final AtomicLong retries = new AtomicLong(Long.MAX_VALUE);
   private final AtomicLong spareChains = new AtomicLong(Long.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
@@ -55,7 +62,6 @@ public final class ClauseAllowances {
   private volatile double shares = 1;
 
   private boolean mayGiveWay;
-  private final LongSupplier judgingMicros;
   private long measuredAt;
   private long measuredMicros;
   private double busyCores;
@@ -129,7 +135,6 @@ public final class ClauseAllowances {
     misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;
-    judgingMicros = config.judgingMicros;
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
@@ -171,7 +176,7 @@ public final class ClauseAllowances {
 
   private void measureBusyCores(long now) {
     if (now - measuredAt >= Timing.RETRY) {
-      long micros = judgingMicros.getAsLong();
+      long micros = busyMicros.sum();
       busyCores = (double) (micros - measuredMicros) / (double) (now - measuredAt);
       measuredAt = now;
       measuredMicros = micros;

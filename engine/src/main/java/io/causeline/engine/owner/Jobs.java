@@ -3,11 +3,14 @@ package io.causeline.engine.owner;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
 import io.causeline.engine.judge.Visit;
+import io.causeline.wire.Slices;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +23,27 @@ final class Jobs {
   /** Sharing costs a fifth more, so a monitor that is in time does up to this much alone. */
   private static final int BYTES_ALONE_MAX = 4 << 20;
 
+  /**
+   * Cold code or busy cores make a turn slow whatever its size. Once it has taken this long, a
+   * monitor that is behind shares the rest. See journal/decisions/cold-monitors.md.
+   */
+  private static final long MICROS_WORTH_SHARING = 3_000;
+
+  /** The same for a monitor that is in time. */
+  private static final long MICROS_ALONE_MAX = Slices.MICROS / 2;
+
   /** A pass that has something to do in this turn. */
   record Job(Pass pass, @Nullable Delivery delivery) {}
 
   private final Team team;
   private final Worker[] workers;
+  private final LongSupplier stopwatch;
+  private final LongAdder busyMicros;
 
-  Jobs(EngineConfig config, Supplier<Visit> visits) {
+  /** Each job's elapsed time is added to {@code busyMicros}. */
+  Jobs(EngineConfig config, Supplier<Visit> visits, LongAdder busyMicros) {
+    this.busyMicros = busyMicros;
+    stopwatch = config.stopwatch;
     team = new Team(config.threads, config.executor);
     workers = new Worker[config.threads];
     Arrays.setAll(workers, unused -> new Worker(visits.get()));
@@ -58,12 +75,14 @@ final class Jobs {
   void run(List<Job> jobs, boolean isBehind) {
     Team.Task task =
         (thread, item) -> {
+          long begunAt = stopwatch.getAsLong();
           Job job = jobs.get(item);
           job.pass.hasNews = true;
           job.pass.resume(workers[thread]);
           if (job.delivery != null) {
             job.pass.take(job.delivery, workers[thread]);
           }
+          busyMicros.add(stopwatch.getAsLong() - begunAt);
         };
     long bytes = 0;
     for (Job job : jobs) {
@@ -73,7 +92,14 @@ final class Jobs {
                   ? 0
                   : job.delivery.bytes() / Long.bitCount(job.delivery.partitions));
     }
-    forEach(jobs.size(), bytes >= (isBehind ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX), task);
+    boolean isMuch = bytes >= (isBehind ? BYTES_WORTH_SHARING : BYTES_ALONE_MAX);
+    long aloneUntil = stopwatch.getAsLong() + (isBehind ? MICROS_WORTH_SHARING : MICROS_ALONE_MAX);
+    int next = 0;
+    while (!isMuch && next < jobs.size() && stopwatch.getAsLong() < aloneUntil) {
+      task.run(0, next++);
+    }
+    int done = next;
+    team.forEach(jobs.size() - done, (thread, item) -> task.run(thread, done + item));
   }
 
   private void forEach(int items, boolean isMuch, Team.Task task) {

@@ -106,7 +106,7 @@ public final class KeyOwner {
     costs = new CostMeter(plan, limits, config.judgingMicros);
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
-    jobs = new Jobs(config, visits);
+    jobs = new Jobs(config, visits, limits.busyMicros);
     collector = new Collector(plan, gaps, tally, questions, lateChecking, jobs);
   }
 
