@@ -14,6 +14,7 @@ import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
+import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
@@ -98,6 +99,41 @@ class EarlyReadTest {
 
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.isUnderGap("r", 7, confirmed)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"caused, 2, true", "preceded, 2, true", "preceded, 3, true", "preceded, 3, false"})
+  void aTriggerAwaitsTheConfirmation(String relation, long eventRead, boolean keyIsBusy)
+      throws RuleException {
+    var config = new EngineConfig(64 << 20);
+    config.busyKeyEvents = keyIsBusy ? 1 : config.busyKeyEvents;
+    scene =
+        new Scene(
+            config,
+            """
+            rule r {
+              when Dock sends Release(shipment: s)
+              must be %s by Payment persists Ack(shipment: s) within 5s
+            }
+            """
+                .formatted(relation));
+    scene.pass(ofSeconds(6));
+    Entity unread = scene.east.start("Payment", 8).wakes();
+    unread.records(persists(new Ack(7), 1, unread.records(stores(1))));
+    payment = scene.east.start("Payment", 7);
+    write = payment.wakes().records(stores(2));
+    // No rule names event 3, so it has no confirmation.
+    payment.writes(3, PROOF);
+    Strand reader = scene.west.thread("reader");
+    reader.records(reads(event(eventRead, PROOF)));
+    scene.west.start("Dock", 7).receives(reader.sends("paid")).sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    confirm();
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.counts("r").held()).isEqualTo(1);
   }
 
   private void write(String relation, String window) throws RuleException {

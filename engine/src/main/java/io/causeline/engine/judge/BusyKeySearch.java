@@ -52,7 +52,7 @@ final class BusyKeySearch {
             key.graph(),
             trial.record,
             check.relation,
-            Math.max(0, trial.from - fall - key.readEarlyBy(check, trial.clock)),
+            Math.max(0, trial.from - fall - readEarlyBy()),
             trial.to + fall,
             this::settles);
     doubt = Doubt.first(unmet, doubt);
@@ -112,8 +112,12 @@ final class BusyKeySearch {
     return mayCross() ? Search.before(key.graph(), earlier, later, null) : Order.YES;
   }
 
+  private long readEarlyBy() {
+    return Math.max(key.readEarlyBy(check, trial.from), key.readEarlyBy(check, trial.clock));
+  }
+
   private boolean mayCross() {
-    long from = trial.from - trial.skew - key.readEarlyBy(check, trial.clock);
+    long from = trial.from - trial.skew - readEarlyBy();
     return key.coverage.mayCross(from, Long.MAX_VALUE);
   }
 }

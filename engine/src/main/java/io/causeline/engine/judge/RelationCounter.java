@@ -105,14 +105,19 @@ final class RelationCounter {
     }
     var search = new BusyKeySearch(key, busyIndex, trials.withValues(trial));
     search.run();
-    if (search.onlyAwaited != Stamp.NONE) {
+    // No walk finds a persists that has yet to be confirmed.
+    boolean isFinal =
+        search.heldAt != 0
+            || !trial.check.relation.backward()
+            || key.unconfirmed(trial.check, trial.check.target, trial.from, trial.cell) == null;
+    if (search.onlyAwaited != Stamp.NONE && isFinal) {
       row.notes.put(trial.record, onlyCode, search.onlyAwaited);
     }
     work += search.work;
     if (search.heldAt != 0) {
       ruling.settledAt = search.heldAt;
       return true;
-    } else if (search.doubt == null && search.candidates.isEmpty()) {
+    } else if (search.doubt == null && search.candidates.isEmpty() && isFinal) {
       row.notes.put(trial.record, code, 0);
     } else if (search.doubt != null && busyIndex.isSmall()) {
       // What a walk could not see may lie where no path from any of these events does.

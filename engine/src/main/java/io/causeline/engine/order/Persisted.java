@@ -9,8 +9,10 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.OpenWrite;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
+import io.causeline.rules.Relation;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
+import io.causeline.wire.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -158,11 +160,26 @@ public record Persisted(
       if (positions.mayLackReads(write)
           || Stream.of(true, false)
               .flatMap(sure -> positions.readsOf(write, sure).stream())
-              .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)) {
+              .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)
+          || mayLeadByLaterEvent(graph, write.record, record, since, to)) {
         boolean awaited = graph.coverage.awaitsWrite(write.record.id, write.record.clock, frontier);
         doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
       }
     }
     return doubt;
+  }
+
+  /** Whether a query may lead to a record from one of the actor's writes after this one. */
+  private static boolean mayLeadByLaterEvent(
+      Graph graph, Vertex write, long record, long since, long to) {
+    long from = since - graph.skewSince(since);
+    return graph.coverage.crossings().wasRead(Channels.JOURNAL, from, to)
+        && Related.mayReach(graph, record, Relation.PRECEDED_BY, from, to, Persisted::readsJournal)
+        && Search.before(graph, write, record, null).answer() != Answer.NO;
+  }
+
+  private static boolean readsJournal(Vertex record) {
+    return CrossingRecord.isUnstampedRead(record)
+        && new CrossingRecord(record).transport == Transport.JOURNAL;
   }
 }

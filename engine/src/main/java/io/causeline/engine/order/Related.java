@@ -5,6 +5,7 @@ import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.rules.Relation;
+import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
@@ -44,6 +45,9 @@ public final class Related {
 
   /** Going back: the reads of journals, whose {@code persists} have yet to be looked up. */
   private final List<CrossingRecord> journalReads = new ArrayList<>(0);
+
+  /** And these writes, whose {@code persists} precede a read of their actor's later events too. */
+  private final List<CrossingRecord> awaitedWrites = new ArrayList<>(0);
 
   private int expanded;
   private @Nullable Doubt doubt;
@@ -180,6 +184,8 @@ public final class Related {
       if (read.transport == Transport.JOURNAL) {
         journalReads.add(read);
       }
+    } else if (record.type.mark() == Mark.AWAITED_WRITING && !relation.causal()) {
+      awaitedWrites.add(new CrossingRecord(record));
     }
     if (future != null || (relation.causal() && record.type.hidesCauses())) {
       return;
@@ -254,15 +260,20 @@ public final class Related {
 
   /** Returns whether there were any. */
   private boolean followCrossings() {
-    boolean here = crossings.positions.wantConfirmations(journalReads);
+    List<CrossingRecord> positioned = new ArrayList<>(journalReads);
+    positioned.addAll(crossings.metJournalRead ? awaitedWrites : List.of());
+    boolean here = crossings.positions.wantConfirmations(positioned);
     if (!crossings.ask() || !here) {
       throw NotYet.INSTANCE;
     }
-    journalReads.stream()
+    positioned.stream()
         .flatMap(crossings.positions::confirmationsOf)
         .forEach(confirmation -> links.add(confirmation.record.previous));
     journalReads.clear();
-    if (crossings.cross()) {
+    if (crossings.metJournalRead) {
+      awaitedWrites.clear();
+    }
+    if (crossings.cross() || !links.isEmpty()) {
       return true;
     } else if (crossings.lacksReads
         || crossings.lacksGuesses()
