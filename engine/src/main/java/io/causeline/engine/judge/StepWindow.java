@@ -188,6 +188,10 @@ final class StepWindow {
     long address = trial.address();
     long from = count.through == 0 ? earliestAfter(trial) : firstUncounted(trial, count);
     Doubt doubt = from <= key.moment.horizon() ? Doubt.EXPIRED : uncountable(trial, from, from);
+    if (doubt == null && count.through != 0) {
+      // If this count must wait for an outcome, the next need not go through the quiet time again.
+      count = note(trial, new Count(count.steps, from - 1, count.last, null));
+    }
     if (doubt == null) {
       Vertex trigger = count.steps > 0 ? null : key.vertex(trial.cell);
       int wanted = trial.check.clause.withinSteps() + 1 - count.steps;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the records of a stretch of time that have one of their {@link Vertex#keys}. */
 final class KeyedRecords {
+  /** Over hours a slice's share would be one record, and a name can be found free twice at once. */
+  private static final int SHARE_MIN = 4;
+
   private record Asked(long from, long to, Lookup lookup, Long2ObjectMap<List<Vertex>> byKey) {
     List<Vertex> of(long key) {
       Reply reply = lookup.await();
@@ -61,8 +64,9 @@ final class KeyedRecords {
     }
     if (!lacking.isEmpty()) {
       long[] unasked = lacking.toLongArray();
-      long slices = Math.max(1, Slices.of(to - from));
-      int limit = (int) ((recordsMax + slices - 1) / slices);
+      long slices = Math.max(1, Slices.of(to - Math.max(from, graph.roster.firstJoin())));
+      int limit =
+          recordsMax == 0 ? 0 : (int) Math.max(SHARE_MIN, (recordsMax + slices - 1) / slices);
       var question =
           new Question(Question.Kind.INCARNATIONS, Walk.OWN, new long[0], unasked, from, to, limit);
       Lookup lookup = graph.ask(question, graph.firstReaching(from), Slices.of(to));

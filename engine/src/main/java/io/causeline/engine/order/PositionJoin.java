@@ -88,14 +88,19 @@ final class PositionJoin {
     return position == 0 ? LongStream.empty() : LongStream.of(CrossingRecord.positionKey(position));
   }
 
-  /** A read whose write is a little older than this time is no entrance that an exit could fit. */
+  /**
+   * A read whose write is a little older than this time is no entrance that an exit, or a write
+   * that was lost, could fit.
+   */
   private LongStream keysOfOlderWrite(CrossingRecord one) {
-    return one.transport == Transport.KAFKA
-            && one.mark != Mark.WRITE
+    long by = one.record.clock + skew;
+    return CrossingRecord.isRead(one.record.type)
             && one.position != 0
-            && mayHavePartner(one)
+            && (mayHavePartner(one) || use.wasWritten(one.channel(), earlier(), by))
             && !sourcesOf(one).sure
-            && use.mayHaveExit(one.channel(), since, until, graph.moment.frontier())
+            && (graph.coverage.anyNodeLacksRecords(since, by)
+                || (one.transport == Transport.KAFKA
+                    && use.mayHaveExit(one.channel(), since, until, graph.moment.frontier())))
         ? LongStream.of(writesKey(one))
         : LongStream.empty();
   }
