@@ -207,8 +207,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       long counted = counts.triggers();
       // A sequence whose order a search could not find counts, though it may be no trigger.
       long possible = real + (rule.when().size() == 1 ? 0 : counts.unchecked());
-      if (counted > possible
-          || (counted < real && rule.when().size() == 1 && !elementsShareKey(rule))) {
+      // A collection has at most four elements.
+      long least = elementsShareKey(rule) ? (real + 3) / 4 : real;
+      if (counted > possible || (counted < least && rule.when().size() == 1)) {
         faults.add("miscounted: %s has %d triggers, not %d".formatted(rule.name(), real, counted));
       }
     }

@@ -55,7 +55,7 @@ final class Monitors {
   final Ledger ledger = new Ledger();
   Consumer<Monitors> afterTurn = monitors -> {};
 
-  private final Agents agents;
+  final Agents agents;
   private final Set<Twist> twists;
   private final Dice dice;
   private final int monitors;

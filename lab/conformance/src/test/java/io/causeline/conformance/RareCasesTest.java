@@ -1,0 +1,19 @@
+package io.causeline.conformance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RareCasesTest {
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "150020026630, a count waits for a write after two quiet hours",
+    "140030078687, a name is found free twice in one slice of a long search",
+    "100000003273, a read's write is older than the window and an unrelated node dies",
+    "150020033508, a busy key's trigger awaits a confirmation"
+  })
+  void passes(long seed, String what) {
+    assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
+  }
+}
