@@ -42,6 +42,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Crossings in the engine](decisions/crossings-in-the-engine.md)
 - [Link by time slice, judge by key](decisions/divided-design.md)
 - [Dividing the monitor](decisions/dividing-the-monitor.md)
+- [Earlier measurements](decisions/earlier-measurements.md)
 - [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
 - [An element's causes in a stream](decisions/elements-in-streams.md)
 - [Fault tests from the outside](decisions/fault-tests.md)
@@ -119,6 +120,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
+- [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Totals, less often](decisions/totals-less-often.md)
 - [From a report to its trace](decisions/trace-ids.md)
 - [The story of a key](decisions/trace.md)
@@ -250,6 +252,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K18, in part: an old loss left new keys unchecked for as long as its actors lived](bugs/gaps/K18-old-loss-doubts-new-keys.md)
 - [K4: gaps came for time that `checkedThrough` had long passed (open, in part)](bugs/gaps/K4-gap-for-the-past.md)
 - [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
+- [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
 - [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
@@ -262,6 +265,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
+- [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
@@ -373,6 +377,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
+- [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
 - [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
@@ -701,6 +706,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
+| `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
@@ -743,6 +752,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
+| `teams` | [agendas](decisions/agendas.md), [earlier-measurements](decisions/earlier-measurements.md), [leaner-linker](decisions/leaner-linker.md), [sets-of-rules](decisions/sets-of-rules.md), [witnesses-on-demand](decisions/witnesses-on-demand.md) |
 | `tell-1` | [tell-1-held-gap-set-aside](bugs/alerts/tell-1-held-gap-set-aside.md) |
 | `tell-2` | [tell-2-gateway-stays-with-a-removed-monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md) |
 | `tell-3` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
@@ -771,7 +781,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
-| `unrelated-rare` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `unrelated-rare` | [rare-seeds](bugs/gaps/rare-seeds.md), [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `unrelated-window` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `untidy-1` | [untidy-lives](bugs/order/untidy-lives.md) |
 | `untidy-2` | [untidy-lives](bugs/order/untidy-lives.md) |
