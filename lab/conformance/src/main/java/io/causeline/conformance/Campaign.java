@@ -33,7 +33,7 @@ public final class Campaign {
   private static final int SEEDS_SHOWN = 6;
   private static final int CASE_SECONDS_MAX = 60;
   private static final int BLOCKED_SECONDS_MAX = 1_200;
-  private static final int PROGRESS_EVERY = 5_000;
+  private static final int PROGRESS_EVERY = 1_000;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   long cases;
