@@ -225,3 +225,15 @@ The trials of `bench/run agent-traffic`, with an agent older than 991a4c1b: 3,75
 Each batch repeats the names of its actors. That agent deflated its batches. Today's packs them in columns, which took
 [11.1 bytes a message](batches-as-columns.md) in one local run. With TLS, the process kept up with one million records a second on 57% of a core, and first shed at two million.
 It held 66 to 80 MB of its own, of which 32 MB is the spool; its young heap is now 6 MB larger. [agent.md](../../docs/agent.md#the-agents-process) has the room that a container needs.
+
+## Sizing a small system
+
+`bench/monitors` ran for 90 s at ca92f704, on 16 cores of a machine with a load average of about 150. Cores are the monitors' CPU time over the last 30 s.
+
+| Monitors; heap | Messages a second; nodes; seed | Cores | Result |
+|---|---|---|---|
+| 1; 256 MB | 5,000; 3; 4101 | 0.15 | All 14 violations within 0.7 s, and no gap |
+| 5; 256 MB | 5,000; 3; 4102 | 0.84 | All 13 within 0.7 s, and no gap |
+| 5; 1 GB | 50,000; 20; 4103 | 2.2, half of it the compilers' | 19% of the triggers were under a gap, and were checked late. All 155 violations were reported, 122 of them within 10 s |
+
+The last run is not in the manual. We take its gaps for the crowded cores, on which the monitors never got warm, and did not repeat it on quiet ones.
