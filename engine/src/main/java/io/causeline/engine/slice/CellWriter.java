@@ -49,7 +49,7 @@ final class CellWriter {
   private static final int SENDERS_ON_LONG_PATHS = 4;
 
   /** In place of a partition, for the {@link OpenCells}. */
-  private static final int OPEN = Keys.PARTITIONS;
+  static final int OPEN = Keys.PARTITIONS;
 
   private final long[][] cells = new long[OPEN + 1][256];
   private final int[] ends = new int[OPEN + 1];
@@ -252,6 +252,7 @@ final class CellWriter {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       System.arraycopy(cells[partition], 0, all.words, all.start(partition), ends[partition]);
     }
+    open.steps.writeTo(all, open.cells);
     return all;
   }
 
@@ -307,6 +308,9 @@ final class CellWriter {
     if (goesOn) {
       open.addWalk(key, walk, senderCount - walk.senderCount, at);
     }
+    if ((needs & NEEDS_STEPS) != 0) {
+      open.steps.place(draft, draft + beforeWitnesses, partition, at);
+    }
     at += beforeWitnesses;
     if ((flags & Cell.HAS_FIRST_RECEIVE) != 0) {
       // Most steps have no such effect, so the key's owner is not to look for one.
@@ -330,6 +334,11 @@ final class CellWriter {
       int steps = plan.slot(Use.slot(drafts[at])).steps;
       if (steps != Clause.NONE) {
         drafts[at] = stepsBack.addTo(drafts[at], records, position, steps);
+        if (hints.olderSteps()
+            && stepsBack.stepsLeft >= 0
+            && WitnessExchange.mayFind(records.table, stepsBack.record)) {
+          open.steps.add(at, stepsBack);
+        }
       }
       olderSteps.add(steps == Clause.NONE ? PieceTable.ELSEWHERE : stepsBack.olderStep);
     }

@@ -135,10 +135,6 @@ final class Linker {
       cells.carriers.walk(records, handlings.seen, cells.open.effects);
     }
     SliceCells finished = cells.cells();
-    if (hints.olderSteps()) {
-      cells.open.steps.addAll(finished.words, records, plan);
-      cells.open.steps.addAll(cells.open.cells.words, records, plan);
-    }
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();

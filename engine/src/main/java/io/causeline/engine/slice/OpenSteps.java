@@ -1,10 +1,8 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Use;
-import io.causeline.rules.Clause;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,40 +16,44 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenSteps {
   private static final class Walk {
-    final long[] words;
-    final int cell;
-    final int use;
+    int partition;
+
+    /** Places among the drafts at first, and then among the partition's cells. */
+    int cell;
+
+    int use;
     long next;
     int stepsLeft;
-
-    Walk(long[] words, int cell, int use) {
-      this.words = words;
-      this.cell = cell;
-      this.use = use;
-    }
   }
 
   private final List<Walk> open = new ArrayList<>();
+  private int placed;
+  private SliceCells finished = SliceCells.NONE;
+  private long[] unfinished = new long[0];
 
-  /** Takes finished cells, each after its key. It changes them when replies come. */
-  void addAll(long[] words, Records records, Plan plan) {
-    StepsBack back = new StepsBack();
-    for (int cell = 1; cell < words.length; cell += Cell.length(words[cell]) + 1) {
-      int end = (words[cell] & Cell.ON_STRAND) != 0 ? 0 : cell + Cell.firstReceiveAt(words[cell]);
-      for (int use = cell + Cell.USES; use < end; use++) {
-        int steps = plan.slot(Use.slot(words[use])).steps;
-        if (steps == Clause.NONE) {
-          continue;
-        }
-        back.walk(records, records.table.position(words[cell + Cell.ID]), steps);
-        if (back.stepsLeft >= 0 && WitnessExchange.mayFind(records.table, back.record)) {
-          Walk walk = new Walk(words, cell, use);
-          walk.next = back.record;
-          walk.stepsLeft = back.stepsLeft;
-          open.add(walk);
-        }
-      }
+  /** Takes the walk that has just left the slice, for a use among the drafts. */
+  void add(int use, StepsBack back) {
+    Walk walk = new Walk();
+    walk.use = use;
+    walk.next = back.record;
+    walk.stepsLeft = back.stepsLeft;
+    open.add(walk);
+  }
+
+  /** Says where the draft in {@code from..to-1} has become a cell. Drafts must come in order. */
+  void place(int from, int to, int partition, int cell) {
+    for (; placed < open.size() && open.get(placed).use < to; placed++) {
+      Walk walk = open.get(placed);
+      walk.partition = partition;
+      walk.cell = cell;
+      walk.use += cell - from;
     }
+  }
+
+  /** Takes the cells that it changes when replies come. */
+  void writeTo(SliceCells byPartition, OpenCells others) {
+    finished = byPartition;
+    unfinished = others.words;
   }
 
   int size() {
@@ -74,12 +76,15 @@ final class OpenSteps {
       Walk walk = open.get(number - 1);
       walk.next = in.int64();
       walk.stepsLeft = (int) in.signed();
-      long[] words = walk.words;
-      words[walk.use] =
+      boolean isOpen = walk.partition == CellWriter.OPEN;
+      long[] words = isOpen ? unfinished : finished.words;
+      int start = isOpen ? 0 : finished.start(walk.partition);
+      int cell = start + walk.cell;
+      words[start + walk.use] =
           Use.withStepsBack(
-              words[walk.use],
-              words[walk.cell + Cell.ID] - walk.next,
-              words[walk.cell + Cell.CLOCK] - in.int64());
+              words[start + walk.use],
+              words[cell + Cell.ID] - walk.next,
+              words[cell + Cell.CLOCK] - in.int64());
     }
     open.removeIf(walk -> walk.stepsLeft < 0);
     return found;

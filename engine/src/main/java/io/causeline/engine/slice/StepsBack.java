@@ -51,7 +51,8 @@ final class StepsBack {
   void walk(Records records, int position, int steps) {
     int at = position;
     int room = steps;
-    record = records.id(at);
+    int piece = records.table.pieceOf(at);
+    record = records.table.id(piece, at);
     olderStep = PieceTable.ELSEWHERE;
     stepsLeft = -1;
     for (int left = RECORDS_WALKED_BACK; left > 0; left--) {
@@ -65,14 +66,20 @@ final class StepsBack {
       } else if (!Stamp.isRecord(previous)) {
         return;
       }
+      long back = record - previous;
       record = previous;
+      if (back <= at - records.table.starts[piece]) {
+        at -= (int) back;
+        continue;
+      }
       int before = records.table.position(previous);
       if (before == PieceTable.ELSEWHERE || !records.has(before)) {
-        clock = Math.min(clock, records.table.pieces[records.piece(at)].header().latestEarlier());
+        clock = Math.min(clock, records.table.pieces[piece].header().latestEarlier());
         stepsLeft = room;
         return;
       }
       at = before;
+      piece = records.table.pieceOf(at);
     }
   }
 
