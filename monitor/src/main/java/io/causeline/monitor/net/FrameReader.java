@@ -17,19 +17,22 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   record Frame(int type, byte[] body) {}
 
+  /** Is told when a connection has no more bytes for now. */
+  interface ReadEnd {
+    void reached(boolean insideFrame);
+  }
+
   private final int lengthMax;
 
   private final Patience patience;
-  private final Runnable whenCutShort;
+  private final ReadEnd readEnd;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private byte @Nullable [] body;
   private int filled;
   private boolean broken;
 
-  /** {@code whenCutShort} runs if a read ends inside a frame. */
-  FrameReader(int lengthMax, Patience patience, Runnable whenCutShort) {
-    this.whenCutShort = whenCutShort;
-
+  FrameReader(int lengthMax, Patience patience, ReadEnd readEnd) {
+    this.readEnd = readEnd;
     this.patience = patience;
     this.lengthMax = lengthMax;
   }
@@ -60,10 +63,14 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (body != null) {
-      whenCutShort.run();
-    }
+    readEnd.reached(body != null && context.channel().isActive());
     context.fireChannelReadComplete();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    readEnd.reached(false);
+    context.fireChannelInactive();
   }
 
   /** Returns an array for the body, once the header is whole. */

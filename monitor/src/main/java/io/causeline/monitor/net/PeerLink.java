@@ -168,6 +168,9 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
         int wanted = (int) Math.min(WRITE_BYTES, backlogBytes.get());
         sockets.write(channel, fill(channel.alloc().directBuffer(wanted)));
       }
+      if (channel.bytesBeforeUnwritable() < UNSENT.high()) {
+        sockets.moreFollows();
+      }
     }
   }
 

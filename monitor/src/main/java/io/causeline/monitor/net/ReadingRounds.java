@@ -2,10 +2,13 @@ package io.causeline.monitor.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.causeline.monitor.peer.Calm;
 import io.causeline.wire.Slices;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -26,7 +29,7 @@ final class ReadingRounds {
   private static final boolean WAKES_FOR_EACH_FRAME =
       Boolean.getBoolean("causeline.wakeForEachFrame");
 
-  private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+  private static final long ROUND_NANOS = Calm.READING_ROUND_MICROS * 1_000;
   private static final long WRITTEN_AHEAD_NANOS = MILLISECONDS.toNanos(3);
   private static final long BULK_SLEEP_NANOS = MILLISECONDS.toNanos(2);
   private static final long SLICE_NANOS = Slices.MICROS * 1_000;
@@ -39,7 +42,11 @@ final class ReadingRounds {
       DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
 
   private volatile boolean allowed;
-  private volatile long bulkAt = System.nanoTime() - ROUND_NANOS;
+  private volatile long socketFullAt = System.nanoTime() - ROUND_NANOS;
+  private volatile long cutShortAt = System.nanoTime() - ROUND_NANOS;
+
+  /** The peers' connections whose last read ended inside a frame. */
+  private final Set<Object> cutShort = ConcurrentHashMap.newKeySet();
 
   /** A time at which heartbeats were due: in the middle of a slice, when agents are quiet. */
   private volatile long origin;
@@ -51,7 +58,17 @@ final class ReadingRounds {
 
   /** Says that a peer's socket could not hold all. It would otherwise carry one buffer a round. */
   void moreFollows(long now) {
-    bulkAt = now;
+    socketFullAt = now;
+  }
+
+  /** Readers sleep only briefly while the rest of a frame is on its way. */
+  void readEnded(Object connection, boolean insideFrame, long now) {
+    if (insideFrame) {
+      cutShort.add(connection);
+      cutShortAt = now;
+    } else {
+      cutShort.remove(connection);
+    }
   }
 
   /** A tick that has just run is not repeated because cluster time was set back a little. */
@@ -66,7 +83,9 @@ final class ReadingRounds {
       return 0;
     }
     long untilRound = nanosToNext(ROUND_NANOS, writes ? now + WRITTEN_AHEAD_NANOS : now);
-    boolean inBulk = Math.abs(now - bulkAt) < ROUND_NANOS / 2;
+    boolean inBulk =
+        Math.abs(now - (writes ? socketFullAt : cutShortAt)) < ROUND_NANOS / 2
+            && (writes || !cutShort.isEmpty());
     return Math.min(untilPrompt, inBulk ? BULK_SLEEP_NANOS : untilRound);
   }
 

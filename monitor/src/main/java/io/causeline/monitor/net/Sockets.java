@@ -196,11 +196,14 @@ public final class Sockets implements Executor, AutoCloseable {
 
   void accept(Channel channel, Access role, int frameBytesMax, ChannelHandler handler) {
     secure(channel, false, role);
-    Runnable whenCutShort = role == Access.AGENT ? () -> {} : this::moreFollows;
+    FrameReader.ReadEnd readEnd =
+        role == Access.AGENT
+            ? insideFrame -> {}
+            : insideFrame -> rounds.readEnded(channel, insideFrame, System.nanoTime());
 
     channel
         .pipeline()
-        .addLast(new FrameReader(frameBytesMax, new Patience(channel), whenCutShort), handler);
+        .addLast(new FrameReader(frameBytesMax, new Patience(channel), readEnd), handler);
   }
 
   /** Opens a connection to a monitor. The handler sees it active once the monitor is proven. */

@@ -32,8 +32,19 @@ class ReadingRoundsTest {
   void sleepsAreShortWhileASocketIsTooSmallForARound() {
     rounds.moreFollows(START + 10 * MILLI);
 
+    assertThat(rounds.sleepNanos(true, START + 19 * MILLI)).isEqualTo(2 * MILLI);
+    assertThat(rounds.sleepNanos(true, START + 20 * MILLI)).isEqualTo(7 * MILLI);
+  }
+
+  @Test
+  void aReadersSleepsAreShortOnlyWhileTheRestOfAFrameIsOnItsWay() {
+    rounds.readEnded("one", true, START + 10 * MILLI);
+    rounds.readEnded("other", false, START + 10 * MILLI);
     assertThat(rounds.sleepNanos(false, START + 19 * MILLI)).isEqualTo(2 * MILLI);
     assertThat(rounds.sleepNanos(false, START + 20 * MILLI)).isEqualTo(10 * MILLI);
+
+    rounds.readEnded("one", false, START + 12 * MILLI);
+    assertThat(rounds.sleepNanos(false, START + 12 * MILLI)).isEqualTo(18 * MILLI);
   }
 
   @Test
