@@ -10,6 +10,7 @@ import io.causeline.monitor.placement.Assignment;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -45,7 +46,7 @@ public final class Relay {
   private final Long2ObjectMap<Unconfirmed> byKey = new Long2ObjectOpenHashMap<>();
   private final Map<String, ByteWriter> confirmations = new LinkedHashMap<>();
   private final Map<String, Link> links = new HashMap<>();
-  private @Nullable Order latestOrder;
+  private final @Nullable Order[] latestOrders = new Order[2 * Slices.IN_A_ROUND];
   private long bytes;
   private long copiesSent;
   private boolean congested;
@@ -97,7 +98,7 @@ public final class Relay {
     }
   }
 
-  /** A slice's holders. Most batches are of the same slice as the one before. */
+  /** A slice's holders. Most batches are of the few latest slices. */
   private record Order(Assignment assignment, long slice, List<Link> holders) {}
 
   private static final class Unconfirmed {
@@ -265,14 +266,17 @@ public final class Relay {
 
   private List<Link> holdersOf(long slice) {
     Assignment current = assignment.get();
-    if (latestOrder == null || latestOrder.assignment != current || latestOrder.slice != slice) {
+    int at = Math.floorMod(slice, latestOrders.length);
+    Order order = latestOrders[at];
+    if (order == null || order.assignment != current || order.slice != slice) {
       List<Link> holders =
           current.holders(slice).stream()
               .map(name -> links.computeIfAbsent(name, Link::new))
               .toList();
-      latestOrder = new Order(current, slice, holders);
+      order = new Order(current, slice, holders);
+      latestOrders[at] = order;
     }
-    return latestOrder.holders;
+    return order.holders;
   }
 
   private boolean isSafe(Unconfirmed piece) {

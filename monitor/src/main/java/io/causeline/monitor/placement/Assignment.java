@@ -26,6 +26,7 @@ public final class Assignment implements Owners {
 
   private final Set<String> givenUp;
   private final Set<String> live;
+  private final List<String> answering;
   private final List<String> owners = new ArrayList<>();
   private final List<List<String>> keepers = new ArrayList<>();
 
@@ -46,6 +47,12 @@ public final class Assignment implements Owners {
     this.givenUp = givenUp;
     live = new HashSet<>(workers);
     live.retainAll(storing);
+    answering =
+        Stream.concat(workers.stream(), storing.stream())
+            .filter(name -> !swamped.contains(name))
+            .distinct()
+            .sorted()
+            .toList();
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       List<String> order = partitions.order(partition);
       String owner = order.stream().filter(workers::contains).findFirst().orElse(order.get(0));
@@ -123,11 +130,7 @@ public final class Assignment implements Owners {
    */
   @Override
   public List<String> live() {
-    return Stream.concat(workers.stream(), storing.stream())
-        .filter(name -> !swamped.contains(name))
-        .distinct()
-        .sorted()
-        .toList();
+    return answering;
   }
 
   @Override
