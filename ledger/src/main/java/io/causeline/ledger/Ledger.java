@@ -25,6 +25,12 @@ public interface Ledger extends Changes, AutoCloseable {
   /** In place of a time, for {@link #flag}. */
   long UNTIL_CAUGHT_UP = Long.MAX_VALUE;
 
+  /** The time between two entries while all monitors {@link #useLongRounds}. */
+  long LONG_ROUND_MICROS = 400_000;
+
+  /** Says whether this monitor's findings may wait twice as long as usual to share an entry. */
+  void useLongRounds(boolean longRounds);
+
   /** This monitor's copy of the small state, at the cost of a field read. It may lag. */
   View view();
 

@@ -199,6 +199,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public void useLongRounds(boolean longRounds) {
+    outbox.useLongRounds(longRounds);
+  }
+
+  @Override
   public CompletableFuture<Void> peerGone(List<Gap> closed) {
     return CompletableFuture.allOf(
         enqueue(Codec.write(new Command.PeerGone(closed)), Urgency.SOON));

@@ -15,6 +15,7 @@ import io.causeline.monitor.checkpoint.Keeper;
 import io.causeline.monitor.intake.Intake;
 import io.causeline.monitor.intake.Relay;
 import io.causeline.monitor.leader.Pulse;
+import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.MonitorState;
@@ -32,7 +33,9 @@ import io.causeline.monitor.store.Refill;
 import io.causeline.monitor.story.Stories;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Slices;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -89,6 +92,7 @@ public final class Stages {
   private final Map<String, Long> lineages = new ConcurrentHashMap<>();
 
   private volatile Assignment assignment;
+  private volatile boolean calm;
   private volatile BiConsumer<String, byte[]> storyMail = (peer, body) -> {};
 
   /**
@@ -136,7 +140,8 @@ public final class Stages {
             post,
             archiveLoop::wake,
             problem -> around.counters().warn(Counters.Count.DISK_ERRORS, problem));
-    slices = new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), bytes);
+    slices =
+        new SliceStage(around, rulebook, assigned, () -> newSliceOwner(post), () -> calm, bytes);
     keys =
         new KeyStage(
             around,
@@ -146,6 +151,7 @@ public final class Stages {
             keeper,
             machine.compilerThread(),
             () -> standing().loadPercent(),
+            () -> calm,
             bytes);
     exchange = new Exchange(this, machine);
   }
@@ -157,12 +163,15 @@ public final class Stages {
     keeperLoop.start(keeper::tick);
     storeLoop.start(this::keepStore);
     archiveLoop.start(() -> old.tick() ? 0 : Timing.QUICK_RETRY);
-    machine.loop("pulse").start(new Pulse(around)::tick);
+    machine.loop("pulse").start(new Pulse(around, () -> calm)::tick);
   }
 
   /** Call it every {@link Exchange#TICK_MICROS}, on the exchange thread. */
   public void tick() {
     exchange.tick();
+    List<MonitorState> live = new ArrayList<>(List.of(standing()));
+    around.peers().live().forEach(peer -> live.add(peer.standing()));
+    calm = Calm.holds(around.ledger().view(), live, around.clock().now());
   }
 
   /** Whether a recovery has begun another history than theirs. Any thread may ask. */
@@ -240,7 +249,7 @@ public final class Stages {
       case FETCH_ANSWERED -> fetcher.answered(peer, body);
       case FOR_SLICE_OWNER -> {
         slices.receive(peer, body);
-        sliceLoop.wake();
+        wakeSlicesUnlessCalm();
       }
       case FOR_KEY_OWNER -> {
         keys.receive(peer, body);
@@ -302,9 +311,15 @@ public final class Stages {
     }
     // The ledger's next change wakes the loop for a slice whose end it has not yet passed.
     if (Slices.lastMicro(header.slice()) <= rosterTime && own) {
-      sliceLoop.wake();
+      wakeSlicesUnlessCalm();
     }
     return held;
+  }
+
+  private void wakeSlicesUnlessCalm() {
+    if (!calm) {
+      sliceLoop.wake();
+    }
   }
 
   private SliceOwner newSliceOwner(Post post) {

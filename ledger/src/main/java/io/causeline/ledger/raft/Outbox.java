@@ -1,6 +1,7 @@
 package io.causeline.ledger.raft;
 
 import io.causeline.ledger.DelayedTasks;
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.Series;
 import io.causeline.ledger.membership.Voter;
@@ -35,6 +36,7 @@ public final class Outbox {
   public static final int BATCH_BYTES = 1 << 20;
   public static final int COMMAND_BYTES_MAX = 3 << 20;
   static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(165);
+  static final long LONG_HOLD_NANOS = HOLD_NANOS + Ledger.LONG_ROUND_MICROS * 1_000 / 2;
   private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESEND_NANOS_MAX = TimeUnit.SECONDS.toNanos(8);
 
@@ -78,14 +80,15 @@ public final class Outbox {
   private long resendNanos;
   private Urgency sentWith = Urgency.ROUTINE;
   private boolean full;
-  private long heldUntilNanos;
+  private long heldSinceNanos;
+  private volatile long holdNanos = HOLD_NANOS;
   private boolean waitingForHold;
   private CompletableFuture<byte[]> delivery = CompletableFuture.completedFuture(PeerCalls.NOTHING);
   private volatile long outSinceNanos;
 
   public Outbox(Courier courier, DelayedTasks timers, LongSupplier nanos) {
     this.nanos = nanos;
-    heldUntilNanos = nanos.getAsLong();
+    heldSinceNanos = nanos.getAsLong() - LONG_HOLD_NANOS;
     this.courier = courier;
     this.timers = timers;
   }
@@ -110,7 +113,7 @@ public final class Outbox {
 
   public void onApplied(Map<Long, Receipt> sessions) {
     if (holdLeftNanos() <= 0) {
-      heldUntilNanos = nanos.getAsLong() + HOLD_NANOS;
+      heldSinceNanos = nanos.getAsLong();
     }
     Receipt receipt = sessions.get(session);
     if (out.isEmpty() || receipt == null || receipt.number() != number) {
@@ -130,6 +133,11 @@ public final class Outbox {
         done.get(i).result().completeExceptionally(new RefusedException(outcome.refusal()));
       }
     }
+  }
+
+  /** For any thread. */
+  public void useLongRounds(boolean longRounds) {
+    holdNanos = longRounds ? LONG_HOLD_NANOS : HOLD_NANOS;
   }
 
   /** Sends what is due. */
@@ -208,7 +216,7 @@ public final class Outbox {
   }
 
   private long holdLeftNanos() {
-    return heldUntilNanos - nanos.getAsLong();
+    return heldSinceNanos + holdNanos - nanos.getAsLong();
   }
 
   private void endHold() {

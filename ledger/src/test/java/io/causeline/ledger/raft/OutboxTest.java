@@ -34,6 +34,20 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Test
+  void inALongRoundWritesWaitLonger() {
+    outbox.useLongRounds(true);
+    outbox.onApplied(Map.of());
+    add(false);
+    now += Outbox.HOLD_NANOS;
+    outbox.pump();
+    assertThat(batchSizes).isEmpty();
+
+    now += Outbox.LONG_HOLD_NANOS - Outbox.HOLD_NANOS;
+    timers.remove(0).run();
+    assertThat(batchSizes).containsExactly(1);
+  }
+
+  @Test
   void anUrgentWriteTakesTheWaitingOnesWithItAtOnce() {
     outbox.onApplied(Map.of());
     add(false);

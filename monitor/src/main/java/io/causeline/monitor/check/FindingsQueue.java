@@ -100,6 +100,13 @@ final class FindingsQueue {
 
   private record Stored(long at, long bytes) {}
 
+  /** Where the ledger is between two of its entries. */
+  enum Round {
+    SHORT,
+    EARLY_IN_LONG,
+    LATE_IN_LONG
+  }
+
   FindingsQueue(Ledger ledger, long bytesMax) {
     this.ledger = ledger;
     this.bytesMax = Math.min(WAITING_BYTES_MAX, bytesMax);
@@ -166,13 +173,21 @@ final class FindingsQueue {
     }
   }
 
+  /** Whether its findings could wait for a long round and still leave most of the {@link #room}. */
+  boolean hasLittle() {
+    return gaps.isEmpty() && unsentBytes + sentBytes < Math.min(bytesMax, ROOM_BYTES_MIN) / 2;
+  }
+
   boolean isFull() {
     return unsentBytes + sentBytes > bytesMax;
   }
 
   /** How many further reports could be stored without much delay. It may be negative. */
   int room() {
-    long pace = latelyStored.stream().mapToLong(Stored::bytes).sum();
+    long pace = 0;
+    for (Stored stored : latelyStored) {
+      pace += stored.bytes();
+    }
     long most = Math.min(bytesMax, Math.max(ROOM_BYTES_MIN, pace));
     return (int) ((most - unsentBytes - sentBytes) / (EVENTS_USUAL * EVENT_BYTES));
   }
@@ -182,7 +197,7 @@ final class FindingsQueue {
   }
 
   /** Starts a write if one is due. {@code now} is on the monotonic clock. */
-  void send(long now, boolean idle) {
+  void send(long now, boolean idle, Round round) {
     while (!writes.isEmpty() && isOver(writes.element())) {
       long bytes = writes.remove().bytes();
       sentBytes -= bytes;
@@ -190,12 +205,14 @@ final class FindingsQueue {
       writesStored++;
     }
     latelyStored.removeIf(stored -> now - stored.at() > ROOM_MICROS);
-    boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late;
+    boolean urgent = !reports.isEmpty() || !gaps.isEmpty() || late || round == Round.LATE_IN_LONG;
     long period = urgent ? FINDINGS_MICROS : idle ? IDLE_PROGRESS_MICROS : PROGRESS_MICROS;
     boolean gathering =
         gathers && !secondBegins && !late && unsentBytes < Math.min(bytesMax, ROOM_BYTES_MIN) / 2;
+    // With other writers' entries, a round may never grow old.
+    boolean awaitsEnd = round == Round.EARLY_IN_LONG && now - writtenAt < Ledger.LONG_ROUND_MICROS;
     if (isEmpty()
-        || ((now - writtenAt < period || gathering) && !hurried)
+        || ((now - writtenAt < period || gathering || awaitsEnd) && !hurried)
         || writes.size() >= WRITES_MAX
         || writes.stream().anyMatch(write -> write.done().isDone() && !isOver(write))) {
       return;

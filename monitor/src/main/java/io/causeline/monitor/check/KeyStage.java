@@ -4,9 +4,11 @@ import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.owner.KeyOwner;
 import io.causeline.engine.protocol.FiledTrigger;
+import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
 import io.causeline.monitor.checkpoint.Keeper;
+import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.Surroundings;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +48,18 @@ public final class KeyStage {
 
   private static final long COSTS_EVERY_MICROS = 1_000_000;
 
-  /** With so many nodes messages come all the time, and a turn for each would be wasted. */
-  private static final int NODES_WORTH_RESTING = 32;
+  /** A question takes one round of reading, and its answer another. */
+  private static final int ROUNDS_PER_RESTING_TURN = 2;
 
-  private static final long RESTING_TURN_MICROS = 33_000;
+  /** Findings gather for this long after an entry, so that a long round has one write of them. */
+  private static final long GATHERING_MICROS = Ledger.LONG_ROUND_MICROS * 3 / 4;
 
   private final Surroundings around;
   private final Supplier<Assignment> assignment;
   private final Situations situations;
   private final Supplier<KeyOwner> owners;
   private final IntSupplier loadPercent;
+  private final BooleanSupplier calm;
   private final Mailbox mailbox;
   private final FindingsQueue findingsQueue;
   private final Partitions partitions;
@@ -83,11 +88,13 @@ public final class KeyStage {
       Keeper keeper,
       Executor ledgerReader,
       IntSupplier loadPercent,
+      BooleanSupplier calm,
       long bufferBytes) {
     this.around = around;
     this.assignment = assignment;
     this.owners = owners;
     this.loadPercent = loadPercent;
+    this.calm = calm;
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(bufferBytes);
     findingsQueue = new FindingsQueue(around.ledger(), bufferBytes);
@@ -160,7 +167,7 @@ public final class KeyStage {
       try {
         owner = owner != null ? owner : owners.get();
         more = turn(owner, view, situation, idle);
-        mayRest = !idle && view.roster().size() >= NODES_WORTH_RESTING && owner.mayRest();
+        mayRest = !idle && view.roster().size() >= Calm.NODES_MIN && owner.mayRest();
       } catch (Throwable failure) {
         // Whatever it was, the engine may have stopped between two steps that belong together.
         abandon(situation.now());
@@ -171,12 +178,27 @@ public final class KeyStage {
       mailbox.drainTo((from, message) -> {});
     }
     long now = around.monotonic().getAsLong();
-    findingsQueue.send(now, idle);
+    findingsQueue.send(now, idle, placeInRound(view));
     // While the ledger is slow for all, moving partitions would only add to the work.
     stuck = findingsQueue.isStuck(now) && around.clock().now() - view.rosterTime() < Timing.RETRY;
     partitions.saveStored();
     rests = mayRest;
-    return mayRest ? RESTING_TURN_MICROS : more ? 0 : situations.microsToNextTurn();
+    if (mayRest && situation != null) {
+      return Calm.microsUntilRead(ROUNDS_PER_RESTING_TURN, situation.now());
+    }
+    return more ? 0 : situations.microsToNextTurn();
+  }
+
+  /** It also tells the ledger. A monitor that needs short rounds brings them about for all. */
+  private FindingsQueue.Round placeInRound(View view) {
+    boolean isLong = calm.getAsBoolean() && checkedLate == 0 && findingsQueue.hasLittle();
+    around.ledger().useLongRounds(isLong);
+    if (!isLong) {
+      return FindingsQueue.Round.SHORT;
+    }
+    return around.clock().now() - view.rosterTime() < GATHERING_MICROS
+        ? FindingsQueue.Round.EARLY_IN_LONG
+        : FindingsQueue.Round.LATE_IN_LONG;
   }
 
   private boolean turn(KeyOwner engine, View view, Situation situation, boolean idle) {

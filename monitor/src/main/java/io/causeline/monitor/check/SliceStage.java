@@ -2,9 +2,11 @@ package io.causeline.monitor.check;
 
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.slice.SliceOwner;
+import io.causeline.monitor.peer.Calm;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ public final class SliceStage {
   private final Surroundings around;
   private final Situations situations;
   private final Supplier<SliceOwner> owners;
+  private final BooleanSupplier calm;
   private final Mailbox mailbox;
   private @Nullable SliceOwner owner;
   private long earlierMessages;
@@ -23,9 +26,11 @@ public final class SliceStage {
       Rulebook rulebook,
       Supplier<Assignment> assignment,
       Supplier<SliceOwner> owners,
+      BooleanSupplier calm,
       long mailBytes) {
     this.around = around;
     this.owners = owners;
+    this.calm = calm;
     situations = new Situations(around, rulebook, assignment);
     mailbox = new Mailbox(mailBytes);
   }
@@ -51,7 +56,13 @@ public final class SliceStage {
       mailbox.drainTo(owner::receive);
       boolean more = owner.tick(situation);
       messages = earlierMessages + owner.messages();
-      return more ? 0 : situations.microsToNextTurn();
+      if (more) {
+        return 0;
+      }
+      // While the cluster is calm, no message wakes this stage.
+      return calm.getAsBoolean()
+          ? Calm.microsUntilRead(1, situation.now())
+          : situations.microsToNextTurn();
     } catch (Throwable failure) {
       // Whatever it was, the engine may have stopped between two steps that belong together.
       owner = null;

@@ -22,6 +22,38 @@ class FindingsQueueTest {
   private final List<CompletableFuture<Void>> answers = new ArrayList<>();
   private final FindingsQueue findingsQueue = new FindingsQueue(ledger(), 1 << 30);
   private long now;
+  private FindingsQueue.Round round = FindingsQueue.Round.SHORT;
+
+  @Test
+  void aLongRoundHasOneWriteNearItsEnd() {
+    round = FindingsQueue.Round.EARLY_IN_LONG;
+    Report report = Samples.report("rule", Instant.EPOCH, 3);
+    IntStream.range(0, 6).forEach(time -> tick(List.of(report), List.of(), time));
+    assertThat(written).hasSize(1);
+
+    round = FindingsQueue.Round.LATE_IN_LONG;
+    tick(List.of(), List.of(), 6);
+    assertThat(written.get(1).reports()).containsExactly(report);
+  }
+
+  @Test
+  void findingsLeaveThoughOtherWritersKeepEveryRoundYoung() {
+    round = FindingsQueue.Round.EARLY_IN_LONG;
+    Report report = Samples.report("rule", Instant.EPOCH, 3);
+    IntStream.range(0, 9).forEach(time -> tick(List.of(report), List.of(), time));
+
+    assertThat(written).hasSize(2);
+  }
+
+  @Test
+  void aFloodNeedsShortRoundsBeforeItRunsOutOfRoom() {
+    tick(List.of(Samples.report("rule", Instant.EPOCH, 3)), List.of(), 1);
+    assertThat(findingsQueue.hasLittle()).isTrue();
+
+    tick(List.of(Samples.report("rule", Instant.EPOCH, 1_300)), List.of(), 2);
+    assertThat(findingsQueue.hasLittle()).isFalse();
+    assertThat(findingsQueue.room()).isPositive();
+  }
 
   @Test
   void aCheckpointWaitsForTheFindingsThatHaveNotYetLeft() {
@@ -31,12 +63,12 @@ class FindingsQueueTest {
 
     answers.get(0).complete(null);
     findingsQueue.hurry();
-    findingsQueue.send(now, false);
+    findingsQueue.send(now, false, round);
     assertThat(written).hasSize(2);
     assertThat(findingsQueue.hasStored(write)).isFalse();
 
     answers.get(1).complete(null);
-    findingsQueue.send(now, false);
+    findingsQueue.send(now, false, round);
     assertThat(findingsQueue.hasStored(write)).isTrue();
   }
 
@@ -66,7 +98,7 @@ class FindingsQueueTest {
         0);
 
     findingsQueue.startAfresh();
-    findingsQueue.send(now, false);
+    findingsQueue.send(now, false, round);
 
     assertThat(written).flatMap(Findings::violated).isEqualTo(violated);
   }
@@ -108,7 +140,7 @@ class FindingsQueueTest {
     now += 50_000;
     findingsQueue.add(
         new Findings(reports, gaps, List.of(), Map.of(0, checkedThrough), Map.of()), 0);
-    findingsQueue.send(now, false);
+    findingsQueue.send(now, false, round);
   }
 
   private List<Gap> gapsWritten() {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a ledger that only the HTTP API uses. */
 abstract class UnusedLedgerParts implements Ledger {
   @Override
+  public void useLongRounds(boolean longRounds) {}
+
+  @Override
   public Runnable onChange(Consumer<View> listener) {
     throw new UnsupportedOperationException();
   }
