@@ -95,8 +95,8 @@ final class Pull {
     long chain = in.int64();
     int offset = in.count();
     byte[] part = chains.part(partition, chain, offset, Math.min(PART_BYTES, in.count()));
-    ByteWriter out = new ByteWriter(part.length + 32).varint(partition).int64(chain).varint(offset);
-    return out.raw(part, 0, part.length).toArray();
+    ByteWriter head = new ByteWriter().varint(partition).int64(chain).varint(offset);
+    return new ByteWriter(head.size() + part.length).raw(head).raw(part, 0, part.length).bytes();
   }
 
   static int readPartition(ByteReader in) {

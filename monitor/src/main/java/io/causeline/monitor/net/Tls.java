@@ -29,7 +29,10 @@ final class Tls {
   }
 
   SslHandler handler(boolean asClient, ByteBufAllocator allocator, Executor handshakes) {
-    return (asClient ? client : server).newHandler(allocator, handshakes);
+    SslHandler handler = (asClient ? client : server).newHandler(allocator, handshakes);
+    // By default each record of 16 kB gets a buffer and a promise of its own.
+    handler.setWrapDataSize(PeerLink.WRITE_BYTES);
+    return handler;
   }
 
   RoleCheck check(SslHandler handler, Access role) {
