@@ -2,6 +2,7 @@ package io.causeline.monitor.peer;
 
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.View;
+import io.causeline.report.NodeState;
 import io.causeline.wire.Slices;
 import java.util.Collection;
 
@@ -27,12 +28,15 @@ public final class Calm {
 
   /** {@code live} has the standing of each monitor that is heard, and this one's. */
   public static boolean holds(View view, Collection<MonitorState> live, long now) {
-    return view.roster().size() >= NODES_MIN
+    return view.roster().stream()
+                .filter(node -> node.status() == NodeState.Status.LIVE)
+                .limit(NODES_MIN)
+                .count()
+            == NODES_MIN
         && view.workers().size() == view.members().size()
         && live.size() == view.members().size()
         && now - view.overallCheckedThrough() < Timing.GIVING_WAY
-        && live.stream().allMatch(it -> it.able() && it.loadPercent() <= LOAD_PERCENT_MAX)
-        && !Surroundings.isIdle(view);
+        && live.stream().allMatch(it -> it.able() && it.loadPercent() <= LOAD_PERCENT_MAX);
   }
 
   /** How long it is until every so-manyth round has been read. {@code now} is cluster time. */
