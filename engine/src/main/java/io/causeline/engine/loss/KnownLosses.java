@@ -86,6 +86,11 @@ final class KnownLosses {
         nodes.add(in.count());
       }
     }
+    readPlansAndKeys(in);
+  }
+
+  /** {@link OldLosses} shares this part. */
+  void readPlansAndKeys(ByteReader in) {
     for (int left = in.count(); left > 0; left--) {
       unreadableBySlot.computeIfAbsent(in.text(), unused -> new UnreadableKeys()).read(in);
     }

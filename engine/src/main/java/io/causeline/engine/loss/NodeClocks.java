@@ -39,8 +39,12 @@ public final class NodeClocks {
       own.add(time, roundUp(each.error()));
     }
     while (large.size() > NODES_MAX) {
-      forgottenThrough = Math.max(forgottenThrough, large.removeFirst().lastTime());
+      forgetThrough(large.removeFirst().lastTime());
     }
+  }
+
+  void forgetThrough(long time) {
+    forgottenThrough = Math.max(forgottenThrough, time);
   }
 
   /** Adds at most a quarter, so that an error which varies a little is kept only once. */

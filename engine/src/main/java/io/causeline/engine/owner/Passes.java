@@ -59,7 +59,10 @@ final class Passes {
   /** Throws {@link WireException} if the checkpoints cannot be read. */
   Partition restore(
       List<Pages> checkpoints, int number, long checkedThrough, BiConsumer<String, Long> removed) {
-    List<ByteReader> readers = checkpoints.stream().map(ByteReader::new).toList();
+    List<ByteReader> readers =
+        checkpoints.stream()
+            .map(it -> new ByteReader(OldCheckpoints.convert(it, checkedThrough)))
+            .toList();
     Pass pass = read(readers, number, new ShownSuspects(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {

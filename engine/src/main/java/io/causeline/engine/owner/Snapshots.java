@@ -21,7 +21,8 @@ import java.util.function.BiConsumer;
 
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
-  private static final int FORMAT_VERSION = 14;
+  /** A change of the layout needs the same in {@link OldCheckpoints}. */
+  static final int FORMAT_VERSION = 14;
 
   private final Plan plan;
   private final RecordTypes types;

@@ -1,0 +1,112 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.CONFIRMED;
+import static io.causeline.engine.Freight.PAID;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.Keys;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** New monitors start from the checkpoints that earlier releases wrote of the same scene. */
+class OldCheckpointsTest {
+  private static final String OTHERS =
+      """
+      rule once {
+        when Dock sends Release(shipment: s)
+        must not be preceded by Dock sends Release(shipment: s) within 48h
+      }
+      """;
+
+  private final Scene scene = new Scene(PAID + CONFIRMED + OTHERS);
+  private final Entity dock = scene.east.start("Dock", 1);
+
+  /** What each release saw before it wrote a whole checkpoint, and then its changes. */
+  OldCheckpointsTest() throws RuleException {
+    scene.pass(ofSeconds(1));
+    dock.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7))).sends(new Release(7));
+    scene.west.start("Payment", 9).wakes().sends(new Ack(9));
+    Entity yard = scene.west.start("Yard", 1);
+    yard.receives(scene.west.start("Payment", 5).wakes().sends(new Ack(5)));
+    scene.pass(ofSeconds(5));
+    dock.receives(yard.wakes().sends("go on"));
+    scene.pass(ofMinutes(5));
+    scene.checkpoint(true);
+    dock.receives(scene.west.start("Payment", 6).wakes().sends(new Ack(6)));
+    scene.pass(ofMinutes(5));
+    scene.checkpoint(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.5.0"})
+  void eventsWitnessesAndOpenMatchesAreKept(String release) throws IOException {
+    upgradeFrom(release);
+    releaseAll();
+
+    assertThat(reports()).containsExactlyInAnyOrder("paid 8", "paid 9", "confirmed 7", "once 7");
+    assertThat(scene.counts("paid").held()).isEqualTo(4);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void theOldestCannotShowThatAnOrderIsMissing() throws IOException {
+    upgradeFrom("0.2.0");
+    Instant released = releaseAll();
+
+    assertThat(reports()).containsExactlyInAnyOrder("paid 8", "confirmed 7", "once 7");
+    assertThat(scene.isUnderGap("paid", 9, released)).isTrue();
+    assertThat(scene.counts("paid").held()).isEqualTo(4);
+  }
+
+  @Test
+  void oneThatIsCutShortIsLost() throws IOException {
+    int partition = Keys.partition("paid", List.of(7L));
+    byte[] whole = stored("0.5.0", partition).get(0);
+    // Its last two bytes are the copies, which are not read.
+    for (int length = 0; length < whole.length - 2; length += 7) {
+      assertThat(scene.adopt(partition, List.of(Arrays.copyOf(whole, length)))).isFalse();
+    }
+  }
+
+  private void upgradeFrom(String release) throws IOException {
+    scene.restartMonitors();
+    for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
+      assertThat(scene.adopt(partition, stored(release, partition))).isTrue();
+    }
+  }
+
+  /** The first release's hour then ends, and that of these does not. */
+  private Instant releaseAll() {
+    scene.pass(ofMinutes(1));
+    for (int shipment = 9; shipment >= 5; shipment--) {
+      dock.wakes().sends(new Release(shipment));
+    }
+    Instant released = scene.now();
+    scene.pass(ofMinutes(55));
+    return released;
+  }
+
+  private List<String> reports() {
+    return scene.reports().stream().map(it -> it.rule() + " " + it.bindings().get("s")).toList();
+  }
+
+  private static List<byte[]> stored(String release, int partition) throws IOException {
+    try (var zip = new ZipFile("src/test/resources/checkpoints-" + release + ".zip")) {
+      return List.of(
+          zip.getInputStream(zip.getEntry(partition + ".whole")).readAllBytes(),
+          zip.getInputStream(zip.getEntry(partition + ".changes")).readAllBytes());
+    }
+  }
+}
