@@ -245,6 +245,22 @@ class MonitorTest extends WithMonitors {
   }
 
   @Test
+  void anAgentOfAnotherProtocolIsRefusedUnderAGap() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", RULES);
+    byte[] hello = AgentMessages.encode(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
+    hello[10] = 2; // The protocol's version.
+
+    eventually()
+        .until(
+            () ->
+                ask(addresses.get(0).agentPort(), Access.AGENT, hello)
+                        instanceof AgentMessage.Refused
+                    && !client.gaps().isEmpty());
+    assertThat(client.gaps()).anyMatch(gap -> gap.reason().contains("speaks protocol 2"));
+  }
+
+  @Test
   void garbageAndWrongRolesAreCountedAndTurnedAway() throws Exception {
     ApiClient client = start(1);
     MonitorAddress address = addresses.get(0);

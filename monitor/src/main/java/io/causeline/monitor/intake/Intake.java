@@ -14,6 +14,7 @@ import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.StartingTime;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.store.FetchServer;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -62,6 +63,7 @@ public final class Intake implements FetchServer.Spools {
   private final Map<AgentLink, Session> sessions = new LinkedHashMap<>();
   private final Map<Integer, Session> byNode = new LinkedHashMap<>();
 
+  private final RefusedAgents refusedAgents = new RefusedAgents();
   private final StartingTime startingTime;
   private boolean started;
 
@@ -144,6 +146,21 @@ public final class Intake implements FetchServer.Spools {
   public void reject(AgentLink link, String cause) {
     around.counters().warn(Count.BAD_CONNECTIONS, "rejected the agent at " + link + ": " + cause);
     refuse(link, Reason.REJECTED, cause);
+  }
+
+  /** The same for an agent of another release, whose application runs on. */
+  public void rejectUnderGap(AgentLink link, String cause) {
+    reject(link, cause);
+    View view = around.ledger().view();
+    Gap gap =
+        takesAgents(view) ? refusedAgents.note(cause, view.rules(), around.clock().now()) : null;
+    if (gap != null) {
+      // If this write fails, the agent's next call states the whole gap again.
+      var unused =
+          around
+              .ledger()
+              .submit(new Findings(List.of(), List.of(gap), List.of(), Map.of(), Map.of()));
+    }
   }
 
   /** Whether this monitor knows enough to take agents. */

@@ -74,6 +74,8 @@ public final class AgentConnection implements AgentLink, FrameListener {
     }
     try {
       intake.received(this, AgentMessages.decode(type, body));
+    } catch (AgentMessages.OtherVersion e) {
+      intake.rejectUnderGap(this, String.valueOf(e.getMessage()));
     } catch (ProtocolException e) {
       intake.reject(this, String.valueOf(e.getMessage()));
     }

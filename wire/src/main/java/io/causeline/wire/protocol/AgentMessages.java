@@ -44,6 +44,15 @@ public final class AgentMessages {
   /** Only agents of 0.5.0 deflate their batches, and none that is larger. */
   private static final int DEFLATED_BYTES_MAX = 32 << 10;
 
+  /** A hello from an agent that this release cannot serve. */
+  public static final class OtherVersion extends ProtocolException {
+    private static final long serialVersionUID = 1;
+
+    OtherVersion(String message) {
+      super(message);
+    }
+  }
+
   private AgentMessages() {}
 
   /** Returns the whole frame, length included. */
@@ -238,7 +247,7 @@ public final class AgentMessages {
     // Only the first release's hello did not name it.
     String release = version == 1 ? "0.1.0" : in.readUTF();
     if (version != VERSION) {
-      throw new ProtocolException(
+      throw new OtherVersion(
           "the agent is of release %.40s and speaks protocol %d, and this monitor is of release %s and speaks protocol %d"
               .formatted(release, version, Release.NAME, VERSION));
     }
