@@ -2,10 +2,11 @@
 """
 Each release named (all earlier ones unless given) writes a cluster, which the present code must
 open whole: reports, gaps, suspects, rules, switches, deletions, retention, nodes, counts, searches,
-the feed's positions and the webhooks' places. Then it must check a new JVM.
+the feed's positions, the webhooks' places and the records. Then it must check a new JVM.
 
 OLD_010, OLD_020 and so on may name built checkouts. KILL=1 kills the old monitors.
 INTERRUPT=1 also kills the new ones as they start, several times. CONTROL=1 has the present code write.
+ARCHIVED=1 lets the records grow old and deletes the batch logs, so that only the archives have them.
 """
 
 import sys
@@ -13,6 +14,7 @@ import sys
 sys.dont_write_bytecode = True
 import os
 import random
+import shutil
 import signal
 import time
 
@@ -82,7 +84,7 @@ def require(done):
 
 
 def write(rig, name, late):
-    """Gives the ids of the reports that it deleted."""
+    """Gives the ids of the reports that it deleted, and the keys of some flows that it archived."""
     require(rig.apply(FIRST))
     kept, killed = rig.app("kept", 1000), rig.app("killed", 2000)
     wait_for(lambda: len(found(rig, 0, "")) >= 8, 60)
@@ -95,13 +97,19 @@ def write(rig, name, late):
     time.sleep(2)
     late.open = False
     time.sleep(6)
+    flows = [key for key, _, _ in kept.flows()[-8:]]
     killed.signal(signal.SIGKILL)
     wait_for(lambda: rig.run("nodes", "gone", "killed", quiet=True).returncode == 0, 30)
     require(rig.run("off", "node", "kept"))
     time.sleep(2)
     kept.exit()
-    time.sleep(12)
-    return deleted
+    time.sleep(150 if os.environ.get("ARCHIVED") else 12)
+    return deleted, flows
+
+
+def has_records(rig, key):
+    story = rig.run("trace", "--key", key, "--since", "1h", quiet=True)
+    return f"sends Release(id: {key})" in story.text
 
 
 def interrupt(rig, options):
@@ -123,7 +131,7 @@ def check(rig, name):
         rig.use_release(name)
     rig.start(options=options)
     rig.require_ready()
-    deleted = write(rig, name, late)
+    deleted, flows = write(rig, name, late)
     items = feed(rig, 0)
     reports = {item["id"]: item for kind, item in items.values() if kind == "report"}
     gaps = [item for kind, item in items.values() if kind == "gap"]
@@ -136,6 +144,8 @@ def check(rig, name):
         sys.exit(print("the old cluster lacks something, so the run shows nothing") or 2)
     rig.stop(how=signal.SIGKILL if os.environ.get("KILL") else signal.SIGTERM)
     posted = len(prompt.ids)
+    for index in rig.members if os.environ.get("ARCHIVED") else []:
+        shutil.rmtree(rig.data(index) / "log", ignore_errors=True)
 
     rig.program, rig.home = present
     if os.environ.get("INTERRUPT"):
@@ -160,6 +170,8 @@ def check(rig, name):
                 faults += lacks({part: item.get(part) for part in ("rules", "suspects")}, same)
         faults += [f"{at} is behind a reader" for at in now if at <= max(items) and at not in items]
         faults += lacks(before, picture(rig, index, name, key))
+    if name != "0.1.0":
+        faults += [f"the records of {one} are lost" for one in flows if not has_records(rig, one)]
 
     app = rig.app("later", 5000)
     time.sleep(20)
