@@ -1,0 +1,19 @@
+/**
+ * Turns one node's events into records, and gets them to the monitors. It knows no actor framework:
+ * the agent's hooks and the simulator both call {@code Recorder}.
+ *
+ * <p>A record goes this way. {@code Recorder} keeps what a thread is doing in its {@code Context},
+ * and what an actor has done in its {@code ActorState}. {@code RecordWriter} asks the package
+ * {@code fields} what the rules need of an event, and writes that to the {@code ring}. The package
+ * {@code shipping} drains the ring into batches, and sends them. {@code ShortStep} is a quicker way
+ * to the same bytes, for a usual step and its sends.
+ *
+ * <p>Everything up to the ring runs on the application's threads. Shipping runs in another process,
+ * the {@code Shipper}, which {@code ShipperKeeper} keeps alive. Tests and the simulator run it in
+ * their own JVM.
+ *
+ * <p>On the path of a message nothing waits, and once its actor, thread and class are known,
+ * nothing locks or allocates. Memory is fixed, so a full ring drops records. Whatever is dropped or
+ * cannot be recorded is declared as a loss, and the monitors make a gap of it.
+ */
+package io.causeline.recorder;
