@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
@@ -47,7 +48,6 @@ import picocli.CommandLine.ScopeType;
       SpoolCommand.class,
       WitnessCommand.class,
       RetentionCommand.class,
-      ReplayCommand.class,
       MonitorCommand.class,
       MonitorsCommand.class,
       CredentialsCommand.class,
@@ -55,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       TapeCommand.class,
       BenchCommand.class,
       VerifyCommand.class,
+      ReplayCommand.class,
       WatchCommand.class,
       CollectCommand.class,
       ShipCommand.class,
@@ -77,7 +78,9 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    return Arguments.configure(new CommandLine(new Main()))
+    var line = new CommandLine(new Main());
+    line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, CommandList::render);
+    return Arguments.configure(line)
         .setParameterExceptionHandler((mistake, args) -> explainUsage(mistake))
         .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
   }

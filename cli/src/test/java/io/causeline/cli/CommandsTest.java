@@ -31,6 +31,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CommandsTest {
   @TempDir Path dir;
 
+  @Test
+  void theHelpListsTheLabsToolsApart() {
+    String[] parts = Main.commandLine().getUsageMessage().split("The lab's tools");
+    assertThat(parts[0]).contains("\n  reports ").doesNotContain("\n  sim ");
+    assertThat(parts[1]).contains("\n  sim ").doesNotContain("\n  reports ");
+    assertThat(Main.commandLine().getSubcommands().values())
+        .noneMatch(command -> command.getUsageMessage().contains("The lab's tools"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
