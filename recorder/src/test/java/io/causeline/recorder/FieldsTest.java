@@ -203,12 +203,14 @@ class FieldsTest {
   }
 
   private Entry record(CapturePlan plan, Object message) {
+    int first = batches.size();
     MemoryNode node = new MemoryNode(1, plan, 64, System::nanoTime, batches::add);
     ActorState actor = new ActorState("Account", "ann@example.com", null, () -> "");
     node.recorder().step(new Context(), actor, message, 0, 0);
     node.flush();
     Transcript transcript = new Transcript();
-    transcript.add(batches.get(batches.size() - 1));
+    // If a slice has ended since the step, the last batch is empty.
+    batches.subList(first, batches.size()).forEach(transcript::add);
     return transcript.entries().get(0);
   }
 }
