@@ -10,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
@@ -136,16 +137,35 @@ class EarlyReadTest {
     assertThat(scene.counts("r").held()).isEqualTo(1);
   }
 
+  @Test
+  void aHistoryDiscountsNoLossBetweenItsWriteAndTheConfirmation() throws RuleException {
+    writeUnder(
+        """
+        history from Payment persists Ack(shipment: s)
+        when Dock sends Confirm(shipment: s) must be preceded by Dock sends Release(shipment: s)
+        """);
+    scene.pass(ofMillis(300));
+    Sent release = scene.west.start("Dock", 7).receives(read()).sends(new Release(7));
+    scene.west.losesItsBatch();
+    scene.pass(ofSeconds(2));
+    confirm();
+    scene.pass(ofSeconds(1));
+    scene.west.start("Dock", 8).receives(release).sends(new Confirm(7));
+    Instant confirmed = scene.now();
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.isUnderGap(scene.west, "r", 7, confirmed)).isTrue();
+  }
+
   private void write(String relation, String window) throws RuleException {
-    scene =
-        new Scene(
-            """
-            rule r {
-              when Payment persists Ack(shipment: s)
-              must %s Dock(s) sends Release(shipment: s) within %s
-            }
-            """
-                .formatted(relation, window));
+    writeUnder(
+        "when Payment persists Ack(shipment: s) must %s Dock(s) sends Release(shipment: s) within %s"
+            .formatted(relation, window));
+  }
+
+  private void writeUnder(String rule) throws RuleException {
+    scene = new Scene("rule r { " + rule + " }");
     scene.pass(ofSeconds(1));
     payment = scene.east.start("Payment", 7);
     write = payment.wakes().records(stores(2));

@@ -504,8 +504,10 @@ final class Key {
   /** No event of the key in this slot is earlier than this, by the author's word. */
   long earliest(Check check, Slot slot, long skew) {
     Lifetime history = check.historyFrom == null ? null : lifetime(check.historyFrom);
-    return history != null && history.starts == 1 && !history.followsEnd && !slot.mayPrecedeHistory
-        ? history.startedAt - skew
-        : 0;
+    if (history == null || history.starts != 1 || history.followsEnd || slot.mayPrecedeHistory) {
+      return 0;
+    }
+    long early = check.historyBeginsWithPersists ? coverage.readEarlyBy(history.startedAt) : 0;
+    return history.startedAt - early - skew;
   }
 }

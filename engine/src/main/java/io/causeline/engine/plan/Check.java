@@ -64,6 +64,9 @@ public final class Check {
   /** Whether it names a {@code persists}, which can come before an event with a lower clock. */
   public final boolean namesPersists;
 
+  /** The same for the start of its history. */
+  public final boolean historyBeginsWithPersists;
+
   /** Fewer events cannot reach its count. One event can have several distinct values. */
   public final int eventsMin;
 
@@ -110,6 +113,7 @@ public final class Check {
         when.stream().anyMatch(Slot::namesPersists)
             || target.namesPersists()
             || (unless != null && unless.namesPersists());
+    historyBeginsWithPersists = historyFrom != null && historyFrom.namesPersists();
     eventsMin =
         clause.distinctVariable() != Clause.NONE && target.selector.hasSeveralWays()
             ? 1
