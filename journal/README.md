@@ -482,6 +482,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
 | `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
@@ -525,6 +526,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `early-read-wait` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `edge-1` | [edge-1-supervisors-decision](bugs/actors/edge-1-supervisors-decision.md) |
 | `edge-2` | [test-actor-ref-receive](bugs/actors/test-actor-ref-receive.md) |
 | `edge-3` | [learning-of-a-streams-end](bugs/services/learning-of-a-streams-end.md) |
@@ -623,6 +626,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `old-agents` | [store-3-upgrade-drops-state](bugs/upgrades/store-3-upgrade-drops-state.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -711,6 +715,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
+| `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
 | `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
