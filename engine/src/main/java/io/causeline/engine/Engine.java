@@ -403,6 +403,11 @@ public final class Engine {
     return monitors.stream().mapToInt(monitor -> monitor.keys.typesHeld()).sum();
   }
 
+  /** How many clauses, ended ones too, its key owners have numbers for. */
+  public int checksHeld() {
+    return monitors.stream().mapToInt(monitor -> monitor.keys.checksHeld()).sum();
+  }
+
   /** How often a trigger has taken the short path, on the monitors that now run. */
   public long judgedQuickly() {
     return monitors.stream().mapToLong(monitor -> monitor.keys.judgedQuickly()).sum();

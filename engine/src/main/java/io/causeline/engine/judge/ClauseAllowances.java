@@ -231,4 +231,9 @@ public final class ClauseAllowances {
         new Effort(() -> 0, costs),
         costs);
   }
+
+  /** For a check whose index another may get. */
+  public void forget(Check check) {
+    byCheck.remove(check.index);
+  }
 }

@@ -191,6 +191,17 @@ public final class Counts {
     return byRule.values().stream().mapToLong(total -> total.byKind[kind.ordinal()]).sum();
   }
 
+  /** The indexes of the checks that have counts which are not in the totals yet. */
+  public BitSet unsettledChecks() {
+    BitSet counted = new BitSet();
+    for (long[] counts : bySlice.values()) {
+      IntStream.range(0, counts.length)
+          .filter(at -> counts[at] != 0)
+          .forEach(at -> counted.set(at / KINDS));
+    }
+    return counted;
+  }
+
   public void write(ByteWriter out, Plan plan) {
     out.varint(since).int8(lostMatches ? 1 : 0).varint(byRule.size());
     byRule.forEach(
@@ -198,13 +209,7 @@ public final class Counts {
           out.text(rule).varint(total.installedAt);
           Arrays.stream(total.byKind).forEach(out::signed);
         });
-    BitSet counted = new BitSet();
-    for (long[] counts : bySlice.values()) {
-      IntStream.range(0, counts.length)
-          .filter(at -> counts[at] != 0)
-          .forEach(at -> counted.set(at / KINDS));
-    }
-    for (Check check : counted.stream().mapToObj(plan.checksEver()::get).toList()) {
+    for (Check check : unsettledChecks().stream().mapToObj(plan.checksEver()::get).toList()) {
       out.text(check.trigger.name);
       bySlice.forEach(
           (end, counts) -> {

@@ -79,7 +79,6 @@ final class UseIndex {
     isThinned = (flags & Use.THINNED) != 0;
   }
 
-  /** A plan only ever gains slots, and a slot keeps its part. */
   private void makeRoom(Plan plan, int useCount) {
     parts = new int[plan.slots().size() + 1];
     plan.slots().forEach(slot -> parts[slot.id] = partOf(slot));

@@ -34,6 +34,10 @@ final class Delivery {
   private final int[] offsets = new int[Keys.PARTITIONS];
   private @Nullable Renumbering renumbering;
   private @Nullable Definitions<RecordType> renumberedFor;
+
+  /** The version of the rules then. An edit may give a slot's number to another. */
+  private int renumberedAt;
+
   private @Nullable SteppedActors stepped;
 
   /** Until when its recoveries show a writer with no agent, or 0. */
@@ -94,7 +98,8 @@ final class Delivery {
    */
   boolean readRenumbering(Definitions<RecordType> types, Plan plan) {
     boolean first = renumbering == null;
-    if (!types.equals(renumberedFor)) {
+    if (!types.equals(renumberedFor) || renumberedAt != plan.edition().version()) {
+      renumberedAt = plan.edition().version();
       renumberedFor = types;
       renumbering = Renumbering.read(new ByteReader(renumberingBytes), types, plan);
     }

@@ -37,6 +37,8 @@ final class Jobs {
 
   private final Team team;
   private final Worker[] workers;
+  private final Supplier<Visit> visits;
+  private long judgedQuicklyBefore;
   private final LongSupplier stopwatch;
   private final LongAdder busyMicros;
 
@@ -45,7 +47,14 @@ final class Jobs {
     this.busyMicros = busyMicros;
     stopwatch = config.stopwatch;
     team = new Team(config.threads, config.executor);
+    this.visits = visits;
     workers = new Worker[config.threads];
+    Arrays.setAll(workers, unused -> new Worker(visits.get()));
+  }
+
+  /** Drops all that the workers have cached. */
+  void renewWorkers() {
+    judgedQuicklyBefore = judgedQuickly();
     Arrays.setAll(workers, unused -> new Worker(visits.get()));
   }
 
@@ -54,7 +63,8 @@ final class Jobs {
   }
 
   long judgedQuickly() {
-    return Arrays.stream(workers).mapToLong(worker -> worker.visit.judgedQuickly()).sum();
+    return judgedQuicklyBefore
+        + Arrays.stream(workers).mapToLong(worker -> worker.visit.judgedQuickly()).sum();
   }
 
   /** Makes something of each item, side by side. */

@@ -79,6 +79,7 @@ public final class KeyOwner {
   private final Pacing pacing;
   private final KeptCells keptCells;
   private final Jobs jobs;
+  private final ClauseSweep clauseSweep;
   private final Collector collector;
   private final CostMeter costs;
   private boolean storeIsBehind;
@@ -107,6 +108,7 @@ public final class KeyOwner {
     var graphs = new GraphMaker(directory, roster, config.searchBudget);
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits, limits.busyMicros);
+    clauseSweep = new ClauseSweep(plan, jobs, limits);
     collector = new Collector(plan, gaps, tally, questions, lateChecking, jobs);
   }
 
@@ -288,6 +290,7 @@ public final class KeyOwner {
     if (situation.rules().version() != plan.edition().version()) {
       List<Check> before = plan.checks();
       typeSweep.beforeEdit();
+      clauseSweep.beforeEdit(List.copyOf(partitions.values()));
       plan.install(situation.rules());
       gaps.rulesChanged();
       tally.rulesChanged();
@@ -444,6 +447,10 @@ public final class KeyOwner {
   /** How many types of record it has numbers for. */
   public int typesHeld() {
     return types.size();
+  }
+
+  public int checksHeld() {
+    return plan.checksEver().size();
   }
 
   /** How often a trigger has taken the short path. */

@@ -11,6 +11,7 @@ import io.causeline.rules.Selector;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ public final class Plan {
   private final List<Slot> slots = new ArrayList<>();
   private final Map<String, Slot> byName = new HashMap<>();
   private final List<Check> byIndex = new ArrayList<>();
+
+  /** Numbers to give again. Until then the lists keep the retired slot or check in that place. */
+  private final BitSet freeIds = new BitSet();
+
+  private final BitSet freeIndexes = new BitSet();
   private Slot[] byId = new Slot[0];
   private RuleEdition edition = RuleEdition.NONE;
   private List<Check> checks = List.of();
@@ -60,11 +67,7 @@ public final class Plan {
         if (check.hasSteps) {
           steppedKinds.add(check.steppedKind());
         }
-        List<Slot> used = new ArrayList<>(check.earlier);
-        Stream.of(check.trigger, check.target, check.unless, check.historyFrom, check.historyUntil)
-            .filter(Objects::nonNull)
-            .forEach(used::add);
-        for (Slot slot : used) {
+        for (Slot slot : slotsOf(check)) {
           slot.retired = false;
           slot.rules.add(rule.rule().name());
           slot.since = Math.min(slot.since, check.installed.since());
@@ -75,6 +78,53 @@ public final class Plan {
     byId = slots.toArray(Slot[]::new);
   }
 
+  private static List<Slot> slotsOf(Check check) {
+    List<Slot> used = new ArrayList<>(check.earlier);
+    Stream.of(check.trigger, check.target, check.unless, check.historyFrom, check.historyUntil)
+        .filter(Objects::nonNull)
+        .forEach(used::add);
+    return used;
+  }
+
+  /** How many checks have ended and still have their numbers. */
+  public int retiredChecks() {
+    return byIndex.size() - freeIndexes.cardinality() - checks.size();
+  }
+
+  /**
+   * Forgets the retired checks that are not needed, and all slots that no other check has. Later
+   * clauses get their numbers, so the caller must drop whatever it keeps by those.
+   */
+  public List<Check> freeRetired(Predicate<Check> hasCounts, Predicate<Slot> isInRows) {
+    List<Check> freed = new ArrayList<>();
+    BitSet keptIds = new BitSet();
+    for (Check check : byIndex) {
+      if (freeIndexes.get(check.index)) {
+        continue;
+      }
+      List<Slot> used = slotsOf(check);
+      // A history that another clause still has says nothing of this one.
+      if (!check.trigger.retired
+          || hasCounts.test(check)
+          || used.stream().anyMatch(slot -> slot.retired && isInRows.test(slot))) {
+        used.forEach(slot -> keptIds.set(slot.id));
+      } else {
+        freeIndexes.set(check.index);
+        freed.add(check);
+      }
+    }
+    byName.values().removeIf(slot -> !keptIds.get(slot.id));
+    freeIds.set(1, slots.size() + 1);
+    freeIds.andNot(keptIds);
+    return freed;
+  }
+
+  private static int take(BitSet free, int next) {
+    int number = free.isEmpty() ? next : free.nextSetBit(0);
+    free.clear(number);
+    return number;
+  }
+
   private List<Check> compile(InstalledRule installed) {
     Rule rule = installed.rule();
     List<Check> compiled = new ArrayList<>();
@@ -83,7 +133,10 @@ public final class Plan {
       // Every slice names every slot, so only enough of the fingerprint to tell a rule's apart.
       String prefix = state.serial() + "/" + state.fingerprint().substring(0, 12) + "/";
       Slot before = byName.get(prefix + "target");
-      int index = before == null || before.check == null ? byIndex.size() : before.check.index;
+      int index =
+          before == null || before.check == null
+              ? take(freeIndexes, byIndex.size())
+              : before.check.index;
       var filing =
           new Slot.Filing(clause.indexKey(), rule.variables().size(), Keys.code(rule.name()));
       List<Slot> when = new ArrayList<>();
@@ -140,14 +193,13 @@ public final class Plan {
     if (old != null && old.check == null) {
       return old;
     }
-    var slot =
-        new Slot(old == null ? slots.size() + 1 : old.id, name, part, selector, filing, lookBack);
-    if (old == null) {
+    int id = old == null ? take(freeIds, slots.size() + 1) : old.id;
+    var slot = new Slot(id, name, part, selector, filing, lookBack);
+    slot.hasMatched = old != null && old.hasMatched;
+    if (id > slots.size()) {
       slots.add(slot);
-    } else {
-      slot.hasMatched = old.hasMatched;
-      slots.set(old.id - 1, slot);
     }
+    slots.set(id - 1, slot);
     byName.put(name, slot);
     return slot;
   }
@@ -219,7 +271,7 @@ public final class Plan {
     return byName.get(name);
   }
 
-  /** All that there have been, retired ones too. */
+  /** By their ids, from 1, retired ones too. */
   public List<Slot> slots() {
     return slots;
   }
@@ -232,7 +284,7 @@ public final class Plan {
     return checks;
   }
 
-  /** By their index, with those that have ended. */
+  /** By their index, with those that have ended and whose index no other has taken. */
   public List<Check> checksEver() {
     return byIndex;
   }
