@@ -3,7 +3,7 @@ package io.causeline.monitor;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.View;
-import io.causeline.monitor.leader.OldGaps;
+import io.causeline.ledger.migration.OldGaps;
 import io.causeline.monitor.leader.Outages;
 import io.causeline.monitor.leader.Overload;
 import io.causeline.monitor.leader.Resignation;

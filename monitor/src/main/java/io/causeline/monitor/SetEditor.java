@@ -4,16 +4,17 @@ import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
-import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.migration.OldRules;
 import io.causeline.rules.RuleException;
 import io.causeline.rules.RuleSets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -94,19 +95,15 @@ final class SetEditor {
     }
   }
 
-  /**
-   * Rules that release 0.1.0 stored name no clauses. An edit could not tell which it keeps, nor a
-   * switch when they begin again.
-   */
   CompletableFuture<Void> nameClauses() {
-    StoredRules stored = ledger.view().rules();
+    return OldRules.nameClauses(ledger, SetEditor::compiled);
+  }
+
+  private static Optional<List<StoredRules.Definition>> compiled(StoredRules stored) {
     try {
-      return stored.rules().stream().anyMatch(rule -> rule.clauses().isEmpty())
-          ? ledger.nameClauses(
-              stored.textOf(NamedSet.DEFAULT), definitions(RuleSets.compile(stored.texts())))
-          : CompletableFuture.completedFuture(null);
+      return Optional.of(definitions(RuleSets.compile(stored.texts())));
     } catch (RuleException notBeingChecked) {
-      return CompletableFuture.completedFuture(null);
+      return Optional.empty();
     }
   }
 

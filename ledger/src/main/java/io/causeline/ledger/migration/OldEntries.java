@@ -4,13 +4,32 @@ import io.causeline.ledger.store.Command;
 import io.causeline.report.Findings;
 import java.util.List;
 
-/** Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}. */
+/**
+ * What a Raft entry of an earlier format does. Its own release has applied it on other monitors,
+ * and all copies must agree, so it does just what it did then.
+ */
 public final class OldEntries {
   private static final int TYPED_SINCE_FORMAT = 6;
   private static final String PEER_IS_GONE = "an operator has said that the peer has stopped";
 
   private OldEntries() {}
 
+  public static boolean flagsOutages(Command.Entry entry) {
+    return entry.format() >= 3;
+  }
+
+  public static boolean marksViolated(Command.Entry entry) {
+    return entry.format() >= 5;
+  }
+
+  /** Whether short outages count, and an outage's gap spares the nodes that had joined. */
+  public static boolean narrowsOutages(Command.Entry entry) {
+    return entry.format() >= 6;
+  }
+
+  /**
+   * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
+   */
   public static Command.Entry typed(Command.Entry entry) {
     if (entry.format() >= TYPED_SINCE_FORMAT) {
       return entry;

@@ -46,17 +46,10 @@ public final class FormatCheck implements ServerInterceptor {
   /** Explains a call's failure to an operator, if it came from another format. */
   public static @Nullable String mismatch(String address, Throwable failure) {
     Status status = Status.fromThrowable(failure);
-    String theirs =
-        switch (status.getCode()) {
-          case FAILED_PRECONDITION -> status.getDescription();
-          // The first release knows these calls by another name.
-          case UNIMPLEMENTED -> describe("0.1.0", 1);
-          default -> null;
-        };
-    return theirs == null
+    return status.getCode() != Status.Code.FAILED_PRECONDITION
         ? null
         : "the monitor at %s runs %s, and this one %s; run one release on all monitors"
-            .formatted(address, theirs, describe(Release.NAME, Format.CURRENT));
+            .formatted(address, status.getDescription(), describe(Release.NAME, Format.CURRENT));
   }
 
   private static String describe(String release, int format) {

@@ -61,26 +61,6 @@ final class CountWriter {
     head.meters = Map.copyOf(meters);
   }
 
-  /** Formats 1 and 2 had no meters, and could move unchecked triggers to the held ones twice. */
-  static void migrate(Head head) {
-    Map<String, RuleCounts> counts = new HashMap<>(head.counts);
-    Map<String, Meter> meters = new HashMap<>();
-    head.counts.forEach((rule, old) -> meters.put(rule, Meter.NONE.plus(old)));
-    counts.replaceAll(
-        (rule, old) ->
-            new RuleCounts(
-                old.triggers(),
-                Math.max(0, old.held() + Math.min(0, old.unchecked())),
-                Math.max(0, old.violated()),
-                Math.max(0, old.unchecked()),
-                old.matched(),
-                old.errors(),
-                Math.max(0, old.assumed()),
-                Math.max(0, old.suspected())));
-    head.counts = Map.copyOf(counts);
-    head.meters = Map.copyOf(meters);
-  }
-
   private static void add(
       Map<String, RuleCounts> changes, Map<String, RuleCounts> counts, Map<String, Meter> meters) {
     changes.forEach(

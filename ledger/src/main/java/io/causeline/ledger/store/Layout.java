@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.migration.OldHead;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.Times;
@@ -52,9 +53,6 @@ public final class Layout {
 
   /** Goes before each index's key, for the same index of suspects. */
   static final String OF_SUSPECTS = "suspects/";
-
-  /** What a report of format 1 is taken to use of the disk. */
-  static final long UNPACKED_REPORT_BYTES = 1_500;
 
   private static final long INDEX_KEY_BYTES = 45;
 
@@ -108,7 +106,7 @@ public final class Layout {
     /** An estimate, with its index keys. The compressed JSON is stored in Base64. */
     long diskBytes() {
       return packed == null
-          ? UNPACKED_REPORT_BYTES
+          ? OldHead.UNPACKED_REPORT_BYTES
           : packed.deflated().length * 4L / 3
               + INDEX_KEY_BYTES * (7L + packed.keys().size() + packed.actors().size());
     }

@@ -1,6 +1,6 @@
 package io.causeline.ledger.store;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
@@ -10,10 +10,10 @@ import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
+import io.causeline.ledger.migration.OldHead;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
-import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.Report;
@@ -70,24 +70,14 @@ public final class State {
   }
 
   private static Head readHead(Database.Reading stored) {
-    JsonNode json = stored.get(Layout.HEAD, JsonNode.class);
+    ObjectNode json = stored.get(Layout.HEAD, ObjectNode.class);
     if (json == null) {
       return new Head();
     }
     Format.requireReadable(
         "the ledger's database", json.path("format").asInt(), json.path("release").textValue());
-    Head head = Objects.requireNonNull(stored.get(Layout.HEAD, Head.class));
-    if (!json.has("reportBytes")) {
-      head.reportBytes = head.reports * Layout.UNPACKED_REPORT_BYTES;
-    }
-    if (!json.has("forgottenNodes") && head.retention.nodeSeconds() != 0) {
-      // Format 2 kept no trace of the nodes that it deleted.
-      head.forgottenNodes = new ForgottenNodes(0, head.time);
-    }
-    if (!json.has("meters")) {
-      CountWriter.migrate(head);
-    }
-    return head;
+    OldHead.complete(json);
+    return Codec.read(Codec.write(json), Head.class);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -29,12 +30,6 @@ final class UnheardTime {
   /** An agent that has been trying in vain finds a monitor that is back within this time. */
   private static final long AGENT_ARRIVES_MICROS = 3_000_000;
 
-  /** An earlier release has applied entries of its formats without this, and copies must agree. */
-  private static final int SINCE_FORMAT = 3;
-
-  /** From this one, short outages count, and an outage's gap spares the nodes that had joined. */
-  private static final int NARROW_SINCE_FORMAT = 6;
-
   /** A leader reads each at once, unless the next outage comes first. */
   private static final int OUTAGES_KEPT = 4;
 
@@ -50,7 +45,7 @@ final class UnheardTime {
   static void flagUpTo(Command.Entry entry, State state, Database.Writing writing) {
     Head head = state.head;
     head.founding &= entry.listeningSince() > head.time;
-    boolean narrow = entry.format() >= NARROW_SINCE_FORMAT && !head.losingTime;
+    boolean narrow = OldEntries.narrowsOutages(entry) && !head.losingTime;
     long from = head.time - Outage.MARGIN_MICROS;
     if (prolongsOutage(entry, head)) {
       from = head.outages.get(0).from();
@@ -92,7 +87,7 @@ final class UnheardTime {
   private static boolean showsOutage(Command.Entry entry, Head head) {
     boolean noneListened = entry.listeningSince() > head.time && !head.founding;
     long harmless = noneListened ? STANDSTILL_MICROS : OUTAGE_MICROS;
-    return entry.format() >= SINCE_FORMAT
+    return OldEntries.flagsOutages(entry)
         && entry.time() - head.time > (head.losingTime ? 0 : harmless);
   }
 

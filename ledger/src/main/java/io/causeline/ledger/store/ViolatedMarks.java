@@ -1,6 +1,7 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.ViolatedCounts;
 import io.causeline.report.ViolatedTrigger;
@@ -22,9 +23,6 @@ record ViolatedMarks(ViolatedCounts counts, long oldestList, long nextList, long
   /** By default the records that a pass could go through again are kept for a sixth of this. */
   static final long KEPT_MICROS = Duration.ofHours(1).toNanos() / 1_000;
 
-  /** An earlier release has applied entries of its formats without this, and copies must agree. */
-  private static final int SINCE_FORMAT = 5;
-
   /** The head has a count for each second that is not due, so it waits no longer for a laggard. */
   private static final long WAIT_MICROS_MAX = Duration.ofMinutes(1).toNanos() / 1_000;
 
@@ -36,7 +34,7 @@ record ViolatedMarks(ViolatedCounts counts, long oldestList, long nextList, long
   /** Call it before each command. What an earlier format has counted is taken over. */
   static void begin(Command.Entry entry, State state) {
     Head head = state.head;
-    if (head.violated != null || entry.format() < SINCE_FORMAT) {
+    if (head.violated != null || !OldEntries.marksViolated(entry)) {
       return;
     }
     List<ViolatedCounts.Count> counts = new ArrayList<>();

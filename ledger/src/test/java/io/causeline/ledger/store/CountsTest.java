@@ -2,11 +2,13 @@ package io.causeline.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredRules.Definition;
 import io.causeline.ledger.TestCluster;
+import io.causeline.ledger.migration.OldHead;
 import io.causeline.report.Findings;
 import io.causeline.report.OpenSince;
 import io.causeline.report.RuleCounts;
@@ -135,7 +137,9 @@ class CountsTest {
     Head head = new Head();
     head.counts = Map.of("even", counts(354, -54));
 
-    CountWriter.migrate(head);
+    ObjectNode stored = Codec.read(Codec.write(head), ObjectNode.class).without("meters");
+    OldHead.complete(stored);
+    head = Codec.read(Codec.write(stored), Head.class);
 
     assertThat(head.counts.get("even")).isEqualTo(counts(300, 0));
     assertThat(head.meters)

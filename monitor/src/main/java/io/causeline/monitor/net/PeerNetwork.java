@@ -148,7 +148,7 @@ public final class PeerNetwork {
       throw new WireException("the peer is not a Causeline monitor");
     }
     int theirs = in.count();
-    String release = theirs == 1 ? "0.1.0" : in.text();
+    String release = in.text();
     if (theirs != version) {
       throw new WireException(
           "the peer runs release %s with protocol %d, and this monitor release %s with protocol %d"

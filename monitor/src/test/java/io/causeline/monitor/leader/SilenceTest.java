@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.StoredFindings;
+import io.causeline.ledger.migration.OldGaps;
 import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.peer.FiveMonitors;
 import io.causeline.monitor.peer.NodeMarks;

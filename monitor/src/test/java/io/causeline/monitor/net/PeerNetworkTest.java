@@ -111,9 +111,10 @@ class PeerNetworkTest {
 
   @Test
   void aGreetingOfAnotherProtocolIsRefusedByName() {
-    byte[] first = new ByteWriter().int64(0x43534c4e50454552L).varint(1).text("m").toArray();
+    byte[] first =
+        new ByteWriter().int64(0x43534c4e50454552L).varint(5).text("0.5.0").text("m").toArray();
     assertThatThrownBy(() -> network(SENDER, null).readGreeting(0, first))
-        .hasMessageContaining("0.1.0 with protocol 1, and this monitor release " + Release.NAME);
+        .hasMessageContaining("0.5.0 with protocol 5, and this monitor release " + Release.NAME);
   }
 
   private PeerNetwork connect() throws Exception {

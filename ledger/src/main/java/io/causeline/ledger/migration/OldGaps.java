@@ -1,4 +1,4 @@
-package io.causeline.monitor.leader;
+package io.causeline.ledger.migration;
 
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
