@@ -60,3 +60,14 @@ The monitors' `clockErrorMicros` stood at 15 to 50 ms for 10 s at a time, before
 | A single search against the clocks had only the share that is meant for thousands | Two a second get an eighth of the budget |
 
 The last change was in that run, and did not save it. With all four the next run had no such gap. The first three were not measured apart.
+
+## Exits in a large fleet
+
+Any exit counted as a fall, since an entity may end with its node and have no stop. A deploy of 1,000 nodes in ten minutes has an exit every 0.6 s, and one slow link makes each fall last about as long.
+So the searches were always widened. [The fleet's day](fleet-day.md#at-full-size) has the figures.
+
+| Option | Verdict |
+|---|---|
+| Pair the exit with every start within the two nodes' errors | At a high rate there always is one |
+| Go by the last batch, which says whether starts and stops were equally many | Not enough alone: an entity whose start was lost is in neither number |
+| **That, unless the node has lost anything or may hide a start, or the partition lacks some of its time** | Chosen. Twins are ruled out on the same evidence. `DeployTest` has the cases |

@@ -13,7 +13,7 @@ them all back. The names of retired slots and checks piled up in the same way, i
 
 **Cost.** A checkpoint reads its rows twice. That was not measured.
 
-## The heap (record-6b, and record-6c, which is open)
+## The heap (record-6b, record-6c)
 
 **How it shows.** A running monitor keeps the old types, slots and checks. At a million types it cannot read new records. A restart clears them.
 
@@ -29,5 +29,20 @@ But all monitors then lose at once what no checkpoint holds. That gave [false re
 because every cache by a type's number is dropped then anyway. It begins only when the types have doubled. In `ManyEditsTest`, 60 edits left 248 types without it. In `record-6b`, a whole monitor now goes from 133 to 784 in 100 edits.
 That test at first passed with the rows left unmarked, probably since the slice owner had decided the old event's condition. With a condition on the trigger's value too, it fails then.
 
-**Left open (record-6c).** The slots and checks of clauses that were changed, removed or switched off. About twenty arrays and maps go by their numbers, and several are renewed only when the count grows.
-One that was missed would give a new clause an old one's state, which is worse than the leak. An edit that leaves a clause alone adds nothing for it. In `record-6c`, 100 edits take 42 checks to 442.
+**Fixed for clauses that were changed, removed or switched off (record-6c).** About twenty tables go by the number of a check or a slot, and several are renewed only when the count grows.
+One that was missed would give a new clause an old one's state, which is worse than the leak.
+
+| Option | Verdict |
+|---|---|
+| Drop the objects, and never use a number again | Every such table, and each loop over one, would still grow |
+| Teach each table to notice a number's new owner | The next table that is added would forget to |
+| **Use numbers again, and make new workers at each edit** | Chosen. Nearly all those tables belong to a worker, so they go with it |
+
+`ClauseSweep` frees the ended clauses that no row and no unsettled count uses, once they are as many as the others. It waits while there is a copy for late checking.
+A slice that has come and is not yet taken is renumbered after each edit. Only a budget of work for one second, a hint for witnesses and a sample of costs pass to a number's next owner.
+
+The first version made new workers only at the edit that freed numbers. Later edits take such numbers too, and a trigger's slot then passed for a history's.
+A test whose clauses all had two slots passed even with no new workers at all. With four shapes in random order it found this.
+
+In `record-6c`, 100 edits took 42 checks to 442, and now to 66. `ManyEditsTest` fails without the new workers, and without the look at the rows.
+The other guards have no test, and the property test makes too few edits to reach any of this.
