@@ -16,7 +16,7 @@ Each is a single run. None had a false report, a silent miss or a late answer. T
 | With all four, and others' changes | 300 | 20,000 | 200 | 0 | All 1,623 | 0.0004% |
 
 The two runs of 300 nodes with no lost machine had seed 2 and a bug rate of 0.01, and the one with a lost machine had 0.003.
-The full size was tried once on 32 cores, without the fourth fix. It had printed nothing when it was ended after 880 s. It is not known whether the load, late checking or `verify` took that time.
+The full size was tried once on 32 cores, without the fourth fix. It had printed nothing when it was ended after 880 s. The runs below suggest that it had not hung.
 
 ## Causes
 
@@ -34,6 +34,24 @@ The first runs also had short chains, which were the simulator's own fault: at a
 
 At 30,000 messages a second the simulator took 2 cores and the monitors 3.3 to 4.8. Of those, the exchange threads had 0.7, keys 0.5 to 0.9, and compilers 1.4 falling to 0.4. The profile was flat, and two thirds of
 the exchange's work with agents was answering them. With so little to spare, the 5 s that a freeze holds back are not worked off in time, and the leader's gap opens. It also opened in one of the runs with 300 nodes.
+
+## At full size
+
+These have 1,000 nodes for 600 s, on eight cores of their own. The machine's other cores were crowded, in the first run far more than in the others.
+
+| Run | Messages a second | Lost machines | Result |
+|---|---|---|---|
+| Before 5 and 6 | 20,000 | 3 | Overloaded from the fourth minute on. It was ended after 680 s, at 15 GB of disk, and not verified |
+| With them | 15,000 | 3 | Passed. Of 530 violations 480 were reports and 49 suspects, which is 99.8% of those whose events arrived. 0.17% of later flows' triggers were never checked, and the longest delay was 6.6 s |
+
+5. **Each answer of an archive grew with the silences that the fleet had ever had.** Its list of searched slices had an entry for every set of missing nodes, mostly empty, and each entry ran a deflater of its own.
+   In the ninth minute that was 24% of one monitor's time. Now only the question's own time is listed, and short lists are sent plain. It no longer shows in the profile.
+6. **Every exit [widened all searches](clock-falls.md#exits-in-a-large-fleet).** The busiest rule with a step window asked 1.8 questions a trigger in the first run, and 0.4 in the second. Overload asks for more too, so that is not this change's gain alone.
+
+Neither shows in a short run or a small fleet. The two changes and the lower rate were not tried apart.
+
+In the second run the monitors took 2.4 cores, and 5 to 7 while they checked late around a lost machine. The simulator took 1.1. The nodes need 45 s to join, so the load ends after about 690 s, and `verify` took 70 s more.
+The run needed 12 GB of disk, most of it for the archives: a piece of two messages takes some hundreds of bytes. The simulator has 3 GB of live heap, but grew to 17 GB with no `-Xmx`.
 
 ## Growth
 
