@@ -228,7 +228,7 @@ public final class Supervisor implements AutoCloseable {
       transfer.releaseAbandoned();
     } catch (IOException | RuntimeException e) {
       end(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-      LOG.debug("the ledger's life ended", e);
+      LOG.debug("the ledger's Raft instance ended", e);
     }
   }
 
@@ -493,7 +493,7 @@ public final class Supervisor implements AutoCloseable {
                 address,
                 () -> {
                   if (!owner.equals(instance)) {
-                    throw new CancellationException("its life has ended");
+                    throw new CancellationException("its Raft instance has ended");
                   }
                 });
           } catch (IOException e) {
@@ -507,7 +507,8 @@ public final class Supervisor implements AutoCloseable {
     RaftInstance current = instance;
     Founding own = founding;
     if (current == null || own == null) {
-      throw new UnavailableException(Objects.requireNonNullElse(problem, "between two lives"));
+      throw new UnavailableException(
+          Objects.requireNonNullElse(problem, "this monitor is about to rejoin"));
     }
     // Read first, since it follows what is applied.
     Position held = folder.marked();

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipping;
 
-import io.causeline.recorder.ring.CircularCopy;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipping;
 
-import io.causeline.recorder.ring.CircularCopy;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.FinishedBatch;
 import java.nio.ByteBuffer;

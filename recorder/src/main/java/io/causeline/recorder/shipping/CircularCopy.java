@@ -1,18 +1,18 @@
-package io.causeline.recorder.ring;
+package io.causeline.recorder.shipping;
 
 import java.nio.ByteBuffer;
 
 /** Copies to and from a buffer whose end joins its start. A place may lie any laps ahead. */
-public final class CircularCopy {
+final class CircularCopy {
   private CircularCopy() {}
 
-  public static void put(ByteBuffer circle, long place, byte[] source) {
+  static void put(ByteBuffer circle, long place, byte[] source) {
     int at = (int) (place % circle.capacity());
     int beforeWrap = Math.min(source.length, circle.capacity() - at);
     circle.put(at, source, 0, beforeWrap).put(0, source, beforeWrap, source.length - beforeWrap);
   }
 
-  public static byte[] get(ByteBuffer circle, long place, int length) {
+  static byte[] get(ByteBuffer circle, long place, int length) {
     byte[] copy = new byte[length];
     int at = (int) (place % circle.capacity());
     int beforeWrap = Math.min(length, circle.capacity() - at);
