@@ -261,6 +261,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
+- [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
@@ -717,6 +718,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
 | `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |

@@ -393,6 +393,8 @@ final class LateChecking {
     partition.statements.oweAll();
     passes.close(partition.pass);
     late.scope.isLate = false;
+    // A run of empty slices can take it past its stop.
+    late.stopsAt = Long.MAX_VALUE;
     late.rows.arena().takesOnlySpareMemory = false;
     partition.pass = late;
     partition.latePass = null;

@@ -11,7 +11,8 @@ class RareCasesTest {
     "150020026630, a count waits for a write after two quiet hours",
     "140030078687, a name is found free twice in one slice of a long search",
     "100000003273, a read's write is older than the window and an unrelated node dies",
-    "150020033508, a busy key's trigger awaits a confirmation"
+    "150020033508, a busy key's trigger awaits a confirmation",
+    "166010001265, a late pass takes over while it still has a stop"
   })
   void passes(long seed, String what) {
     assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
