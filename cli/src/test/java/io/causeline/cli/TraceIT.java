@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TraceIT {
-  private static final int SHIPMENTS = 5;
+  private static final int SHIPMENTS = 8;
 
   @TempDir static Path dir;
   @TempDir static Path scratch;
@@ -243,8 +243,7 @@ class TraceIT {
   }
 
   private static void assertAllAreToldAsBefore() {
-    var all = List.copyOf(told.entrySet());
-    for (var before : List.of(all.get(0), all.get(all.size() - 1))) {
+    for (var before : List.copyOf(told.entrySet())) {
       Story again = tell(before.getKey());
       assertThat(again.events()).isEqualTo(before.getValue().events());
       assertThat(again.links()).hasSameElementsAs(before.getValue().links());

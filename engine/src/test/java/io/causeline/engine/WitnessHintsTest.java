@@ -40,8 +40,13 @@ class WitnessHintsTest {
     return scene;
   }
 
-  /** Word of an ack reaches the shipment by way of two others. */
   private static void flow(Scene scene, long id, String via, int hopMillis, boolean toldFirst) {
+    flow(scene, id, via, hopMillis, toldFirst, toldFirst ? 3 : 0);
+  }
+
+  /** Word of an ack reaches the shipment by way of two others. The release comes after a pause. */
+  private static void flow(
+      Scene scene, long id, String via, int hopMillis, boolean toldFirst, int pauseSeconds) {
     Entity shipment = scene.west.start("Shipment", id);
     Sent word = scene.east.start("Bank", id).wakes().sends(new Ack(id));
     for (String next : List.of("Payment", via)) {
@@ -51,7 +56,7 @@ class WitnessHintsTest {
     scene.pass(ofMillis(hopMillis));
     Sent tooEarly = shipment.wakes().sends("go");
     shipment.receives(word);
-    scene.pass(ofSeconds(toldFirst ? 3 : 0));
+    scene.pass(ofSeconds(pauseSeconds));
     Sent go = toldFirst ? shipment.wakes().sends("go") : tooEarly;
     scene.east.start("Dock", id).receives(go).sends(new Release(id));
     scene.pass(ofSeconds(2));
@@ -70,12 +75,13 @@ class WitnessHintsTest {
     assertThat(scene.engine.questions()).isEqualTo(asked).isPositive();
   }
 
-  @ParameterizedTest(name = "hops of {0} ms")
-  @ValueSource(ints = {0, 70})
-  void suchAWitnessHidesNeitherARaceNorAForbiddenWay(int hopMillis) throws RuleException {
+  @ParameterizedTest(name = "hops of {0} ms, and a race {1} s old")
+  @CsvSource({"0, 0", "70, 0", "0, 3", "70, 3"})
+  void suchAWitnessHidesNeitherARaceNorAForbiddenWay(int hopMillis, int pauseSeconds)
+      throws RuleException {
     Scene scene = learningAtOnce(PAID.formatted(THROUGH));
     flow(scene, 1, "Clerk", hopMillis, true);
-    flow(scene, 2, "Clerk", hopMillis, false);
+    flow(scene, 2, "Clerk", hopMillis, false, pauseSeconds);
     flow(scene, 3, "Ledger", hopMillis, true);
 
     assertThat(shipments(scene.reports())).containsExactly(2L, 3L);
