@@ -7,6 +7,7 @@ import bisect
 import collections
 import pickle
 import re
+import statistics
 import sys
 from pathlib import Path
 
@@ -51,7 +52,7 @@ def rule_text(name, window, extra=""):
 
 
 class Event:
-    __slots__ = "t what actor life type k id cause node run prev order".split()
+    __slots__ = "t what actor life type k id cause node run prev order offset".split()
 
     def __repr__(self):
         return f"{self.t - ORIGIN:.3f} {self.node}#{self.run} {self.actor}@{self.life} {self.what} {self.type} {self.id} <{self.cause}"
@@ -88,6 +89,7 @@ class Truth:
                 if e.k:
                     self.by_key[e.k].append(e)
                     self.named[what, e.id] = e
+        self.events = [e for own in lives.values() for e in own]
         actors, self.twins, self.steps = (
             collections.defaultdict(list),
             set(),
@@ -207,10 +209,25 @@ class Truth:
         )
 
 
+def take_cluster_time(record, truth):
+    """Moves the logs to the cluster's time, which each start of all monitors sets anew."""
+    offsets = sorted(
+        (e.t, instant(x["time"]) - e.t)
+        for each in record["reports"].values()
+        for x in each[0][2]["events"]
+        if x["id"] == each[0][2]["trigger"]
+        and (e := truth.named.get((x["kind"], (x.get("fields") or {}).get("id"))))
+    )
+    for e in truth.events if offsets else ():
+        at = bisect.bisect(offsets, (e.t,))
+        e.offset = statistics.median(offset for _, offset in offsets[max(0, at - 10) : at + 10])
+
+
 def covers(gap, rule, e):
+    slack = SLACK if str(e.k) in gap["_keys"] else 0.01  # A gap by key is only a few ms wide.
     return (
         rule in gap["rules"]
-        and gap["_from"] - 0.01 <= e.t <= gap["_to"] + 0.01
+        and gap["_from"] - slack <= e.t + e.offset <= gap["_to"] + slack
         and not gap.get("beforeJoining")
         and (gap.get("nodes") is None or e.node in gap["nodes"])
         and (gap.get("keyRanges") is None or next(key_ranges({"k": e.k})) in gap["keyRanges"])
@@ -377,7 +394,7 @@ def check_violations(record, truth, told, broken, figures):
                         broken["P28 late"].append(
                             (*case, "seen", round(first[1] - ORIGIN, 2), (rule, id(e)) in told)
                         )
-                    at = bisect.bisect_left(ends, (settled + 0.05,))
+                    at = bisect.bisect_left(ends, (settled + e.offset + 0.05,))
                     if at < len(ends) and lowest[at][0] < first[0]:
                         broken["P29 checkedThrough passed a violation"].append(
                             (
@@ -397,6 +414,7 @@ def check(folder):
     record = pickle.loads(Path(folder, "record").read_bytes())
     ORIGIN, truth = record["origin"], Truth(folder, record["killed"])
     broken, figures = collections.defaultdict(list), collections.Counter()
+    take_cluster_time(record, truth)
     told = check_reports(record, truth, broken, figures)
     unreported, timeline = check_violations(record, truth, told, broken, figures)
     print(dict(figures))
