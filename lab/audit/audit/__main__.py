@@ -132,7 +132,7 @@ def try_scenario(
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # So that the monitors are stopped.
     folder = Path(tempfile.mkdtemp(prefix=f"causeline-{name}."))
     cluster = Cluster(options.causeline, folder, options.port, host)
-    trial = Trial(cluster)
+    trial = Trial(cluster, options.seed)
     try:
         scenario(trial)
         passed, text = trial.outcome.kept(), trial.outcome.text(broken_only=True)
@@ -226,6 +226,7 @@ def parser() -> argparse.ArgumentParser:
 def add_cluster_options(command: argparse.ArgumentParser) -> None:
     command.add_argument("--causeline", type=Path, default=Path(__file__).parents[3] / "causeline")
     command.add_argument("--keep", action="store_true", help="keep a passed scenario's folder too")
+    command.add_argument("--seed", type=int, help="the simulator's, except in the bursts")
     command.add_argument("--port", type=int, default=7400, help="the first of 28 (%(default)s)")
 
 

@@ -22,8 +22,9 @@ LATE_CHECKING_SECONDS = 90
 
 
 class Trial:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, seed: int | None = None) -> None:
         self.cluster = cluster
+        self.seed = seed
         self.truth = str(cluster.folder / "truth")
         self.record = cluster.folder / "record.jsonl"
         self.recorder = Recorder(self.record, cluster.addresses, cluster.admin, 10, apply_every=0)
@@ -39,7 +40,8 @@ class Trial:
         """The recorder reads every report five times, so in a flood it is itself far behind."""
 
     def load(self, seconds: int, *options: str, recorded: bool = True) -> None:
-        self.load_with("sim", "--seconds", str(seconds), *options, recorded=recorded)
+        seed = () if self.seed is None else ("--seed", str(self.seed))
+        self.load_with("sim", "--seconds", str(seconds), *seed, *options, recorded=recorded)
 
     def load_with(self, *command: str, recorded: bool = True) -> None:
         """Starts what is not running, and returns when the simulator's nodes are live."""
