@@ -25,10 +25,8 @@ public final class Cost {
   private static final int ROUNDS = 300;
   private static final int WARM_ROUNDS = 200;
   private static final int RECORDS = 2_000;
-  private static final int WARM_CALLS = 80_000;
+  private static final int WARM_CALLS = 240_000;
   private static final int CALLS = 16_000;
-
-  /** Most of a lone call's time goes to waking threads, which hides what an agent adds. */
   private static final int AT_ONCE = 16;
 
   private Cost() {}
@@ -67,14 +65,26 @@ public final class Cost {
     long records = (long) RECORDS * (ROUNDS - WARM_ROUNDS);
     HttpRequest request = serve(system, Integer.parseInt(args[1]));
     nanosOfCall(system, request, WARM_CALLS, AT_ONCE);
+    long lone = nanosOfCall(system, request, CALLS, 1);
+    keepToOneCore(args[2]);
     System.out.printf(
-        "publish %d ns, read %d ns, call %d ns, one of %d calls at once %d ns%n",
+        "publish %d ns, read %d ns, call %d us; on one core: call %d us, among %d at once %d us%n",
         publishing / records,
         reading / records,
-        nanosOfCall(system, request, CALLS, 1),
+        lone / 1000,
+        nanosOfCall(system, request, CALLS, 1) / 1000,
         AT_ONCE,
-        nanosOfCall(system, request, 3 * CALLS, AT_ONCE));
+        nanosOfCall(system, request, 3 * CALLS, AT_ONCE) / 1000);
     System.exit(0);
+  }
+
+  /** On several cores most of a call's time goes to waking threads, which hides an agent's work. */
+  private static void keepToOneCore(String core) throws Exception {
+    String self = Long.toString(ProcessHandle.current().pid());
+    var taskset = new ProcessBuilder("taskset", "-apc", core, self);
+    if (taskset.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
+      throw new IllegalStateException("taskset failed");
+    }
   }
 
   private static HttpRequest serve(ActorSystem system, int port) {
