@@ -478,6 +478,11 @@ public final class KeyOwner {
     return pacing.workedThrough();
   }
 
+  /** How far its own partitions are behind, again without the time that they only waited. */
+  public long ownLagMicros() {
+    return pacing.lag();
+  }
+
   public StoredGaps storedGaps() {
     return new StoredGaps(partitions.values(), plan);
   }

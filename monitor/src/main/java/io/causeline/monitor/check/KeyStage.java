@@ -74,6 +74,7 @@ public final class KeyStage {
   private volatile MonitorState.Judging judging = MonitorState.Judging.NONE;
   private volatile boolean stuck;
   private volatile long workedThrough;
+  private volatile long ownWorkDoneThrough;
   private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
@@ -125,6 +126,11 @@ public final class KeyStage {
   /** The age of {@link KeyOwner#workedThrough}, up to a day. */
   public long workLagMicros() {
     return Math.max(0, Math.min(TimeUnit.DAYS.toMicros(1), around.clock().now() - workedThrough));
+  }
+
+  /** As {@link KeyOwner#ownLagMicros}, but it goes on growing during a long turn. */
+  public long ownLagMicros() {
+    return around.clock().now() - ownWorkDoneThrough;
   }
 
   public long stateBytes() {
@@ -225,6 +231,7 @@ public final class KeyStage {
       around.counters().warn(Counters.Count.SKIPS, "checking is too late, and puts time aside");
     }
     workedThrough = engine.workedThrough();
+    ownWorkDoneThrough = now - engine.ownLagMicros();
     judging =
         new MonitorState.Judging(
             partitions.held(engine),

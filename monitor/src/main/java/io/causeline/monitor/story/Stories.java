@@ -186,7 +186,7 @@ public final class Stories implements AutoCloseable {
   /** A story pauses before any rule gives way. Waiting for a silent node takes no processor. */
   private boolean checkingIsLate() {
     return parts.keys.judging().frontier() != 0
-        && parts.keys.workLagMicros() > Timing.WELL_IN_TIME
+        && StoryThrottle.isLate(parts.keys.ownLagMicros(), parts.keys.workLagMicros())
         && !Surroundings.isIdle(around.ledger().view());
   }
 

@@ -16,6 +16,14 @@ record StoryThrottle(BooleanSupplier checkingIsLate, BooleanSupplier isWanted)
     implements SpareTime {
   private static final long POLL_NANOS = 10_000_000;
 
+  /**
+   * The lag of all monitors is read from the ledger. With few findings that is written only once a
+   * second, so it trails even a healthy cluster, and gets a wider limit.
+   */
+  static boolean isLate(long ownLagMicros, long lagOfAllMicros) {
+    return ownLagMicros > Timing.WELL_IN_TIME || lagOfAllMicros > Timing.AGENT_RESENDS;
+  }
+
   @Override
   public void awaitTurn() {
     requireWanted();
