@@ -164,8 +164,8 @@ public final class Standings {
   }
 
   private static String distance(long micros) {
-    return micros < 1_000_000
-        ? String.format(Locale.ROOT, "%.1f ms", micros / 1e3)
-        : String.format(Locale.ROOT, "%.1f s", micros / 1e6);
+    boolean inMillis = micros < 1_000_000;
+    long tenths = inMillis ? (micros + 50) / 100 : (micros + 50_000) / 100_000;
+    return tenths / 10 + "." + tenths % 10 + (inMillis ? " ms" : " s");
   }
 }

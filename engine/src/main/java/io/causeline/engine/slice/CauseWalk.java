@@ -38,14 +38,23 @@ final class CauseWalk {
   /** Of an unfinished walk: the last actor on the way, or 0 if that was a continuation. */
   long lastActor;
 
+  /** It keeps the compiler from dropping the reads that warm the cache. */
+  long warmth;
+
+  private final int[] ends = new int[READ_AHEAD + 1];
   private int mark;
   private int senderRoom;
 
   /**
    * Reads the hops of some walks, one of each at a time, so that their cache misses overlap. Each
    * is given as its key's mark above a position, and is overwritten.
+   *
+   * @param withParents whether to read their parents' records too
    */
-  static void readAhead(Hops hops, long[] walks, int count) {
+  void readAhead(Records records, long[] walks, int count, boolean withParents) {
+    Hops hops = records.hops;
+    int parents = withParents ? -1 : 0;
+    int ended = 0;
     int walking = count;
     for (int step = 0; step < CAUSES_MAX && walking > 0; step++) {
       int atFirst = step == 0 ? 1 : 0;
@@ -54,6 +63,8 @@ final class CauseWalk {
         int mark = (int) (walks[at] >>> Integer.SIZE);
         long hop = hops.hop((int) walks[at]);
         int stops = (Hops.unlikeKey(hop, mark) | atFirst) - 1;
+        ends[ended] = (int) walks[at];
+        ended += (Hops.causeAt(hop) & ~stops | parents & stops) >>> 31;
         walks[at] = (long) mark << Integer.SIZE | Integer.toUnsignedLong(Hops.causeAt(hop) | stops);
       }
       for (int at = 0; at < walking; at++) {
@@ -63,6 +74,12 @@ final class CauseWalk {
       }
       walking = next;
     }
+    // Only a record itself says which cause it has outside the slice.
+    long read = 0;
+    for (int at = 0; at < ended; at++) {
+      read += records.clock(ends[at]) + records.cause(ends[at]);
+    }
+    warmth += read;
   }
 
   static long toReadAhead(long key, int position) {

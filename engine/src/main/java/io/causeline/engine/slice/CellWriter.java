@@ -58,6 +58,7 @@ final class CellWriter {
   private final CauseWalk walk = new CauseWalk();
   private final StepsBack stepsBack = new StepsBack();
   private final long[] ahead = new long[CauseWalk.READ_AHEAD];
+  private final long[] aheadWithSteps = new long[CauseWalk.READ_AHEAD];
   private final int[] receivesAhead = new int[CauseWalk.READ_AHEAD];
   final Receivers receivers = new Receivers();
 
@@ -220,18 +221,26 @@ final class CellWriter {
   /** Reads ahead for some drafts, and returns the first that it has left out. */
   private int warm(Records records, int first) {
     int walking = 0;
+    int stepping = 0;
     int receiving = 0;
     int cell = first;
     for (int left = ahead.length; left > 0 && cell < draftsEnd; left--, cell = nextDraft(cell)) {
       long needs = drafts[cell - 2];
       ahead[walking] = CauseWalk.toReadAhead(drafts[cell - 1], (int) needs);
-      walking += Long.bitCount(needs & NEEDS_PARENT);
+      aheadWithSteps[stepping] = ahead[walking];
+      int hasSteps = Long.bitCount(needs & NEEDS_STEPS);
+      walking += Long.bitCount(needs & NEEDS_PARENT) & ~hasSteps;
+      stepping += hasSteps;
       receivesAhead[receiving] = (int) needs;
       receiving += Long.bitCount(needs & NEEDS_FIRST_RECEIVE);
     }
     long read = 0;
     for (int at = 0; at < receiving; at++) {
       read += records.hops.actor(Math.max(0, receivers.firstOf(receivesAhead[at])));
+    }
+    int stepsEnd = Math.min(olderSteps.size(), olderStepsTaken + 2 * stepping);
+    for (int at = olderStepsTaken; at < stepsEnd; at++) {
+      read += records.clock(Math.max(0, olderSteps.getInt(at)));
     }
     // The processor cannot follow so many streams of writes by itself.
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
@@ -243,7 +252,8 @@ final class CellWriter {
       }
     }
     warmth += read;
-    CauseWalk.readAhead(records.hops, ahead, walking);
+walk.readAhead(records, ahead, walking, /* withParents= */ false);
+walk.readAhead(records, aheadWithSteps, stepping, /* withParents= */ true);
     return cell;
   }
 

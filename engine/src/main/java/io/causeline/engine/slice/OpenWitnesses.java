@@ -109,7 +109,7 @@ final class OpenWitnesses {
       CauseWalk walk = new CauseWalk();
       for (int at = 0; records != null && at + WALK_WORDS <= walks.length; at += WALK_WORDS) {
         if (at / WALK_WORDS % CauseWalk.READ_AHEAD == 0) {
-          readAhead(records, at);
+          readAhead(walk, records, at);
         }
         int position = records.table.position(walks[at + 1]);
         if (position != PieceTable.ELSEWHERE && (records.hops.hop(position) & Hops.PRESENT) != 0) {
@@ -138,7 +138,7 @@ final class OpenWitnesses {
       steps.reply(records, out);
     }
 
-    private void readAhead(Records records, int first) {
+    private void readAhead(CauseWalk walk, Records records, int first) {
       int end = Math.min(walks.length, first + ahead.length * WALK_WORDS);
       int count = 0;
       for (int at = first; at + WALK_WORDS <= end; at += WALK_WORDS) {
@@ -147,7 +147,7 @@ final class OpenWitnesses {
           ahead[count++] = CauseWalk.toReadAhead(walks[at], position);
         }
       }
-      CauseWalk.readAhead(records.hops, ahead, count);
+      walk.readAhead(records, ahead, count, /* withParents= */ false);
     }
   }
 
