@@ -218,7 +218,7 @@ public final class Stages {
   boolean mayReadInRounds() {
     long checked = around.ledger().view().overallCheckedThrough();
     return intake.agentCount() >= AGENTS_WORTH_ROUNDS
-        && around.clock().now() - checked < Timing.GIVING_WAY;
+        && (calm || around.clock().now() - checked < Timing.GIVING_WAY);
   }
 
   /** As {@link #received}, on any thread. Returns false if the message must be left to that. */

@@ -252,8 +252,8 @@ final class CellWriter {
       }
     }
     warmth += read;
-walk.readAhead(records, ahead, walking, /* withParents= */ false);
-walk.readAhead(records, aheadWithSteps, stepping, /* withParents= */ true);
+    walk.readAhead(records, ahead, walking, /* withParents= */ false);
+    walk.readAhead(records, aheadWithSteps, stepping, /* withParents= */ true);
     return cell;
   }
 

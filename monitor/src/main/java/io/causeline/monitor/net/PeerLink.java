@@ -27,7 +27,7 @@ final class PeerLink extends ChannelInboundHandlerAdapter {
   private static final long ALL_BACKLOGS_BYTES_MAX = Runtime.getRuntime().maxMemory() / 4;
   private static final long GATHER_MILLIS = 20;
   private static final long BACKED_UP_NANOS = 300_000_000;
-  static final int WRITE_BYTES = 128 << 10;
+  private static final int WRITE_BYTES = 128 << 10;
 
   /** After this many writes, the thread's other connections get their turn. */
   private static final int WRITES_PER_TURN = 8;

@@ -29,10 +29,7 @@ final class Tls {
   }
 
   SslHandler handler(boolean asClient, ByteBufAllocator allocator, Executor handshakes) {
-    SslHandler handler = (asClient ? client : server).newHandler(allocator, handshakes);
-    // By default each record of 16 kB gets a buffer and a promise of its own.
-    handler.setWrapDataSize(PeerLink.WRITE_BYTES);
-    return handler;
+    return (asClient ? client : server).newHandler(allocator, handshakes);
   }
 
   RoleCheck check(SslHandler handler, Access role) {

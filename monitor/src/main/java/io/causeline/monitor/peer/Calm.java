@@ -35,7 +35,8 @@ public final class Calm {
             == NODES_MIN
         && view.workers().size() == view.members().size()
         && live.size() == view.members().size()
-        && now - view.overallCheckedThrough() < Timing.GIVING_WAY
+        && now - view.rosterTime() < Timing.RETRY
+        && view.rosterTime() - view.overallCheckedThrough() < Timing.GIVING_WAY
         && live.stream().allMatch(it -> it.able() && it.loadPercent() <= LOAD_PERCENT_MAX);
   }
 

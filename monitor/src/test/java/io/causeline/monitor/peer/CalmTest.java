@@ -28,9 +28,12 @@ class CalmTest {
       assertThat(Calm.holds(store.view(), List.of(FIT), BORN)).isFalse();
       assertThat(Calm.holds(store.view(), List.of(FIT, standing(false, 10)), BORN)).isFalse();
       assertThat(Calm.holds(store.view(), List.of(FIT, standing(true, 50)), BORN)).isFalse();
-      assertThat(Calm.holds(store.view(), List.of(FIT, FIT), BORN + Timing.GIVING_WAY)).isFalse();
+      assertThat(Calm.holds(store.view(), List.of(FIT, FIT), BORN + 2 * Timing.RETRY)).isFalse();
       store.assign(List.of("a"), BORN);
       assertThat(Calm.holds(store.view(), List.of(FIT, FIT), BORN)).isFalse();
+      long late = BORN + Timing.GIVING_WAY;
+      store.assign(List.of("a", "b"), late);
+      assertThat(Calm.holds(store.view(), List.of(FIT, FIT), late)).isFalse();
     }
   }
 
