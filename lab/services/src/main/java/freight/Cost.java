@@ -2,9 +2,12 @@ package freight;
 
 import com.typesafe.config.ConfigFactory;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -26,7 +29,7 @@ public final class Cost {
   private static final int WARM_ROUNDS = 200;
   private static final int RECORDS = 2_000;
   private static final int WARM_CALLS = 240_000;
-  private static final int CALLS = 16_000;
+  private static final int JVMS = 4;
   private static final int AT_ONCE = 16;
 
   private Cost() {}
@@ -64,27 +67,41 @@ public final class Cost {
     }
     long records = (long) RECORDS * (ROUNDS - WARM_ROUNDS);
     HttpRequest request = serve(system, Integer.parseInt(args[1]));
-    nanosOfCall(system, request, WARM_CALLS, AT_ONCE);
-    long lone = nanosOfCall(system, request, CALLS, 1);
-    keepToOneCore(args[2]);
+    microsOfCall(system, request, AT_ONCE, calls -> calls < WARM_CALLS);
+    long lone = microsOfCall(system, request, 1, forSeconds(4));
+    joinOthers(args[2], Path.of(args[3]));
     System.out.printf(
         "publish %d ns, read %d ns, call %d us; on one core: call %d us, among %d at once %d us%n",
         publishing / records,
         reading / records,
-        lone / 1000,
-        nanosOfCall(system, request, CALLS, 1) / 1000,
+        lone,
+        microsOfCall(system, request, 1, forSeconds(12)),
         AT_ONCE,
-        nanosOfCall(system, request, 3 * CALLS, AT_ONCE) / 1000);
+        microsOfCall(system, request, AT_ONCE, forSeconds(12)));
     System.exit(0);
   }
 
-  /** On several cores most of a call's time goes to waking threads, which hides an agent's work. */
-  private static void keepToOneCore(String core) throws Exception {
+  /**
+   * Moves to one core, and waits until all JVMs have. On several cores, most of a call's time goes to
+   * waking threads. And a core's speed varies by more than an agent adds, so all must share it.
+   */
+  private static void joinOthers(String core, Path arrivals) throws Exception {
     String self = Long.toString(ProcessHandle.current().pid());
     var taskset = new ProcessBuilder("taskset", "-apc", core, self);
     if (taskset.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
       throw new IllegalStateException("taskset failed");
     }
+    Files.createDirectories(arrivals.resolve(self));
+    for (var patience = forSeconds(300); arrivals.toFile().list().length < JVMS; Thread.sleep(50)) {
+      if (!patience.test(0)) {
+        throw new IllegalStateException("another JVM did not come");
+      }
+    }
+  }
+
+  private static IntPredicate forSeconds(int seconds) {
+    long end = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    return calls -> System.nanoTime() < end;
   }
 
   private static HttpRequest serve(ActorSystem system, int port) {
@@ -96,16 +113,18 @@ public final class Cost {
     return HttpRequest.GET("http://" + Setup.HOST + ":" + port + "/");
   }
 
-  private static long nanosOfCall(ActorSystem system, HttpRequest request, int calls, int atOnce) {
+  private static long microsOfCall(
+      ActorSystem system, HttpRequest request, int atOnce, IntPredicate goesOn) {
     Http http = Http.get(system);
     long begun = nanos();
-    for (int call = 0; call < calls; call += atOnce) {
+    int calls = 0;
+    for (; goesOn.test(calls); calls += atOnce) {
       Stream.generate(() -> http.singleRequest(request).toCompletableFuture())
           .limit(atOnce)
           .toList()
           .forEach(response -> response.join().discardEntityBytes(system));
     }
-    return (nanos() - begun) / calls;
+    return (nanos() - begun) / calls / 1000;
   }
 
   private static long nanos() {
