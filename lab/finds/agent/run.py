@@ -138,6 +138,8 @@ def compare(expected, reports, gaps, demand):
             + ", ".join(f"{number} {outcome}" for outcome, number in counts.items())
         )
         total += counts
+    for reason in sorted({gap["reason"][:200] for gap in gaps if total["under a gap"]}):
+        print(f"gap: {reason}")
     print(
         f"{total['false reports']} false reports and {total['silent misses']} silent misses in {len(expected)} verdicts"
     )
