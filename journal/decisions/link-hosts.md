@@ -17,3 +17,15 @@
 We then marked the connection when its protocol switch is made. But the listener's actor makes that, so the mark is now set at the first bytes.
 
 **Not measured.** What the signature and the header add to a call.
+
+## One failure of the check
+
+`LINK=1 lab/calls/run libraries` failed once, on a crowded machine. For every pair of libraries, the first five or six races had their reports and the rest had nothing. It did not print its gaps then.
+
+| Trial | Result |
+|---|---|
+| Seven runs on one or two cores, at a load average of 230 to 580 | All passed |
+| The caller's agent's process is paused for 15 s, half-way through | The same picture, under the gap `shop fell silent`. All 140 races were reported by late checking, after the script had counted them |
+| Twelve busy loops on the core of three senders in the idle class, eight times | No gap, so [giving way](giving-way.md) was not shown to starve one |
+
+So a stall fits, and would have been under a gap. What stalled is not known.

@@ -9,7 +9,7 @@
 | Read the log 128 KB at a time | A read for each piece | 9 ms against 58 ms for the same pieces, from the file cache. Opening a file for each cost twice the sieve |
 | Find links with the `Graph` and `Chain` of reports | A second linker | A link is then real for the same reasons as a report's |
 | Each monitor first reads the slices that it owns, and then any copy of what is still lacking | All copies at once | A third of the work, and two monitors may be dead |
-| Pause while checking is 1.5 s behind | A low priority for the thread | That thread takes the log's lock, and would hold up checking when it was not scheduled |
+| Pause while this monitor's checking is 1.5 s behind, or that of all 3 s | A low priority for the thread | That thread takes the log's lock, and would hold up checking when it was not scheduled |
 | A job that the client asks about again | One long request | It gives progress, fits the API's time limits, and ends when nobody asks |
 | Infer `held` from no report, no gap and a window that was checked | Storing verdicts | There are hundreds of thousands a second |
 
@@ -21,19 +21,25 @@ because nothing says whether the rest of the sequence happened.
 - Kafka's bookkeeping records showed as events. `StoriesTest` caught it, and `RecordType.isShown` hides them.
 - Seed 119 said `held` of a trigger that was reported just after. A gap can say that it was checked late before the late report is stored. A story now asks the key's owner too.
 - The first story on an idle cluster took 7 s, probably waiting for `checkedThrough`. A trigger that was decided while nodes ran no longer waits.
-- With 400 nodes on TLS, the simulator and five monitors on 8 cores fell behind at the handshakes. A story then took 100 s, until after the load had ended.
+- At 300,000 messages a second on 8 cores, one story took 100 s and another 74 s, each until the load had ended. We first blamed the 400 TLS handshakes at the start.
+  Thread dumps showed every monitor pausing, though checking was 0.45 s behind. The pause went by `workLagMs`, which is read from the ledger. With few findings
+  that is written once a second, so the figure stood at 1.4 to 2.9 s, against a limit of 1.5 s. The limit now applies to the monitor's own partitions, and the ledger's figure gets 3 s.
+- The same runs had gaps, and we suspected the stories. Of one run's 594, nearly all said that a node ran before it reached a monitor, or fell silent.
+  In the next run we kept their times: all 20 ended within 13 s of the simulator's start, and the first story began at 55 s. Eight cores are too few for 400 handshakes at once.
 - A story ended at `checkedThrough`, which trails a fresh report. Of 33 stories asked for as their reports came, 19 lacked the trigger and one was empty.
   It now reaches the latest report too, and none of 33 did. `TraceIT`'s check of this failed in one of two runs without the fix.
 - Verdicts waited for the ledger only after the search. They now ask the keys' owners as matches are found. The gain under load is not measured.
 
 ## Times
 
-By `bench/trace`, for the last two minutes. All are from before the last two fixes.
+By `bench/trace`, for the last two minutes. The first two rows are from before verdicts were asked for during the search.
 
 | Messages a second | Log read | A key, ms | An actor, ms | A busy actor's page, ms | Checking |
 |---|---|---|---|---|---|
 | 1.5 million, 32 quiet cores | By piece | 1664, 2929, 1737, 1958, 1488, 1923 | 2673, 2309, 2127, 1871, 2187, 2100 | 208 to 479 | Lag up to 625 ms, no gap |
-| 300,000, 8 cores of a busy machine | 128 KB | 2943, 1488, 1321, 1319, 1287, 1137 | 1572, 1310, 1514, 2496, 1331, 2124 | 247 to 1181 | Lag up to 634 ms. The simulator fell 2.1 s behind, and there were 158 gaps, whose cause was not found |
+| 300,000, 8 cores of a busy machine | 128 KB | 2943, 1488, 1321, 1319, 1287, 1137 | 1572, 1310, 1514, 2496, 1331, 2124 | 247 to 1181 | Lag up to 634 ms. The simulator fell 2.1 s behind, and there were 158 gaps, whose reasons were not kept |
+| 300,000, 8 quiet cores, after 55 s of load, with thread dumps | 128 KB | 6601, 2359, 3044, 1198 | 3264, 3336, 1626, 1988 | | Lag up to 560 ms |
+| The same with no dumps, pausing by the monitor's own lag | 128 KB | 2070, 1627, 1669, 1620, 1578, 1375, 1474, 1457 | 1246, 1117, 1724, 1508, 1587, 1527, 1316, 1087 | | Lag up to 622 ms |
 
 From the archives alone, the first run's 225 million messages took 6.3 s just after a restart, and then 1.4 s.
 
