@@ -191,6 +191,14 @@ public final class Figures {
     summary.put("openMatches", get(Count.OPEN_AT_CLOSE));
     summary.put("flows", Arrays.stream(counts, PLANTED, WORST_LAG).sum());
     summary.put("plantedBugs", plantedOf(Script.Outcome.BUG));
+    // A shipment's id ends in the number of its script.
+    Map<Integer, Long> byScript = new LinkedHashMap<>();
+    for (Script script : Script.values()) {
+      if (script.outcome() == Script.Outcome.BUG) {
+        byScript.put(script.ordinal(), planted(script));
+      }
+    }
+    summary.put("plantedBugsByScript", byScript);
     summary.put("nearMisses", plantedOf(Script.Outcome.NEAR_MISS));
     summary.put("bugsToldToBusyActor", planted(Script.ACK_TO_BUSY_ACTOR));
     summary.put("nearMissesToldToBusyActor", planted(Script.ACK_THROUGH_UNRELATED));
