@@ -60,7 +60,11 @@ public final class Exchange {
   private final Resignation resignation;
   private long ticks;
   private long starvedAt;
-  private boolean answerWasSlow;
+  private long touchWasAtRiskAt;
+
+  /** The longest time that a heartbeat has taken to be echoed, since the last tick. */
+  private long slowestEcho;
+
   private boolean storing;
   private volatile MonitorState standing = MonitorState.STARTING;
   private volatile Listening listening = Listening.NEVER;
@@ -160,9 +164,12 @@ public final class Exchange {
     long now = clock.now();
     MonitorState.Judging judging = standing.judging();
     boolean behind = judging.frontier() > 0 && now - judging.frontier() > Timing.RETRY;
-    starvedAt = behind && (answerWasSlow || peers.justPaused()) ? now : starvedAt;
-    answerWasSlow = false;
-    machine.lowerPriority(isStarved() || now - judging.skippedAt() < Timing.PROMISE);
+    long delay = !behind ? 0 : peers.justPaused() ? Long.MAX_VALUE : slowestEcho;
+    slowestEcho = 0;
+    starvedAt = delay > Timing.QUICK_RETRY ? now : starvedAt;
+    touchWasAtRiskAt = delay > Timing.MONITOR_SILENT / 2 ? now : touchWasAtRiskAt;
+    machine.lowerPriority(
+        now - touchWasAtRiskAt < Timing.NODE_SILENT || now - judging.skippedAt() < Timing.PROMISE);
   }
 
   private boolean isStarved() {
@@ -175,7 +182,7 @@ public final class Exchange {
       return;
     }
     Heartbeat.Times times = heartbeat.times();
-    answerWasSlow |= echoes && machine.monotonic() - times.echo() > Timing.QUICK_RETRY;
+    slowestEcho = Math.max(slowestEcho, echoes ? machine.monotonic() - times.echo() : 0);
     boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
     if (echoes && times.time() != 0 && toFollow) {
       clock.measure(times.time(), times.error(), times.echo());
