@@ -25,6 +25,9 @@ final class Pacing {
   /** It goes on all the same if the lag has stayed under {@link Timing#GIVING_WAY} so long. */
   private static final long STEADY_FOR = Timing.NODE_SILENT;
 
+  /** While slices are taken in time, no clause gives way before searches lag this far. */
+  private static final long SEARCHES_LAG_MAX = Timing.PROMISE * 35 / 100;
+
   private static final int FEW_LONG_SEARCHES = 4;
 
   private static final int SLOW_ANSWERS_MAX = 100;
@@ -99,6 +102,7 @@ final class Pacing {
 
     long done = now;
     long covered = now;
+    long taken = now;
     long inLedger = stored.through(situation);
     long allStored = inLedger;
     for (Partition partition : all) {
@@ -106,6 +110,7 @@ final class Pacing {
       long own =
           partition.sealableAt(searchesAreFew ? pass.moment.frontier() : pass.judgedThrough());
       done = Math.min(done, own);
+      taken = Math.min(taken, partition.sealableAt(pass.moment.frontier()));
       covered = Math.min(covered, Math.max(partition.covered, own));
       allStored = Math.max(allStored, partition.sealableAt(inLedger));
     }
@@ -116,8 +121,14 @@ final class Pacing {
     boolean judgingIsSlow =
         measureBusyShare() > BUSY_SHARE || (lag > SPARE_TIME_LAG && searchesAreSlow(all));
     checkedLateAt = all.stream().anyMatch(this::isCheckingLate) ? now : checkedLateAt;
+    // On a cold monitor each round of a search is slow, which delays verdicts but piles nothing up.
+    boolean keepsPace =
+        present - taken < Timing.WELL_IN_TIME
+            && lag < SEARCHES_LAG_MAX
+            && now - gaveWayAt > Timing.PROMISE;
     // No clause is to blame for waiting until slices are linked, or for a delay by late checking.
-    boolean blamesClauses = judgingIsSlow && now - checkedLateAt > Timing.AGENT_RESENDS;
+    boolean blamesClauses =
+        judgingIsSlow && !keepsPace && now - checkedLateAt > Timing.AGENT_RESENDS;
     limits.reviewEfforts(plan.checks(), now, done, blamesClauses ? covered : now);
 
     gaveWayAt = mayGiveWay() ? now : gaveWayAt;

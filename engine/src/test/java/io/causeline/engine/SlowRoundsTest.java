@@ -1,0 +1,65 @@
+package io.causeline.engine;
+
+import static io.causeline.engine.Freight.PAID;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Sent;
+import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Cause;
+import io.causeline.rules.RuleException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cold monitor takes its slices in time, but each round of a search is slow. */
+class SlowRoundsTest {
+  private record Hop() {}
+
+  private static final int FLOWS = 300;
+  private static final int FLOWS_A_SLICE = 10;
+
+  @Test
+  void aRuleWithManyReportsDoesNotGiveWayToAShortDelay() throws RuleException {
+    Scene scene = releasesAfterHops(12);
+
+    assertThat(scene.gaps()).isEmpty();
+    assertThat(scene.reports()).hasSize(FLOWS);
+  }
+
+  @Test
+  void itGivesWayToALongOne() throws RuleException {
+    assertThat(releasesAfterHops(25).gaps()).anyMatch(gap -> gap.cause() == Cause.COSTLY_RULE);
+  }
+
+  /** Each hop lies in a slice of its own, and so costs its chain a round of 200 ms. */
+  private static Scene releasesAfterHops(int hops) throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.skipsWhenLate = true;
+    long[] micros = {0};
+    config.stopwatch = () -> micros[0] += 1_000;
+    Scene scene = new Scene(config, PAID + "rule other { never Truck sends Confirm }");
+    for (int second = 0; second < 10; second++) {
+      scene.pass(ofSeconds(1));
+    }
+    scene.delayMessages(ofMillis(100));
+    List<Sent> flows = new ArrayList<>();
+    for (int slice = 0; slice < 120; slice++) {
+      for (int flow = 0; flow < FLOWS; flow++) {
+        int age = slice - flow / FLOWS_A_SLICE;
+        if (age == 0) {
+          flows.add(scene.fromOutside(new Hop()));
+        } else if (age > 0 && age < hops) {
+          Scene.Entity relay = scene.west.start("Relay", flow * hops + age);
+          flows.set(flow, relay.receives(flows.get(flow)).sends(new Hop()));
+        } else if (age == hops) {
+          scene.east.start("Dock", flow).receives(flows.get(flow)).sends(new Release(flow));
+        }
+      }
+      scene.pass(ofMillis(100));
+    }
+    return scene;
+  }
+}
