@@ -32,6 +32,9 @@ final class Jobs {
   /** The same for a monitor that is in time. */
   private static final long MICROS_ALONE_MAX = Slices.MICROS / 2;
 
+  /** After so much of a turn, each late pass goes on with only one of its searches. */
+  private static final long MICROS_FOR_LATE_SEARCHES = Slices.MICROS / 2;
+
   /** A pass that has something to do in this turn. */
   record Job(Pass pass, @Nullable Delivery delivery) {}
 
@@ -83,12 +86,13 @@ final class Jobs {
   }
 
   void run(List<Job> jobs, boolean isBehind) {
+    long lateUntil = stopwatch.getAsLong() + MICROS_FOR_LATE_SEARCHES;
     Team.Task task =
         (thread, item) -> {
           long begunAt = stopwatch.getAsLong();
           Job job = jobs.get(item);
           job.pass.hasNews = true;
-          job.pass.resume(workers[thread]);
+          job.pass.resume(workers[thread], () -> stopwatch.getAsLong() >= lateUntil);
           if (job.delivery != null) {
             job.pass.take(job.delivery, workers[thread]);
           }

@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** One partition's way through the slices. One thread works on it at a time. */
@@ -255,8 +256,11 @@ final class Pass {
     }
   }
 
-  /** Goes on with the keys whose answers have come. */
-  void resume(Worker worker) {
+  /**
+   * Goes on with the keys whose answers have come. A late pass leaves the rest of them to the next
+   * turn once its time is up, since the present waits for this one to end.
+   */
+  void resume(Worker worker, BooleanSupplier timeIsUp) {
     if (answersOverdueBefore > 0 && waiting.size() <= FEW_WAITING) {
       for (Waiting key : waiting.values()) {
         if (key.holdsUp() && mayWaitUnderGap(key)) {
@@ -268,7 +272,12 @@ final class Pass {
     }
     List<Waiting> ready = List.copyOf(answered);
     answered.clear();
-    for (Waiting key : ready) {
+    for (int at = 0; at < ready.size(); at++) {
+      if (scope.isLate && at > 0 && timeIsUp.getAsBoolean()) {
+        answered.addAll(ready.subList(at, ready.size()));
+        return;
+      }
+      Waiting key = ready.get(at);
       key.graph.answered(key.allAnswered);
       rows.load(key.key, worker.visit.row);
       boolean waits = worker.visit.run(scope, key.moment, key.reasons, key.graph) != null;

@@ -61,7 +61,7 @@ final class KeptSlice {
   /** Whether the cells are held back for the {@link WitnessExchange}. */
   boolean awaitsWitnesses;
 
-  /** It is kept for as long as the cells are. */
+  /** It is kept for as long as the cells are, or made again for one reply. */
   @Nullable ClockFalls falls;
 
   /** The cells that the exchange has added to, and by partition the receives that it has found. */

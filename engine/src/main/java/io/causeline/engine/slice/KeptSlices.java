@@ -124,8 +124,9 @@ final class KeptSlices {
       cellRoom -= slice.cellBytes;
       // Cells that were just made may not have been asked for by all their owners yet.
       long age = now - slice.linkedAt;
-      if (slice.outline != null
-          && !slice.awaitsWitnesses
+      if (slice.outline == null) {
+        slice.falls = null;
+      } else if (!slice.awaitsWitnesses
           && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
         slice.dropCells();
       }

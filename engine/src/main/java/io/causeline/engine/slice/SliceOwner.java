@@ -61,11 +61,18 @@ public final class SliceOwner {
 
   private record Attempt(long changes, long rosterTime, long at) {}
 
+  /** What is kept of a slice that has been linked. Each includes the one before. */
+  private enum Product {
+    INDEX,
+    FALLS,
+    CELLS
+  }
+
   private record Finished(
       KeptSlice slice,
       Linker linker,
       RecordTypes types,
-      boolean withCells,
+      Product product,
       @Nullable Linked linked,
       @Nullable RecordFinder index,
       @Nullable Throwable failure) {}
@@ -141,7 +148,7 @@ public final class SliceOwner {
     for (Finished done = finished.poll(); done != null; done = finished.poll()) {
       finish(done, situation);
     }
-    witnesses.tick(situation, this::willBeLinked);
+    witnesses.tick(situation, this::willBeLinked, number -> linkForFalls(number, situation));
     serve(situation, purpose -> purpose != Request.Purpose.LATE_CHECKING);
     boolean questionsWait = answerQuestions(situation);
     letters.send(post::toKeyOwner);
@@ -156,6 +163,25 @@ public final class SliceOwner {
     return slice == null
         ? requests.containsKey(number)
         : slice.beingLinked || (slice.outline == null && requests.containsKey(number));
+  }
+
+  private void linkForFalls(long number, Situation situation) {
+    KeptSlice slice = sealedAsBefore(number, situation);
+    if (slice != null) {
+      link(slice, Product.FALLS, lateThreads(), situation.now());
+    }
+  }
+
+  /** Late checking leaves a thread free, or with only one thread waits until that is idle. */
+  private int lateThreads() {
+    return Math.max(1, config.threads - 1);
+  }
+
+  private boolean isWantedOnlyLate(long number) {
+    List<Request.Purpose> purposes =
+        requests.getOrDefault(number, Map.of()).keySet().stream().map(Asker::purpose).toList();
+    return purposes.contains(Request.Purpose.LATE_CHECKING)
+        && !purposes.contains(Request.Purpose.CHECKING);
   }
 
   private void read(Letter letter, Situation situation) {
@@ -218,9 +244,8 @@ public final class SliceOwner {
   }
 
   private boolean serve(String monitor, Request request, Situation situation) {
-    // Late checking leaves a thread free, or with only one thread waits until that is idle.
     boolean late = request.purpose() == Request.Purpose.LATE_CHECKING;
-    int threads = late ? Math.max(1, config.threads - 1) : config.threads;
+    int threads = late ? lateThreads() : config.threads;
     KeptSlice slice = kept.get(request.slice());
     // A slice that is sealed anew answers no question until it is linked.
     if (late && linking >= threads && slice != null && !slice.sealed.holes().isEmpty()) {
@@ -242,7 +267,7 @@ public final class SliceOwner {
     }
     byte[] message = slice.cellsMessage(request);
     if (message == null) {
-      link(slice, true, threads, situation.now());
+      link(slice, Product.CELLS, threads, situation.now());
       return false;
     }
     slice.noteSent(monitor, request, situation.now());
@@ -293,7 +318,8 @@ public final class SliceOwner {
         left++;
       } else if (slice != null) {
         // After a takeover, one search may need the index of every slice that the dead had linked.
-        link(slice, requests.containsKey(number), config.threads, situation.now());
+        Product product = requests.containsKey(number) ? Product.CELLS : Product.INDEX;
+        link(slice, product, config.threads, situation.now());
       }
     }
     if (slices.size() + left < asked.question.slices().length) {
@@ -360,7 +386,7 @@ public final class SliceOwner {
     return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
-  private void link(KeptSlice slice, boolean withCells, int threads, long now) {
+  private void link(KeptSlice slice, Product product, int threads, long now) {
     if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
       return;
     }
@@ -389,14 +415,15 @@ public final class SliceOwner {
         () -> {
           try {
             Linked linked =
-                linker.link(slice.sealed, slice.table, records, rules, source, withCells);
+                linker.link(
+                    slice.sealed, slice.table, records, rules, source, product != Product.INDEX);
             RecordFinder index =
                 linked == null
                     ? null
                     : onHeap ? linked.index() : kept.pages.move(linked.index(), slice.table.size());
-            finished.add(new Finished(slice, linker, numbering, withCells, linked, index, null));
+            finished.add(new Finished(slice, linker, numbering, product, linked, index, null));
           } catch (RuntimeException | Error failure) {
-            finished.add(new Finished(slice, linker, numbering, withCells, null, null, failure));
+            finished.add(new Finished(slice, linker, numbering, product, null, null, failure));
           }
           wake.run();
         };
@@ -426,7 +453,10 @@ public final class SliceOwner {
     }
     slice.lacking = done.linked.lacking();
     kept.setIndex(slice, done.index);
-    if (!done.withCells) {
+    if (done.product == Product.FALLS) {
+      slice.falls = done.linked.falls();
+    }
+    if (done.product != Product.CELLS) {
       kept.giveBack(done.linked.records());
       return;
     }
@@ -443,7 +473,7 @@ public final class SliceOwner {
               .toList());
     }
     slice.take(done.linked, now);
-    witnesses.begin(slice, done.linked, situation);
+    witnesses.begin(slice, done.linked, isWantedOnlyLate(slice.number()), situation);
     kept.noteDecoded(done.linked.records().heapBytes());
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;

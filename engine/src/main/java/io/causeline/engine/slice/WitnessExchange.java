@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -47,12 +48,14 @@ final class WitnessExchange {
     final KeptSlice slice;
     final OpenWitnesses open;
     final ClockFalls falls;
+    final boolean isLate;
     long since;
     int slicesBack;
     int repeats;
     long code;
 
-    Held(KeptSlice slice, Linked linked, long since) {
+    Held(KeptSlice slice, Linked linked, boolean isLate, long since) {
+      this.isLate = isLate;
       this.slice = slice;
       open = linked.open();
       falls = linked.falls();
@@ -66,6 +69,10 @@ final class WitnessExchange {
     final long slice;
     final OpenWitnesses.Asked witnesses;
     final ClockFalls.Asked falls;
+
+    /** Whether the slice is to be linked again if it can no longer rule out a fall. */
+    final boolean worthLinking;
+
     final long at;
     long toldAt;
 
@@ -75,6 +82,7 @@ final class WitnessExchange {
       slice = in.varint();
       witnesses = new OpenWitnesses.Asked(in);
       falls = new ClockFalls.Asked(in);
+      worthLinking = in.int8() != 0;
       at = now;
       toldAt = now;
     }
@@ -97,11 +105,15 @@ final class WitnessExchange {
     return table.seemsWithin(earlierRecord, 2 * SLICES_BACK_MAX);
   }
 
-  /** Holds back the cells of a slice that has just been linked, if enough of them would gain. */
-  void begin(KeptSlice slice, Linked linked, Situation situation) {
+  /**
+   * Holds back the cells of a slice that has just been linked, if enough of them would gain.
+   *
+   * @param isLate whether only late checking waits for them
+   */
+  void begin(KeptSlice slice, Linked linked, boolean isLate, Situation situation) {
     if (linked.open().size() + linked.falls().size() >= worthAsking
         || linked.falls().isCostlyToFear()) {
-      Held more = new Held(slice, linked, situation.now());
+      Held more = new Held(slice, linked, isLate, situation.now());
       slice.awaitsWitnesses = true;
       held.add(more);
       askNext(more, situation);
@@ -121,6 +133,9 @@ final class WitnessExchange {
     Messages.begin(out, Messages.Part.WITNESSES_WANTED).varint(earlier);
     asking.open.writeRequest(out);
     asking.falls.writeRequest(out);
+    // In a busy slice, a fall that is only feared costs far more than linking another slice does.
+    // See journal/bugs/overload/searches-for-a-feared-fall.md.
+    out.int8(asking.isLate && asking.falls.size() >= MANY ? 1 : 0);
     // A reply depends on its request alone, so it is known by that, even after a restart.
     asking.code = codeOf(out.bytes(), out.size());
     post.toSliceOwner(situation.owners().ofSlice(earlier), out.toArray());
@@ -165,10 +180,17 @@ final class WitnessExchange {
     }
   }
 
-  /** {@code willBeLinked} says whether a slice is worth waiting for. None is linked for this. */
-  void tick(Situation situation, LongPredicate willBeLinked) {
+  /**
+   * Answers what it can, and gives up what has waited too long.
+   *
+   * @param willBeLinked says whether a slice is worth waiting for
+   * @param linkForFalls starts to make a slice's {@link KeptSlice#falls} again, if it can now
+   */
+  void tick(Situation situation, LongPredicate willBeLinked, LongConsumer linkForFalls) {
     long now = situation.now();
-    pending.removeIf(request -> now - request.at > LINKING_MICROS || answer(request, willBeLinked));
+    pending.removeIf(
+        request ->
+            now - request.at > LINKING_MICROS || answer(request, willBeLinked, linkForFalls));
     pending.forEach(request -> askToWait(request, now));
     for (Iterator<Held> all = held.iterator(); all.hasNext(); ) {
       Held each = all.next();
@@ -195,17 +217,22 @@ final class WitnessExchange {
     }
   }
 
-  private boolean answer(Pending request, LongPredicate willBeLinked) {
+  private boolean answer(Pending request, LongPredicate willBeLinked, LongConsumer linkForFalls) {
     KeptSlice slice = kept.get(request.slice);
     Records records = slice == null ? null : slice.records;
     if (records == null && willBeLinked.test(request.slice)) {
+      return false;
+    }
+    ClockFalls falls = slice == null ? null : slice.falls;
+    if (falls == null && request.worthLinking) {
+      linkForFalls.accept(request.slice);
       return false;
     }
     ByteWriter out = Messages.begin(new ByteWriter(4096), Messages.Part.WITNESSES);
     out.int64(request.code);
     request.witnesses.reply(
         records, slice == null ? Long2LongMaps.EMPTY_MAP : slice.keysOfUnreceived, out);
-    request.falls.reply(slice == null ? null : slice.falls, out);
+    request.falls.reply(falls, out);
     post.toSliceOwner(request.by, out.toArray());
     return true;
   }
