@@ -42,3 +42,7 @@ So one feared slice of 60,000 messages cost about 80 s, where linking it takes a
 ## What is left
 
 Where a fall is real, or a loss may hide one, the searches cost what they did. Each round of a search also sorts and places all its open links again, which was about half of the time.
+
+**The takeover itself still failed,** with 40 to 60% of the cores idle. The lag jumped from 2 to 14 s at the deaths, and all skipped 8 s later. `checkedThrough` had been 3.7 s old, and beyond 3 s
+large checkpoints are put off by their size, which fits checkpoints of about that age. Their replay is some 200 million messages. Younger checkpoints were not tried:
+they are put off because they [filled the disk that the ledger needs](../../decisions/what-feeds-on-itself.md). Why only some monitors linked meanwhile was not traced.
