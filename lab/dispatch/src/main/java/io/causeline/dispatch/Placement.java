@@ -17,6 +17,10 @@ import org.apache.pekko.pattern.Patterns;
  */
 final class Placement {
   private static final int SHARDS_PER_MEMBER = 4;
+
+  /** Each placing is written to a majority of the members, so many members get one shard each. */
+  private static final int QUICKLY_PLACED_SHARDS = 200;
+
   private static final int BUSY_KINDS = 7;
   private static final long UNUSED_IDS_FROM = 1_000_000_000_000_000L;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -28,7 +32,7 @@ final class Placement {
   }
 
   int shards() {
-    return SHARDS_PER_MEMBER * members;
+    return Math.max(members, Math.min(SHARDS_PER_MEMBER * members, QUICKLY_PLACED_SHARDS));
   }
 
   void placeAll(ActorSystem<?> system) {
