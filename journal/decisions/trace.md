@@ -56,3 +56,6 @@ From the archives alone, the first run's 225 million messages took 6.3 s just af
 | 70000000488 | The story was true. The verifier placed three equal waits of one strand as a report's chain would have them, and never took a choice back. It now also tries them by their times |
 | 100000001183, 100000001382 | The stories showed what they were sent. The test's agents turned a persist under an older plan into a send, which the recorder never does. They now keep it |
 | 100000001181, 130000000298 | They failed without stories too |
+
+Later runs found seed 7000000300061. A concurrent pair has one report, which is listed under the values of one of its triggers. The other event looked only under its own, and was said to hold.
+In that seed its own trigger did hold, but transfers from A to B and from B to A would break a rule both ways. An event now also looks under the values with which it is a match.

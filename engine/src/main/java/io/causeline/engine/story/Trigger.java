@@ -77,8 +77,29 @@ final class Trigger {
     return Keys.partition(route.keyHash(bindings));
   }
 
-  /** A value under which its report is listed, whichever of a concurrent pair made that. */
-  @Nullable String reportKey() {
+  /**
+   * The values under which its reports are listed, with null for a report that has none. A
+   * concurrent pair has one report, which may have the values of the other event's trigger.
+   */
+  Set<@Nullable String> reportKeys(Plan plan) {
+    Set<@Nullable String> keys = new HashSet<>();
+    keys.add(reportKey(route, bindings));
+    for (Route other : plan.routes(record.type)) {
+      if (check.relation == Relation.CONCURRENT_WITH
+          && check.equals(other.slot.check)
+          && other.slot.part == Slot.Part.TARGET) {
+        for (@Nullable Object[] values : other.ways(record.values())) {
+          @Nullable Object[] asMatch = Route.unbound(other.slot.variables);
+          if (other.bind(values, asMatch) == Answer.YES) {
+            keys.add(reportKey(other, asMatch));
+          }
+        }
+      }
+    }
+    return keys;
+  }
+
+  private static @Nullable String reportKey(Route route, @Nullable Object[] bindings) {
     return route.keyValues(bindings).stream()
         .filter(value -> value != null && value != Values.UNREADABLE)
         .map(String::valueOf)

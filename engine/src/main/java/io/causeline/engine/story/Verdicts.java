@@ -7,6 +7,7 @@ import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,8 +38,7 @@ final class Verdicts {
 
   /** Reports are listed by each of their values, and by their rule. */
   private record Listing(@Nullable String rule, @Nullable String key) {
-    static Listing of(Trigger trigger) {
-      String key = trigger.reportKey();
+    static Listing of(Trigger trigger, @Nullable String key) {
       return new Listing(key == null ? trigger.check.rule.name() : null, key);
     }
   }
@@ -130,25 +130,29 @@ final class Verdicts {
   }
 
   private void addStored(Outcome outcome, Map<Trigger, Verdict> into) {
-    triggers.stream()
-        .collect(Collectors.groupingBy(Listing::of))
-        .forEach(
-            (listing, listed) -> {
-              long from = listed.get(0).record.clock - EARLY_MICROS;
-              long to = listed.stream().mapToLong(Trigger::settledBy).max().orElseThrow();
-              sources
-                  .stored(
-                      outcome == Outcome.SUSPECT,
-                      listing.rule,
-                      listing.key,
-                      from,
-                      to + Timing.WRITE_AWAITED)
-                  .forEach(
-                      report ->
-                          listed.stream()
-                              .filter(it -> it.isAbout(report))
-                              .forEach(it -> into.put(it, verdict(it, outcome, report.id()))));
-            });
+    Map<Listing, List<Trigger>> listings = new HashMap<>();
+    for (Trigger trigger : triggers) {
+      for (String key : trigger.reportKeys(plan)) {
+        listings.computeIfAbsent(Listing.of(trigger, key), none -> new ArrayList<>()).add(trigger);
+      }
+    }
+    listings.forEach(
+        (listing, listed) -> {
+          long from = listed.get(0).record.clock - EARLY_MICROS;
+          long to = listed.stream().mapToLong(Trigger::settledBy).max().orElseThrow();
+          sources
+              .stored(
+                  outcome == Outcome.SUSPECT,
+                  listing.rule,
+                  listing.key,
+                  from,
+                  to + Timing.WRITE_AWAITED)
+              .forEach(
+                  report ->
+                      listed.stream()
+                          .filter(it -> it.isAbout(report))
+                          .forEach(it -> into.put(it, verdict(it, outcome, report.id()))));
+        });
   }
 
   private void addGaps(Map<Trigger, Verdict> into) {

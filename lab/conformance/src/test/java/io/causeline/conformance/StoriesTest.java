@@ -16,6 +16,12 @@ class StoriesTest {
   }
 
   @Test
+  void anEventOfARaceIsNotSaidToHoldThoughTheReportHasAnotherKey() {
+    assertThat(Campaign.run(LongStream.of(7_000_000_300_061L), new Stories()::run).failures)
+        .isEmpty();
+  }
+
+  @Test
   void aKeyIsFoundInsideACollection() {
     var stories = new Stories();
     LongStream seeds = LongStream.range(Twist.FIRST_COLLECTION, Twist.FIRST_COLLECTION + 20);
