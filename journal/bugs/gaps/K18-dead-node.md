@@ -1,4 +1,4 @@
-# A dead node leaves more unchecked than its check allows (K18, open)
+# A dead node left more unchecked than its check allows (K18)
 
 **Found by** the audit's `node-killed` and `long-pause`. [One cause](K18-old-loss-doubts-new-keys.md) is fixed.
 
@@ -69,7 +69,18 @@ The machine's other 24 cores were crowded, and slowed these too: in some runs th
 Only the audit's runs test these four.
 
 **The one in flight** is a `claim-closed` whose deadline passes just after the death. Release 0.2.0 reported it by assuming a single incarnation, which was [unsound](../order/K6a-single-incarnation.md).
-With a lost machine it cannot be decided, so its suspect now counts there. With a killed container it probably can, since that node's steps are known and none is the claim's.
-That needs a proof about owed starts and stops that was not built, so that run still fails.
+With a lost machine it cannot be decided, so its suspect now counts there. With a killed container it is reported, since [no stop is ever owed](../../decisions/fleet-day.md#causes).
 
-**Tests.** `lab/finds/run K18-node-killed K18-container-killed K18-long-pause K18-partitioned`. `lab/finds/open.txt` says which are expected to fail.
+At first the check counted any suspect of those four rules. Now its window must overlap the loss, and it must name the dead node.
+
+## The runs that passed
+
+Each is the first run after the fixes above and [those of the fleet's day](../../decisions/fleet-day.md), on eight cores of their own. The monitors had also become cheaper, and we did not find out which change settled which scenario.
+
+| Scenario | Violations reported | Nearest limit |
+|---|---|---|
+| `container-killed` | All 428 | No trigger was unchecked |
+| `node-killed` | 283 of 427, where 272 are needed | 1,547 other triggers were unchecked, where 2,057 are allowed |
+| `long-pause` | All 7,217 | The last gap for new keys began under 3 s after the pause, where 10 s are allowed |
+
+**Tests.** `lab/finds/run K18-node-killed K18-container-killed K18-long-pause K18-partitioned`.
