@@ -153,6 +153,30 @@ class FloodTest {
     scene.skip(ofSeconds(2));
     scene.delayMessages(ofMillis(50));
 
+    relayAcksForTenSeconds(scene, scene::showCheckedThrough);
+
+    assertThat(Freight.shipments(scene.reports())).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  @Test
+  void searchesThatGiveNoReportDoNotProlongAFlood() throws RuleException {
+    config.skipsWhenLate = true;
+    config.chainEventsPerSecond = 40_000;
+    Scene scene = new Scene(config, PAID.replace("48h", "1s"));
+    scene.pass(ofSeconds(1));
+    scene.showCheckedThrough();
+    scene.pass(ofSeconds(4));
+    breakIt(scene, 100_000, 500);
+    Instant flood = scene.now();
+
+    relayAcksForTenSeconds(scene, () -> {});
+
+    assertThat(scene.gaps())
+        .isNotEmpty()
+        .allMatch(gap -> requireNonNull(gap.to()).isBefore(flood.plusSeconds(6)));
+  }
+
+  private static void relayAcksForTenSeconds(Scene scene, Runnable afterEachRound) {
     List<Scene.Sent> relayed = List.of();
     for (int round = 1; round <= 100; round++) {
       for (Scene.Sent sent : relayed) {
@@ -164,10 +188,8 @@ class FloodTest {
               .mapToObj(shipment -> relayAck(scene, shipment))
               .toList();
       scene.pass(ofMillis(100));
-      scene.showCheckedThrough();
+      afterEachRound.run();
     }
-
-    assertThat(Freight.shipments(scene.reports())).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
   /** No witness shows that the ack led to what is sent last. */

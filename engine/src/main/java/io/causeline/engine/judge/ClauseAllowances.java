@@ -28,6 +28,9 @@ public final class ClauseAllowances {
   /** The heavier a flood, the fewer of its reports are made, so that readers soon reach its gap. */
   private static final int REFUSAL_CHARGE = 5;
 
+  /** Searches are given up for so long after a flood. Then they must show whether it goes on. */
+  private static final long FLOOD_ASSUMED_MICROS = Timing.PROMISE / 2;
+
   private final int chainEventsPerSecond;
   private final LongSupplier stopwatch;
 
@@ -91,9 +94,14 @@ public final class ClauseAllowances {
 
   /** An allowance for chains. That for reports is far larger while there is time to spare. */
   final class Chains {
-    private final Budget assured = new Budget(Math.max(1, chainEventsPerSecond / ASSURED_PART), 3);
+    private final Budget assured = assuredBudget();
     private final Budget spare = new Budget(chainEventsPerSecond, 3);
     private final boolean usesSpareTime;
+
+    /** As {@link #assured}, but it counts no search, since that may end in no violation. */
+    private final Budget found = assuredBudget();
+
+    private long floodsUntil;
 
     Chains(boolean usesSpareTime) {
       this.usesSpareTime = usesSpareTime;
@@ -106,6 +114,19 @@ public final class ClauseAllowances {
 
     /** Whether a chain may be begun. It is charged at once, since fetching it takes a while. */
     boolean admit(long now) {
+      found.overspend(charge(EVENTS_CHARGED_MIN), now);
+      noteFlood(now);
+      return admitSearch(now);
+    }
+
+    private void noteFlood(long now) {
+      if (found.isSpent(now)) {
+        floodsUntil = Math.max(floodsUntil, now + FLOOD_ASSUMED_MICROS);
+      }
+    }
+
+    /** In a flood, a search is charged as the chain to which it most likely leads. */
+    boolean admitSearch(long now) {
       boolean admitted = !(usesSpareTime && hasTimeToSpare() ? spare : assured).isSpent(now);
       spareChains.addAndGet(admitted ? -1 : 0);
       long charge = charge(admitted ? EVENTS_CHARGED_MIN : REFUSAL_CHARGE);
@@ -118,6 +139,8 @@ public final class ClauseAllowances {
     void made(Report report, long now) {
       long charge = charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN));
       spare.spend(charge, now);
+      found.overspend(charge, now);
+      noteFlood(now);
       if (usesSpareTime && hasTimeToSpare()) {
         assured.overspend(charge, now);
       } else {
@@ -138,6 +161,10 @@ public final class ClauseAllowances {
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;
+  }
+
+  private Budget assuredBudget() {
+    return new Budget(Math.max(1, chainEventsPerSecond / ASSURED_PART), 3);
   }
 
   /** Reports are limited for the whole cluster, since one ledger stores them all. */
@@ -209,7 +236,11 @@ public final class ClauseAllowances {
    * Whether a clause would get no chain for want of time, so that its searches would be in vain.
    */
   boolean mustGiveWay(Check check, JudgedPartition scope, long now) {
-    return !hasTimeToSpare() && !scope.isLate && of(check).reports.assured.isSpent(now);
+    if (hasTimeToSpare() || scope.isLate) {
+      return false;
+    }
+    Chains reports = of(check).reports;
+    return now < reports.floodsUntil && reports.assured.isSpent(now);
   }
 
   public SearchCosts searchCosts(Check check) {

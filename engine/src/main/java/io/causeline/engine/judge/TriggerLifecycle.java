@@ -106,7 +106,7 @@ final class TriggerLifecycle {
       return refused && due == DONE ? postponements.postpone(check, use) : due;
     } catch (NotYet question) {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
-      if (floods && !limits.of(check).reports().admit(frontier)) {
+      if (floods && !limits.of(check).reports().admitSearch(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
       } else if (mayGiveWay && (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier)))) {
         return giveWay(check, use, Doubt.COSTLY);
