@@ -51,6 +51,8 @@ So after 0.2.0 a missing ack is a report, and an ack that was sent before the up
 **Tests.** `OldCheckpointsTest` restores the bytes that 0.2.0, 0.3.0 and 0.5.0 wrote of one scene. store-3b and store-3c now report 20 of 20.
 `lab/check upgrade` upgraded five monitors under the 20 reference rules at 50,000 messages a second, with agents of 0.5.0: all 2,249 violations were reported, and nothing was false.
 `lab/check pekko-upgrade` reported all 355. Both first failed for 231 and 59 late reports, since the check had not allowed for the 28 s in which no monitor ran.
+With a third of the acks 160 s old, so that searches needed the old archives, all 769 were reported at 6,000 messages a second. In that run 12% of the triggers stayed under a gap:
+the outage's own, for races and for windows that only `until` closes, as after any restart of all monitors.
 
 ## An agent that is refused had no gap
 
