@@ -248,7 +248,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Late checking left violations under their gap (K10)](bugs/gaps/K10-late-checking.md)
 - [The leader's gap had no room for an election](bugs/gaps/K11-slack-of-the-leaders-gap.md)
 - [K13: a gap came late when a skip met a silent node](bugs/gaps/K13-late-gap-after-a-skip.md)
-- [A dead node leaves more unchecked than its check allows (K18, open)](bugs/gaps/K18-dead-node.md)
+- [A dead node left more unchecked than its check allows (K18)](bugs/gaps/K18-dead-node.md)
 - [K18, in part: an old loss left new keys unchecked for as long as its actors lived](bugs/gaps/K18-old-loss-doubts-new-keys.md)
 - [K4: gaps came for time that `checkedThrough` had long passed (open, in part)](bugs/gaps/K4-gap-for-the-past.md)
 - [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
@@ -354,6 +354,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
 - [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
+- [Late checking after a burst took minutes for one slice, and stopped the present (feared-fall)](bugs/overload/searches-for-a-feared-fall.md)
+- [Searches for correct flows kept a flood going for ever](bugs/overload/searches-prolong-a-flood.md)
 - [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
 - [soak-2: a replay waited for each slice that it had dropped](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md)
 - [stress-1: after an overload, monitors ran out of heap, and state found no room](bugs/overload/stress-1-room-never-came-back.md)
@@ -538,6 +540,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md) |
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
+| `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
