@@ -37,6 +37,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a message costs on real monitors](decisions/cost-of-a-message.md)
 - [What release 0.6.0's fixes cost the monitors](decisions/cost-of-crossings-and-tentative-steps.md)
 - [What each rule costs](decisions/cost-of-each-rule.md)
+- [What a sweep of random cases costs](decisions/cost-of-sweeps.md)
 - [What the fixes cost](decisions/cost-of-the-fixes.md)
 - [Hooks for journals' queries and Kafka](decisions/crossings-by-position.md)
 - [Crossings in the engine](decisions/crossings-in-the-engine.md)
@@ -722,6 +723,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
+| `seed-166012000057` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
 | `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
