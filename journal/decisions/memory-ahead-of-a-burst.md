@@ -30,3 +30,5 @@ With it, `bench/burst 5` passed as the first run on a new virtual machine, with 
 
 One monitor with a heap of 5 GB, at 300,000 messages a second, was at 5.0 GB resident within 35 s. The thread took 0.37 of a core over the last 15 s of that.
 It waits while checking is late. It is paid once, but a short run's whole processor time divided by its messages gets worse.
+
+Five monitors that kept up with a flood on 8 full cores spent up to 1.8 of them on it. So it now also waits while the monitor's load is 60% or more. What that gains was not measured.

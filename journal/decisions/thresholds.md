@@ -47,7 +47,7 @@ Two further limits apply:
 - A monitor whose network is backed up stops reading from its agents, which keep their records in their spools. One that cannot get its
   reports stored stops checking until it can.
 
-A monitor that has skipped, or whose heartbeats are slow while it is behind, runs its checking at a lower priority for the next 5 to 10 s.
+A monitor that has skipped, or whose heartbeats take over 600 ms to be echoed while it is behind, runs its checking at a lower priority for the next 5 to 10 s.
 That leaves the processors to heartbeats, the ledger and the agents, and also to other programs on its machine. Large checkpoints then wait for up to 20 s.
 
 Before it comes to that, a burst gets the time and the disk of work that can wait:
@@ -81,7 +81,7 @@ Its triggers that need a search get a gap of that rule, and if that is not enoug
 A clause's share is about a twentieth of a core, and a little more for each trigger. Several costly clauses get less each. On slow machines the time of its searches and chains counts too:
 30% of a thread if it makes many reports, and otherwise 60%, once checking is 3.5 s behind. For 30 s after a clause has given way, its share is a sixth, and it gives way a little sooner.
 
-No clause gives way while judging only waits for slices to be linked, or within 3 s of late checking. A rule that is installed alone never gives way, and nor does a trigger whose report may still grow.
+No clause gives way while judging only waits for slices to be linked, or within 3 s of late checking. While slices are taken within 1.5 s, none begins to before its searches are 3.5 s behind. A rule that is installed alone never gives way, and nor does a trigger whose report may still grow.
 
 ## Late checking
 

@@ -23,4 +23,7 @@ We had expected the ledger to be the whole cause. With only the first four chang
 **What the fix broke at first.** Every waiting key counted against the room, flood or not. So a hundred ordinary searches would have stopped late checking for good. They now count only in a flood
 (`FloodTest.searchesThatGiveNoReportLeaveRoomForLateChecking`).
 
-**Still open (K12-flood).** The audit's `flood` meets cold monitors with the full load at once, and wants 8 cores. On 6, shared with the load, they skipped, and the simulator fell 9.7 s behind, so that run shows nothing. It has not been run on 8 since.
+**Still open (K12-flood).** The audit's `flood` meets monitors that are 15 s old with the full load at once. On 8 cores, shared with the load, the rule gave way after 3 s.
+Even so one monitor fell 7.6 s behind, and the other rules lay under gaps for the first 17 s, though none did later. No core was idle, and judging had a fifth of them. What took its time after the rule had given way was not profiled.
+
+The scenario's recorder cannot follow so many reports, so that run was stopped during late checking.

@@ -32,6 +32,9 @@ final class RunningStages implements AutoCloseable {
   /** In a burst the heap grows about this many times as much as the log's memory, or the state. */
   private static final int HEAP_PER_OFF_HEAP = 16;
 
+  /** A monitor with this much load has no time to take memory ahead of a burst. */
+  private static final int BUSY_PERCENT = 60;
+
   private final MonitorConfig config;
   private final MemoryPlan memory;
   private final Counters counters;
@@ -137,7 +140,10 @@ final class RunningStages implements AutoCloseable {
         new BurstReserve(
             memory.reservedHeapBytesMax(),
             running::messages,
-            () -> !Surroundings.isLate(running.around.ledger().view()) && memory.machineHasRoom(),
+            () ->
+                !Surroundings.isLate(running.around.ledger().view())
+                    && running.standing().loadPercent() < BUSY_PERCENT
+                    && memory.machineHasRoom(),
             all,
             machine.monotonic());
     workers.loop("reserve").start(() -> reserve.tick(machine.monotonic()));
