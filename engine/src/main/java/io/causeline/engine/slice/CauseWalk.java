@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.plan.RecordType;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.wire.Role;
@@ -122,20 +123,24 @@ final class CauseWalk {
     // What a wait reads causes that read, but nothing after it.
     long hop = hops.hop(from) & ~(fromIsTheEvent ? Hops.WAIT : 0);
     for (int left = CAUSES_MAX; left > 0 && (hop & Hops.HAS_CAUSE) != 0; left--) {
-      if ((hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
+      boolean staysInStep =
+          (hop & Hops.ONE_CAUSE) == 0
+              && !(fromIsTheEvent && child == from)
+              && readsOldResult(records, child, hop);
+      if (!staysInStep && (hop & (Hops.CAUSE_IN_DOUBT | Hops.WAIT)) != 0) {
         flags &= ~Cell.SHARES_PARENTS_CAUSES;
       }
       flags &= (hop & Hops.ONE_CAUSE) == 0 ? ~Cell.NO_OTHER_CAUSES : -1L;
       // Until the parent's kind is known, only a receive is sure to be its effect.
-      setCaused((hop & Hops.RECEIVES_CAUSE) != 0);
-      int at = Hops.causeAt(hop);
+      setCaused(!staysInStep && (hop & Hops.RECEIVES_CAUSE) != 0);
+      int at = staysInStep ? records.table.position(records.previous(child)) : Hops.causeAt(hop);
       long next = at == PieceTable.ELSEWHERE ? 0 : hops.hop(at);
       if ((next & Hops.PRESENT) == 0) {
-        parent = records.cause(child);
+        parent = staysInStep ? records.previous(child) : records.cause(child);
         unfinished = records.table.isEarlier(parent);
         lastActor = (hop & Hops.ON_STRAND) != 0 ? 0 : hops.actor(child);
         return;
-      } else if (endsAt(records, at, next, (hop & Hops.CAUSE_IS_OWN) != 0)) {
+      } else if (endsAt(records, at, next, staysInStep || (hop & Hops.CAUSE_IS_OWN) != 0)) {
         return;
       }
       child = at;
@@ -149,6 +154,25 @@ final class CauseWalk {
       parent = Stamp.NONE;
       flags &= Cell.NO_OTHER_CAUSES;
     }
+  }
+
+  /**
+   * What an actor sends after reading a future's result is also caused by what came before the
+   * read. That is the way to its key's events if the result is old, as that of a service's set-up
+   * is.
+   */
+  private static boolean readsOldResult(Records records, int position, long hop) {
+    if (Hops.causeAt(hop) != PieceTable.ELSEWHERE || (hop & Hops.CAUSE_IN_DOUBT) != 0) {
+      return false;
+    }
+    RecordType type = records.type(position);
+    return type.readsResult()
+        && !CrossingRecord.isRead(type)
+        && !type.isUndecided()
+        && type.role.nature() != Role.Nature.OPAQUE
+        && type.role.nature() != Role.Nature.THREAD
+        && Stamp.isRecord(records.previous(position))
+        && !WitnessExchange.mayFind(records.table, records.cause(position));
   }
 
   /** A {@code through} passes the thread that has read, or a stream along the element's causes. */
