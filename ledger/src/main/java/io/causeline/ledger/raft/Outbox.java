@@ -112,7 +112,8 @@ public final class Outbox {
   }
 
   public void onApplied(Map<Long, Receipt> sessions) {
-    if (holdLeftNanos() <= 0) {
+    // Monitors whose long holds began with different entries would otherwise stay out of step.
+    if (holdLeftNanos() <= 0 || (holdNanos == LONG_HOLD_NANOS && queued.isEmpty())) {
       heldSinceNanos = nanos.getAsLong();
     }
     Receipt receipt = sessions.get(session);

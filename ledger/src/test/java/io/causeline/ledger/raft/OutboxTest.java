@@ -48,6 +48,22 @@ class OutboxTest implements Outbox.Courier {
   }
 
   @Test
+  void aLongRoundBeginsAnewWithEachEntryUntilAWriteWaits() {
+    outbox.useLongRounds(true);
+    outbox.onApplied(Map.of());
+    now += Outbox.HOLD_NANOS;
+    outbox.onApplied(Map.of());
+    add(false);
+    now += Outbox.LONG_HOLD_NANOS - 1;
+    outbox.onApplied(Map.of());
+    assertThat(batchSizes).isEmpty();
+
+    now++;
+    timers.remove(0).run();
+    assertThat(batchSizes).containsExactly(1);
+  }
+
+  @Test
   void anUrgentWriteTakesTheWaitingOnesWithItAtOnce() {
     outbox.onApplied(Map.of());
     add(false);
