@@ -5,6 +5,7 @@ import collections
 import hashlib
 import itertools
 import json
+import math
 import random
 import threading
 import time
@@ -60,6 +61,25 @@ def covers(gap, report):
         ):
             return True
     return False
+
+
+def covered_from(answers: list[list[tuple[int, bool]]]) -> int | None:
+    """The position in the feed from which a violation has a report or a gap, with no break.
+
+    Each answer lists its versions' positions, and whether each covers the violation. An open gap
+    may end before it, so such a gap counts only if another answer has come by then.
+    """
+    spans = [
+        (position, until)
+        for versions in answers
+        for (position, covering), (until, _) in zip(versions, [*versions[1:], (math.inf, False)])
+        if covering
+    ]
+    first = None
+    for position, until in sorted(spans, reverse=True):
+        if until >= (first or math.inf):
+            first = position
+    return first
 
 
 def digest(item):
@@ -313,17 +333,8 @@ class Recorder:
         for (rule, clause, events), (_, _, report) in told.items() if "-twin" in self.text else ():
             other = rule.removesuffix("-twin") if rule.endswith("-twin") else rule + "-twin"
             same, mirrored = told.get((other, clause, events)), report | {"rule": other}
-            first = min(
-                [
-                    v[0]
-                    for gap in gaps.values()
-                    if covers(gap[-1][2], mirrored)
-                    for v in gap
-                    if covers(v[2], mirrored)
-                ]
-                + ([same[0]] if same else []),
-                default=None,
-            )
+            answers = [[(v[0], covers(v[2], mirrored)) for v in gap] for gap in gaps.values()]
+            first = covered_from(answers + [[(same[0], True)]] if same else answers)
             at = bisect.bisect_left(ends, (instant(report["settledAt"]) + 0.01,))
             case = (
                 other,

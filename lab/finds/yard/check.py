@@ -16,7 +16,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "random"))
 from clients import Item, Record
 from harness.api import Json
 from harness.script import instant
-from record import key_ranges
+from record import covered_from, key_ranges
 from truth import COPY, RULES, SETS, SHADOW, SLACK, Event, certain, possible, read_events
 
 GROWING = ("events", "links", "matches")
@@ -50,22 +50,6 @@ class Cover:
             and (self.keys is None or event.key in self.keys or None in self.keys)
             and (self.ranges is None or next(key_ranges({"k": event.key})) in self.ranges)
         )
-
-
-def first_answer(report: Item | None, gaps: list[list[Cover]], *events: Event) -> Item | None:
-    """From where in the feed a violation is covered for good. An open gap may end before it."""
-    spans = [(math.inf, report)] if report else []
-    for versions in gaps:
-        until = math.inf
-        for cover in reversed(versions):
-            if any(map(cover.has, events)):
-                spans.append((until, cover.item))
-            until = cover.item.position
-    first = None
-    for until, item in sorted(spans, key=lambda span: -span[1].position):
-        if until >= (first.position if first else math.inf):
-            first = item
-    return first
 
 
 class Check:
@@ -224,9 +208,13 @@ class Check:
                 due = lowest[bisect.bisect_left(ends, (settled + SLACK,))]
                 first = report
                 if not report or report.position > due or report.seen > settled + 10:
-                    first = first_answer(
-                        report, gaps[name], trigger, self.events.get(other, trigger)
-                    )
+                    pair = {trigger, self.events.get(other, trigger)}
+                    answers = [[(report.position, True)]] if report else []
+                    for covers in gaps[name]:
+                        answers.append(
+                            [(it.item.position, any(map(it.has, pair))) for it in covers]
+                        )
+                    first = record.items.get(covered_from(answers) or 0)
                 case = name, self.show(trigger), f"settled {settled - record.origin:.2f}"
                 if not first:
                     self.broken["a silent miss"].append(case)
