@@ -60,7 +60,7 @@ OpenTelemetry 2.34.0 exported nothing.
 | OpenTelemetry | 5,453, 5,787, 5,047 | 2,782, 3,146, 2,815 |
 
 A later run also timed an HTTP call that one JVM makes and serves, in µs. Other work crowded the cores.
-The spread of a call's time is larger than anything that either agent adds, so that comparison is still open.
+The spread of a call's time is larger than anything that either agent adds, so it shows nothing.
 
 | | Publish, ns | Read, ns | Call, µs |
 |---|---|---|---|
@@ -68,6 +68,25 @@ The spread of a call's time is larger than anything that either agent adds, so t
 | This agent | 2,631, 3,172, 2,648 | 1,450, 1,670, 1,437 | 580, 457, 440 |
 | With `link-hosts` | 2,644, 1,947, 2,706 | 1,294, 985, 1,430 | 578, 387, 643 |
 | OpenTelemetry | 6,413, 3,783, 6,374 | 3,782, 2,328, 3,946 | 598, 513, 440 |
+
+### A call
+
+It took three tries on quiet cores to see a difference. Each cell has three rounds, in µs.
+
+| Method | Calls at once | No agent | This agent | With `link-hosts` | OpenTelemetry |
+|---|---|---|---|---|---|
+| In turn on four cores, after 80,000 calls; stopped after one round | 1 | 689 | 845 | 821 | 717 |
+| | 16 | 299 | 345 | 399 | 338 |
+| Two cores each, after 240,000 calls | 1 | 369, 352, 422 | 433, 417, 435 | 502, 454, 447 | 476, 472, 392 |
+| The same again | 1 | 271, 333, 338 | 354, 358, 290 | 377, 352, 437 | 326, 377, 361 |
+| One core each | 1 | 170, 182, 201 | 243, 238, 220 | 227, 194, 237 | 240, 213, 203 |
+| | 16 | 91, 101, 100 | 145, 136, 130 | 116, 140, 145 | 144, 104, 117 |
+| **All four share one core** | 1 | 140, 142, 160 | 179, 176, 198 | 187, 180, 191 | 177, 155, 194 |
+| | 16 | 75, 71, 71 | 101, 92, 105 | 110, 99, 102 | 90, 92, 109 |
+
+The aim was to add no more than OpenTelemetry does. By the last method a call misses it by 2 to 11 µs, which is less than the spread of OpenTelemetry's rounds.
+A profile had nothing large to cut: no method of the agent took over 1% of a call. The largest were `ElementRecorder.inHand`, the interface calls of the streams' hooks and the clock,
+and with `link-hosts` the signatures took 1.2%. A call allocates 11,900 bytes, against 9,600. Not following elements inside Pekko HTTP's own streams might save the most, and was not tried.
 
 ## Under load
 
