@@ -6,9 +6,10 @@
 | 150010003715, 150010070771, 150020026630 | A count of steps that waits for a write no longer watches its actor. It then began again at its last count, hours ago, which had expired | Fixed. It notes the quiet time first |
 | unrelated-rare | A read's write was a little older than the window, and so was not looked for. Beside a loss the read passed for that of a lost write | Fixed for 7 of the 20 seeds that were tried, and for the find's first. Of the rest, two that were traced still had a read with no sure write. The find has one of those now |
 | seed-140030007698, 150010075194 | A verdict waited for a write's position, and then a silent node held the slices up for 5 s. A real leader states a gap at 8.5 s. The test had a stand-in for that beside slow steps, but not beside writes | The test was wrong. The stand-in now covers writes too, but only in a turn in which a live node is over 2 s behind. The case has not been run on real monitors |
+| 4301261 | A node fell silent in time that was put aside, so the hole was noted only from the skip's end. A late pass went that far without the node, and became the copy. Its records were then never checked late | Fixed. Such a pass does not become the copy |
 | 150010025695 | The chain was true. The verifier gave a join to the wrong one of two equal reads, and then said "two ids" | The verifier was wrong, and now first excludes the events that are settled |
 | seed-140010085852, and probably 140030051405 and 140030085038 | A trigger's waits follow each other with no break, and together pass the limit of one | Open. A later start for the wait would let `checkedThrough` move, and needs the earliest record that is awaited, where only the latest is kept |
 | seed-140010059774, 150010075301 | Where orders are unknown a report shows the three nearest that may be unordered, the three nearest that surely are, and three late ones | Open. With fewer it can lack one that the contract asks for |
 | seed-150010015207 | `through` beside threads gives a gap in a case with no exit | Open, not traced |
 | seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | Open. The gap is there |
-| seed-150010040817, 150010059722, 166010000833 | A violation beside a node that was cut off or killed has a gap and no suspect | Open, not traced |
+| seed-150010040817, 150010059722, 166010000833, 166015000847, 770450 | A violation beside a node that was cut off or killed has a gap and no suspect | Open, not traced |

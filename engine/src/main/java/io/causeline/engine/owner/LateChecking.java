@@ -366,6 +366,11 @@ final class LateChecking {
   private void keepProgress(Partition partition, Copy copy, Pass late) {
     if (copy.slice < late.nextSlice
         && copy.awaited.isEmpty()
+        // Nobody has noted the holes in time that was put aside, so it may have gone through one.
+        && !late.scope.coverage.lacksRecords(
+            Slices.firstMicro(copy.slice),
+            Slices.firstMicro(late.nextSlice) - 1,
+            loss -> copy.holes.containsKey(loss.node()))
         && late.waitingKeys() == 0
         && partition.leftByLatePass.isEmpty()) {
       Copy further = passes.copyOf(late);
