@@ -19,7 +19,7 @@ All runs are `bench/monitors 1500000 400 75` on a quiet machine of 32 cores, onc
 
 | Change | Gain by itself | Kept |
 |---|---|---|
-| Raft's rounds | About 40 ns, or 2% | No. A report waits for two rounds, and every takeover would have 0.6 s less slack |
+| Raft's rounds | About 40 ns, or 2% | No. A report waits for two rounds, and every takeover would have 0.6 s less slack. Later kept [for a calm cluster](calm-rounds.md) |
 | Checkpoints | About 20 ns in storing them. Making and sending them could not be told from the noise | At 5 s, and only while a monitor is at most a quarter busy, so that a replay is quick. Later runs gave 43 to 47 ns, so this gains under 10 |
 | Sockets' rounds and turns | None. The network threads woke 1,914 times a second and not 1,510, probably since a round no longer fits a socket | No |
 

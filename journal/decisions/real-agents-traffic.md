@@ -13,4 +13,4 @@ These are one monitor at 40,000 messages a second from 3 nodes, over the last 30
 | The optimising compiler | 276 | 579 | 919 | 1,232 |
 
 So real agents gained 1.06 times and the simulator 1.12, which **does not show that they gain as much.** At this rate most of the cost is not paid by the message, and the compiler had not finished.
-The two stages that every record passes through gained more under real agents. Why judging took longer there was not found. In a shorter run it took 587 and 615.
+The two stages that every record passes through gained more under real agents. Judging probably took longer there because [witnesses failed at old futures](old-futures-on-a-path.md). In a shorter run it took 587 and 615.

@@ -177,3 +177,26 @@ Each is `bench/burst 10` with a new seed, as a new machine's first run.
 
 Each failed run carried the full rate for 10 to 20 s, and then stalled with idle cores. We first blamed a full budget, and then the collector, whose longest pause proved to be 0.7 s.
 The first use of the heap's last part fits, and so does the earlier pass on a machine that had run before. But the last row has other changes too, and is one run.
+
+## A last pass
+
+[Calm rounds](calm-rounds.md) and [less compiling](less-compiling.md) have entries of their own. These are the smaller changes, in ns a message, from five monitors of 2.5 GB on 8 cores.
+Where monitors of one cluster ran different builds, the figures are theirs. **All are single runs.**
+
+| Change | By itself | Kept |
+|---|---|---|
+| With the hint for older steps, an actor's steps are walked once, and within their piece | A profile had 26 for the second walk, and the next has none | Yes |
+| The records at which walks end are read ahead | `linking` 394 and 371, against 395, 396 and 399 | Yes, though near the noise |
+| The next free blocks for rows are read ahead | `keys` 480 and 489, against 476 and 495 | No |
+| TLS seals 128 kB into one buffer | The network 248 to 259, against 246 | No |
+| Holders and live monitors are worked out once; a distance is spelt without `String.format`; a checkpoint's part is copied once less | About 4, 4 and 2 in the profile before. Not measured after | Yes |
+| No unloading of classes while marking, and a tenuring threshold of 2 | The collector 147 and 89, against 187, 182 and 127 | No: not tried in a burst |
+
+With such small heaps the collector takes 150 to 200 ns, since over 45% is live and a large array then starts a marking. A message allocates 516 bytes, nearly all as copies of frames, pieces and checkpoints.
+
+| Not built | Why |
+|---|---|
+| Agents send four slices at a time, for perhaps 50 ns | It takes a sixth off the time after which an agent leaves a slow monitor |
+| Checkpoints every 10 s while calm, for perhaps 45 ns | Decoded slices are kept for 7.5 s, so a replay would lack witnesses |
+
+The profile is as flat as before. Apart from the kernel's switching of threads, nothing in it has over 2%.
