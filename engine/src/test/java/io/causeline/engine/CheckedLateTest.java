@@ -1,12 +1,14 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.report.NodeState;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -46,6 +48,35 @@ class CheckedLateTest {
     }
     assertThat(isCheckedLate(scene)).isTrue();
     assertThat(scene.reports()).anyMatch(report -> !report.settledAt().isAfter(broken));
+  }
+
+  @ParameterizedTest(name = "{0} ms later")
+  @ValueSource(ints = {1_300, 1_500, 5_000})
+  void aMatchThatWasCheckedLateGetsANewGapAtTheNextLoss(int millis) throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule r {
+              history from Dock sends Release(shipment: s) until any sends Confirm(shipment: s)
+              when Dock sends Release(shipment: s)
+              must be followed by any sends Ack(shipment: s)
+            }
+            """);
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.pass(ofSeconds(1));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(7));
+    scene.west.becomes(NodeState.Status.LIVE);
+    scene.pass(ofMillis(millis));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(7));
+
+    assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.keys() != null)
+        .map(gap -> gap.checkedLate().get(PARTITION))
+        .containsExactlyInAnyOrder(0L, null);
   }
 
   private static void breaksTheRule(Entity dock) {

@@ -105,7 +105,7 @@ public final class Exchange {
     figures.put("archiveBytes", stages.old.bytes());
     figures.put("archiveSeconds", stages.old.reachMicros() / 1_000_000);
     figures.put("stateBytes", stages.keys.stateBytes());
-    figures.put("partitionsCheckedLate", (long) stages.keys.partitionsCheckedLate());
+    figures.put("partitionsCheckedLate", (long) stages.partitionsCheckedLate());
     figures.put("workLagMs", stages.keys.workLagMicros() / 1_000);
     long ledgerTime = around.ledger().view().rosterTime();
     if (clock.known() && ledgerTime != 0) {

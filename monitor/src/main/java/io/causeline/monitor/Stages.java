@@ -404,4 +404,8 @@ public final class Stages {
       around.links().send(monitor, Topic.FOR_KEY_OWNER, message);
     }
   }
+
+  public int partitionsCheckedLate() {
+    return keys.partitionsCheckedLate();
+  }
 }

@@ -258,10 +258,17 @@ public final class GapBook {
       if (rule.rule().name().equals(trigger.rule())) {
         long settledBy = trigger.clock() + Math.min(covered, rule.rule().reachMicros());
         return settledBy < covered
-            || trigger.clock() + SECOND / 4 < openSince.get(trigger.rule(), trigger.partition());
+            || (!isOfThePresent(trigger, covered)
+                && trigger.clock() + SECOND / 4
+                    < openSince.get(trigger.rule(), trigger.partition()));
       }
     }
     return false;
+  }
+
+  /** Late checking opens old matches again, and their old gap cannot stand for a new doubt. */
+  private static boolean isOfThePresent(Unchecked trigger, long covered) {
+    return trigger.judgedThrough() > covered && trigger.judgedThrough() != Long.MAX_VALUE;
   }
 
   private long uncoveredFrom(InstalledRule rule, int partition, long covered, OpenSince openSince) {

@@ -71,6 +71,7 @@ final class Collector {
     Map<Integer, Long> checkedThrough = new HashMap<>();
     Map<Integer, Totals> totals = new HashMap<>();
     OpenSince openSince = OpenSince.UNKNOWN;
+    List<Partition> collected = new ArrayList<>();
     for (Partition partition : all) {
       partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
       if (partition.copy == null && !partition.pass.hasNews) {
@@ -94,12 +95,18 @@ final class Collector {
             openSince.mergedWith(
                 partition.census.take(partition.pass.rows, plan, partition.settledThrough()));
       }
+      collected.add(partition);
+    }
+    // A late pass that ends now must know this turn's gaps too, or they would never be called
+    // checked.
+    List<Gap> newGaps = takeGaps(all, situation);
+    for (Partition partition : collected) {
       lateChecking.review(partition, all, situation.rosterTime());
       partition.checkedGaps.moveDueTo(checkedLate, partition.pass);
     }
     return new Findings(
         reports,
-        takeGaps(all, situation),
+        withCheckedLate(newGaps, all, situation),
         cleared,
         checkedThrough,
         tally.take(),
@@ -119,8 +126,12 @@ final class Collector {
         stated.gaps().forEach(gap -> copy.gaps.note(gap, stated, partition.number));
       }
     }
+    return stated.gaps();
+  }
+
+  private List<Gap> withCheckedLate(List<Gap> newGaps, List<Partition> all, Situation situation) {
     Map<String, Gap> byId = new LinkedHashMap<>();
-    stated.gaps().forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+    newGaps.forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
     if (checkedLate.isEmpty()
         || situation.now() - checkedLateStatedAt >= Timing.RETRY
         || all.stream().allMatch(partition -> partition.latePass == null)) {

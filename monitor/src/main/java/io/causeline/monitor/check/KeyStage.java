@@ -78,6 +78,8 @@ public final class KeyStage {
   private volatile boolean rests;
   private volatile long stateBytes;
   private volatile int checkedLate;
+  private boolean wasCheckingLate;
+  private long lateFindingsWrite;
   private volatile Map<String, RuleCost> costs = Map.of();
 
   /** {@code bufferBytes} bounds its unread messages, and likewise its unwritten checkpoints. */
@@ -241,13 +243,23 @@ public final class KeyStage {
             skippedAt,
             engine.skippedTo());
     stateBytes = engine.stateBytes();
-    checkedLate =
-        Math.max(engine.partitionsCheckedLate(), gapReview.isDue() && judging.held() != 0 ? 1 : 0);
+    followLateChecking(engine);
     if (now - costsTakenAt >= COSTS_EVERY_MICROS) {
       costsTakenAt = now;
       addCosts(engine.takeCosts(now), view);
     }
     return assigned.isOf(view) && engine.hasWork();
+  }
+
+  /** Readers wait for it to end and then read the gaps, so it lasts until its word is stored. */
+  private void followLateChecking(KeyOwner engine) {
+    int underWay =
+        Math.max(engine.partitionsCheckedLate(), gapReview.isDue() && judging.held() != 0 ? 1 : 0);
+    if (wasCheckingLate) {
+      lateFindingsWrite = findingsQueue.writeOfAllSoFar();
+    }
+    wasCheckingLate = underWay > 0;
+    checkedLate = Math.max(underWay, findingsQueue.hasStored(lateFindingsWrite) ? 0 : 1);
   }
 
   private void reviewGaps(KeyOwner engine, View view, long now) {

@@ -78,6 +78,10 @@ final class SimMonitor {
   }
 
   /** Whether it is up and not paused. */
+  boolean isCheckingLate() {
+    return process != null && process.stages.partitionsCheckedLate() > 0;
+  }
+
   boolean running() {
     return process != null && !process.paused;
   }

@@ -210,6 +210,27 @@ class SingleFaultsTest {
   }
 
   @Test
+  void lateCheckingIsShownAsUnderWayUntilItsGapsSayThatItIsDone() {
+    for (int silence = 0; silence < 3; silence++) {
+      world.agents.get(silence).cutOff = true;
+      pass(7 * SECOND);
+      world.agents.get(silence).cutOff = false;
+      assertThat(world.monitors).anyMatch(SimMonitor::isCheckingLate);
+      for (int left = 3_000;
+          left > 0 && world.monitors.stream().anyMatch(SimMonitor::isCheckingLate);
+          left--) {
+        pass(10 * MILLI);
+      }
+
+      assertThat(world.ledger.gaps.values())
+          .isNotEmpty()
+          .noneMatch(gap -> gap.checkedLate().isEmpty())
+          .filteredOn(Gap::isOfDeclaredLoss)
+          .allMatch(gap -> gap.checkedLate().size() == Keys.PARTITIONS);
+    }
+  }
+
+  @Test
   void aRunThatWasUnheardHasAllItsGapsThoughItsFirstBatchIsPutAside() {
     world.monitors.forEach(it -> it.keysStandStill = true);
     pass(SECOND);
