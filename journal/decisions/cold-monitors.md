@@ -73,6 +73,17 @@ That was over the 2 s at which a rule with many reports gives way. The late pass
 
 While slices are taken within 1.5 s, no clause now begins to give way before 3.5 s. `SlowRoundsTest` fails without that. `lab/services/awkward load` then passed with `kafka-plain` and with `kafka`, on four cores each.
 
+## The audit's cold starts (K17, K4-restored)
+
+These had all failed. Each row is one run at d3aa328e, on 8 cores of a busy machine.
+
+| Scenario | Result |
+|---|---|
+| `more-monitors` | Passes, with no gap and no wait over 4.1 s |
+| `unrelated-killed` | Passes, with no wait over 6.0 s |
+| `restored` | Passes |
+| `all-killed` | **Fails.** The ledger was back 9 s after the start, and the last skip ended after 19 s, where 10 are allowed. All was checked late by 35 s, and all 424 violations were reported |
+
 ## A restart of all five (K14, open)
 
 New keys must be checked 10 s after the JVMs are started. On those 8 cores the ledger was back after 12 s, and the last skip ended after 20 s, as before.
