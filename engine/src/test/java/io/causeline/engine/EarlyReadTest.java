@@ -18,8 +18,12 @@ import io.causeline.engine.Scene.Strand;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.report.Event;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Slices;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +160,22 @@ class EarlyReadTest {
 
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.isUnderGap(scene.west, "r", 7, confirmed)).isTrue();
+  }
+
+  @Test
+  void aConfirmationMayLieInTheWritesOwnSliceAndPastTheFrontier() throws RuleException {
+    writeUnder(
+        """
+        when Dock sends Release(shipment: s)
+        must not be preceded by Payment persists Ack(shipment: s) within 1s
+        """);
+    scene.west.start("Dock", 7).receives(read()).sends(new Release(7));
+    long now = Times.micros(scene.now());
+    scene.pass(Duration.of(Slices.lastMicro(Slices.of(now)) - 10 - now, ChronoUnit.MICROS));
+    confirm();
+    scene.pass(ofSeconds(3));
+
+    assertThat(scene.reports()).hasSize(1);
   }
 
   private void write(String relation, String window) throws RuleException {

@@ -249,11 +249,28 @@ final class Key {
     }
     CrossingUse use = coverage.crossings();
     long to = row.clock(cell) + skewSince(row.clock(cell));
-    boolean may =
-        use.wasRead(Channels.JOURNAL, from, to)
-            && slot.namesPersists()
-            && use.mayHaveExit(Channels.JOURNAL, from, to, moment.frontier());
-    return may ? Persisted.unconfirmedBefore(graph(), row.id(cell), from, to) : null;
+    if (!use.wasRead(Channels.JOURNAL, from, to) || !slot.namesPersists()) {
+      return null;
+    } else if (hasPersistsPastFrontier(check, slot, to)) {
+      return Doubt.UNDECIDED;
+    }
+    return use.mayHaveExit(Channels.JOURNAL, from, to, moment.frontier())
+        ? Persisted.unconfirmedBefore(graph(), row.id(cell), from, to)
+        : null;
+  }
+
+  /** A write that is confirmed within its own slice is never listed as open. */
+  private boolean hasPersistsPastFrontier(Check check, Slot slot, long readBy) {
+    for (int use = 0; use < row.useCount; use++) {
+      int cell = row.cellOf(use);
+      if (row.slot(use) == slot.id
+          && row.clock(cell) > moment.frontier()
+          && type(cell).event() == EventKind.PERSIST
+          && futureBegins(check, cell) <= readBy) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long skewSince(long clock) {

@@ -126,10 +126,11 @@ public final class Coverage {
    */
   public long readEarlyBy(long time) {
     long longest = known.crossings.writtenEarlierBy(time);
+    long from = time - longest - clocks.skewSince(time - longest);
     boolean may =
         longest != 0
-            && (known.crossings.wasRead(Channels.JOURNAL, time - longest, Long.MAX_VALUE)
-                || mayLackRead(time - longest, time));
+            && (known.crossings.wasRead(Channels.JOURNAL, from, Long.MAX_VALUE)
+                || mayLackRead(from, time));
     return may ? longest : 0;
   }
 

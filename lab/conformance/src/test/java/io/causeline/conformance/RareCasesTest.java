@@ -13,7 +13,8 @@ class RareCasesTest {
     "100000003273, a read's write is older than the window and an unrelated node dies",
     "150020033508, a busy key's trigger awaits a confirmation",
     "166010001265, a late pass takes over while it still has a stop",
-    "4301261, a node falls silent in time that is put aside"
+    "4301261, a node falls silent in time that is put aside",
+    "167015002547, an early read has a lower clock than its write"
   })
   void passes(long seed, String what) {
     assertThat(Case.of(seed).run().faults()).as(what).isEmpty();
