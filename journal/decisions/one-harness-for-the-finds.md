@@ -58,3 +58,17 @@ K11's simulator did not hold its rate. K5e, which is open, passed with every tri
 Later the scripts moved to folders by subject, and the applications to `harness/apps/`. The ids did not change, and `scripts.tsv` leads from each to its script.
 The scripts of `agent` that only called `run.py` became rows of that table. `stores.py`, `later.py`, `pair.py` and `releases.py` (now `feeds.py`) joined the harness, with types.
 Only imports and paths changed in the other scripts. That settles the first and third points above, and part of the fourth.
+
+## The last two
+
+`agent/run.py` now takes its cluster from `up.py`. The 18 shell scripts of `rules/` became Python on `setups/freight.py`, with the same rules, programs, waits and conditions.
+`run.py` keeps its own wait for `checkedThrough` and its own test of a gap, since those of the harness have other limits.
+
+A script that passes may have stopped checking anything. So all 19 ids of those scripts, and 6 of the agent's, were also run on release 0.2.0, which has their bugs.
+
+| Scripts | On 0.6.0 | On 0.2.0 |
+|---|---|---|
+| Before | Not run | All 25 fail |
+| After | All 25 pass | All 25 fail, with the same last line. Only rules-7, which overloads the monitors, has another count: 6,596 triggers with no verdict, against 6,331 |
+
+A program, a build or an `up` that fails now exits 2, where the shell passed on its code. `CONTROL=1` and the agent's other cases were not run.

@@ -6,6 +6,7 @@ copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 mkdir "$copy/cases"
 cp "$here/run.py" "$copy"
+ln -s "$(realpath "$here/harness")" "$copy"
 for file in Support.scala exceptionally-pipe.scala exceptionally-pipe.rules; do
   sed 's/org\.apache\.pekko/akka/g; s/pekko/akka/g' "$here/cases/$file" >"$copy/cases/$file"
 done

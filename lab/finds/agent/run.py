@@ -16,39 +16,27 @@ The exit code is 1 while the bug is there, 0 once it is gone, and 2 if the case 
 """
 
 import collections
-import datetime
-import json
 import os
 import pathlib
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
+
+sys.dont_write_bytecode = True
+from harness.processes import execute
+from harness.script import give_up, instant
+from harness.up import UpCluster, causeline
 
 HERE = pathlib.Path(__file__).resolve().parent
 LONGEST_WINDOW = 3
 PROMISED_SECONDS = 10
 
 
-def give_up(reason):
-    print(reason)
-    sys.exit(2)
-
-
-def must(*command):
-    done = subprocess.run(
-        [str(word) for word in command], capture_output=True, text=True, check=False
-    )
-    if done.returncode:
-        give_up(f"{command[0]} failed:\n{done.stdout}{done.stderr}")
-    return done.stdout
-
-
 def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
     """Returns the JVM's arguments that run the case."""
     shutil.copy(HERE / "pom.xml", work)
-    must(
+    execute(
         "mvn",
         "-B",
         "-q",
@@ -63,7 +51,7 @@ def build(source: pathlib.Path, work: pathlib.Path) -> list[str]:
         compiler, main_class = ["javac", *libraries, "-encoding", "UTF-8"], "app.Main"
     else:
         compiler, main_class = ["java", *libraries, "scala.tools.nsc.Main", "-usejavacp"], "Main"
-    must(*compiler, "-nowarn", "-d", work / "classes", source.with_stem("Support"), source)
+    execute(*compiler, "-nowarn", "-d", work / "classes", source.with_stem("Support"), source)
     return ["-cp", f"{work}/classes:{work}/lib/*", main_class]
 
 
@@ -90,19 +78,11 @@ def play(label, program, *options):
     return [line.split("\t")[1:] for line in lines if line.startswith("expect\t")], harm
 
 
-def listed(what, cluster):
-    return [json.loads(line) for line in must("./causeline", what, *cluster, "--json").splitlines()]
-
-
-def seconds(moment: str) -> float:
-    return datetime.datetime.fromisoformat(moment.replace("Z", "+00:00")).timestamp()
-
-
 def wait_until_checked(cluster):
     moment = time.time() + LONGEST_WINDOW
     while time.time() < moment + 30:
-        through = listed("status", cluster)[0].get("checkedThrough")
-        if through and seconds(through) > moment:
+        through = cluster.read("status")[0].get("checkedThrough")
+        if through and instant(through) > moment:
             return
         time.sleep(0.5)
     give_up("checkedThrough did not reach the end of the run")
@@ -151,7 +131,7 @@ def blemishes(expected: list[list[str]], reports: list[dict], gaps: list[dict]) 
     """What `exact` forbids, beyond a wrong verdict."""
     found = collections.Counter((it["rule"], str(it["bindings"].get("k"))) for it in reports)
     found.subtract((rule, key) for rule, key, verdict in expected if verdict == "violated")
-    delays = [seconds(it["acknowledgedAt"]) - seconds(it["settledAt"]) for it in reports]
+    delays = [instant(it["acknowledgedAt"]) - instant(it["settledAt"]) for it in reports]
     return [
         *(f"too many reports of {rule} for {key}" for rule, key in +found),
         *(f"a report took {delay:.0f} s" for delay in delays if delay > PROMISED_SECONDS),
@@ -160,15 +140,16 @@ def blemishes(expected: list[list[str]], reports: list[dict], gaps: list[dict]) 
 
 
 def is_refused(rules: pathlib.Path, class_path: str) -> bool:
-    must("./causeline", "rules", "check", rules)
-    check = ["./causeline", "rules", "check", str(rules), "--classpath", class_path]
-    return subprocess.run(check, check=False).returncode != 0
+    causeline("rules", "check", rules)
+    check = causeline("rules", "check", rules, "--classpath", class_path, check=False)
+    print(check.text)
+    return check.returncode != 0
 
 
-def run(name, demand, port, work):
+def run(name, demand, cluster):
     source = HERE / f"cases/{name}.scala"
     source = source if source.exists() else source.with_suffix(".java")
-    program = build(source, work)
+    program = build(source, cluster.work)
     if demand == "refused" and not is_refused(source.with_suffix(".rules"), program[1]):
         print("--classpath accepts the rules")
         return 1
@@ -178,49 +159,33 @@ def run(name, demand, port, work):
     if looks_for_harm and play("no agent", program)[1]:
         give_up("the program fails with no agent, so the case shows nothing")
     rules = HERE / f"cases/{name}.rules"
-    cluster = ("--dir", work / "cluster")
-    try:
-        must(
-            "./causeline",
-            "up",
-            *cluster,
-            "--monitors",
-            1,
-            "--port",
-            port,
-            "--memory",
-            "512m",
-            "--rules",
-            rules if rules.exists() else HERE / "cases/paid.rules",
-        )
-        expected, harm = play(
-            "with the agent", program, must("./causeline", "agent-flag", *cluster).strip()
-        )
-        if looks_for_harm:
-            print(*harm, f"{len(harm)} kinds of harm with the agent, and none without it", sep="\n")
-            return len(harm)
-        if not expected:
-            give_up("the program named no trigger")
-        wait_until_checked(cluster)
-        if os.environ.get("SHOW"):
-            print(must("./causeline", "reports", *cluster), must("./causeline", "gaps", *cluster))
-        reports, gaps = listed("reports", cluster), listed("gaps", cluster)
-        wrong = compare(expected, reports, gaps, demand)
-        others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
-        for other in others[-5:]:
-            print(other)
-        return wrong + len(others)
-    finally:
-        subprocess.run(["./causeline", "down", *cluster], capture_output=True, check=False)
+    rules = rules if rules.exists() else HERE / "cases/paid.rules"
+    cluster.start_monitors("512m", "--monitors", 1, "--rules", rules)
+    expected, harm = play("with the agent", program, cluster.causeline("agent-flag").strip())
+    if looks_for_harm:
+        print(*harm, f"{len(harm)} kinds of harm with the agent, and none without it", sep="\n")
+        return len(harm)
+    if not expected:
+        give_up("the program named no trigger")
+    wait_until_checked(cluster)
+    if os.environ.get("SHOW"):
+        print(cluster.causeline("reports"), cluster.causeline("gaps"))
+    reports, gaps = cluster.read("reports"), cluster.read("gaps")
+    wrong = compare(expected, reports, gaps, demand)
+    others = harm + blemishes(expected, reports, gaps) if demand == "exact" else []
+    for other in others[-5:]:
+        print(other)
+    return wrong + len(others)
 
 
 def main():
     demand = " ".join(sys.argv[2:])
     known = len(sys.argv) > 1 and demand in ("", "reported", "decided", "exact", "refused")
-    if not known or not os.environ.get("PORT", "").isdigit():
-        give_up(__doc__)
-    with tempfile.TemporaryDirectory(prefix="agent-case-") as work:
-        return 1 if run(sys.argv[1], demand, int(os.environ["PORT"]), pathlib.Path(work)) else 0
+    if not known:
+        print(__doc__)
+        return 2
+    with UpCluster() as cluster:
+        return 1 if run(sys.argv[1], demand, cluster) else 0
 
 
 if __name__ == "__main__":
