@@ -40,6 +40,9 @@ class PaymentsCluster(Cluster):
 
     def require_ready(self, *monitors: int, seconds: float = 180) -> None:
         if not wait_for(lambda: self.ready(*monitors), seconds, PAUSE):
+            for it, process in self.monitors.items():
+                print(f"monitor {it}: exit code {process.poll()}, {self.call(it, 'ready')}")
+                print(self.log_of(it)[-2000:])
             give_up("the monitors did not become ready")
 
     def apply(self, text: str, monitor: int = 0) -> None:
