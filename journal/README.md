@@ -24,6 +24,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Linking by slice or by node](decisions/by-slice-or-by-node.md)
 - [The engine against the cache](decisions/cache-misses.md)
 - [A request and its response belong together](decisions/calls-kept-together.md)
+- [Longer rounds while the cluster is calm](decisions/calm-rounds.md)
 - [Catching up after a failure](decisions/catching-up.md)
 - [Deciding happened-before exactly](decisions/causality.md)
 - [The Helm chart and the Grafana dashboard](decisions/chart-and-dashboard.md)
@@ -68,6 +69,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [How a monitor returns](decisions/ledger-rejoin.md)
 - [Rounds: what a report waits for, and what it costs](decisions/ledger-rounds.md)
 - [The ledger's store and its write path](decisions/ledger-store.md)
+- [Less compiling](decisions/less-compiling.md)
 - [Linking calls by a header](decisions/link-hosts.md)
 - [Keeping other users out of a local cluster](decisions/local-users.md)
 - [Doing periodic work less often](decisions/longer-periods.md)
@@ -83,6 +85,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Limits on a monitor's sockets](decisions/network-limits.md)
 - [What one dead node leaves unchecked](decisions/node-killed.md)
 - [Deciding the order of an old event](decisions/old-events.md)
+- [Witnesses past the read of an old future](decisions/old-futures-on-a-path.md)
 - [How far back a gap must reach](decisions/oldest-open-match.md)
 - [One controller for all that is late](decisions/one-controller.md)
 - [One harness for the finds](decisions/one-harness-for-the-finds.md)
@@ -715,6 +718,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
+| `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -722,8 +727,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
 | `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
@@ -733,6 +740,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
+| `services-load` | [cold-monitors](decisions/cold-monitors.md) |
 | `shed-1` | [one-controller](decisions/one-controller.md) |
 | `shift-1` | [shift-1-absence-forgets-writes](bugs/stores/shift-1-absence-forgets-writes.md) |
 | `shift-2` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |

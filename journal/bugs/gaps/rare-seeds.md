@@ -7,6 +7,9 @@
 | unrelated-rare | A read's write was a little older than the window, and so was not looked for. Beside a loss the read passed for that of a lost write | Fixed for 7 of the 20 seeds that were tried, and for the find's first. Of the rest, two that were traced still had a read with no sure write. The find has one of those now |
 | seed-140030007698, 150010075194 | A verdict waited for a write's position, and then a silent node held the slices up for 5 s. A real leader states a gap at 8.5 s. The test had a stand-in for that beside slow steps, but not beside writes | The test was wrong. The stand-in now covers writes too, but only in a turn in which a live node is over 2 s behind. The case has not been run on real monitors |
 | 4301261 | A node fell silent in time that was put aside, so the hole was noted only from the skip's end. A late pass went that far without the node, and became the copy. Its records were then never checked late | Fixed. Such a pass does not become the copy |
+| seed-3800012128 | The same beginning. By our reading the pass then goes on and takes over, with the hole in it | Open. It would have to start again when the hole closes |
+| seed-3800030785 | A chain lacks its fork. It shrinks to `WAITS` alone | Open, not traced |
+| seed-160010000820 | Of the simulation: two backlogs in a row, and the leader's gap is still open 10 s later | Open, not traced |
 | 150010025695 | The chain was true. The verifier gave a join to the wrong one of two equal reads, and then said "two ids" | The verifier was wrong, and now first excludes the events that are settled |
 | seed-140010085852, and probably 140030051405 and 140030085038 | A trigger's waits follow each other with no break, and together pass the limit of one | Open. A later start for the wait would let `checkedThrough` move, and needs the earliest record that is awaited, where only the latest is kept |
 | seed-140010059774, 150010075301 | Where orders are unknown a report shows the three nearest that may be unordered, the three nearest that surely are, and three late ones | Open. With fewer it can lack one that the contract asks for |
