@@ -43,12 +43,13 @@ These have 1,000 nodes for 600 s, on eight cores of their own. The machine's oth
 |---|---|---|---|
 | Before 5 and 6 | 20,000 | 3 | Overloaded from the fourth minute on. It was ended after 680 s, at 15 GB of disk, and not verified |
 | With them | 15,000 | 3 | Passed. Of 530 violations 480 were reports and 49 suspects, which is 99.8% of those whose events arrived. 0.17% of later flows' triggers were never checked, and the longest delay was 6.6 s |
+| With them | 15,000 | 0 | Passed. All 515 violations were reported, 0.003% of the triggers were never checked, and the longest delay was 6.8 s |
 
 5. **Each answer of an archive grew with the silences that the fleet had ever had.** Its list of searched slices had an entry for every set of missing nodes, mostly empty, and each entry ran a deflater of its own.
    In the ninth minute that was 24% of one monitor's time. Now only the question's own time is listed, and short lists are sent plain. It no longer shows in the profile.
 6. **Every exit [widened all searches](clock-falls.md#exits-in-a-large-fleet).** The busiest rule with a step window asked 1.8 questions a trigger in the first run, and 0.4 in the second. Overload asks for more too, so that is not this change's gain alone.
 
-Neither shows in a short run or a small fleet. The two changes and the lower rate were not tried apart.
+Neither shows in a short run or a small fleet. The two changes and the lower rate were not tried apart. All three runs came before [second-loss](../bugs/gaps/second-loss.md) was fixed.
 
 In the second run the monitors took 2.4 cores, and 5 to 7 while they checked late around a lost machine. The simulator took 1.1. The nodes need 45 s to join, so the load ends after about 690 s, and `verify` took 70 s more.
 The run needed 12 GB of disk, most of it for the archives: a piece of two messages takes some hundreds of bytes. The simulator has 3 GB of live heap, but grew to 17 GB with no `-Xmx`.
