@@ -38,6 +38,7 @@ When a monitor dies, `checkedThrough` is up to 0.4 s older than it would have be
 ## Wrong turns
 
 - The last column had half of its rounds short. By our reading, monitors whose holds had begun with different entries each made an entry of their own, for good. A long hold now begins anew with each entry, until a write waits.
+  At 300,000 messages a second, 40 of 46 rounds in a row were then long, and their 150 reports had a median delay of 1.1 s and a p99 of 1.6 s.
 - Calm first ended when `checkedThrough` was 2 s behind the clock. A long round and a long search come near that by themselves.
 - Findings first waited until the last entry was 300 ms old. Another writer could have put that off for ever, so they wait one round at most.
 

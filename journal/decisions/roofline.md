@@ -192,6 +192,8 @@ Where monitors of one cluster ran different builds, the figures are theirs. **Al
 | Holders and live monitors are worked out once; a distance is spelt without `String.format`; a checkpoint's part is copied once less | About 4, 4 and 2 in the profile before. Not measured after | Yes |
 | No unloading of classes while marking, and a tenuring threshold of 2 | The collector 147 and 89, against 187, 182 and 127 | No: not tried in a burst |
 
+Whole clusters took 2,056 ns before all this and 1,675 after it, without the collector, in one run each. But threads that were not touched fell by 12 to 15% too, so that pair shows little.
+
 With such small heaps the collector takes 150 to 200 ns, since over 45% is live and a large array then starts a marking. A message allocates 516 bytes, nearly all as copies of frames, pieces and checkpoints.
 
 | Not built | Why |
