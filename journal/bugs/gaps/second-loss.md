@@ -18,7 +18,7 @@ But late checking opens such matches again. At the next loss they were unchecked
 - `partitionsCheckedLate` fell to 0 before the gaps' new statements were stored, and `verify` waits for just that. It now stays above 0 until they are.
 - A late pass took over before the gaps of that same turn were noted, so those were never called checked. This one has no test.
 
-**Tests.** `CheckedLateTest` and `SingleFaultsTest.lateCheckingIsShownAsUnderWayUntilItsGapsSayThatItIsDone`, both seen failing.
+**Tests.** `CheckedLateTest` and `SingleFaultsTest.lateCheckingIsShownAsUnderWayUntilItsGapsSayThatItIsDone`, both seen failing. With all three changes `fleet-paused` passed at its full rate, with 0.00%, in the one run made.
 
 **Cost.** A match that is open through several silences is listed for each.
 

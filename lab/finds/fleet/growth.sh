@@ -5,16 +5,27 @@
 MEMORY=${MEMORY:-600m}
 . "$(dirname "$0")/common"
 
-# Prints each monitor's live heap in kB. Buffers in use vary by some MB, so this is the least of three readings.
+# Prints each monitor's live heap in kB.
 heaps() {
-  for _ in 1 2 3; do
-    for number in 0 1 2 3 4; do
-      jcmd "$(cut -d' ' -f1 "$cluster/monitor-$number/pid")" GC.class_histogram |
-        tee "${HISTOGRAMS:-$dir}/heap-$number-$1" | awk -v n=$number '/^Total/ { print n, int($3 / 1000) }'
-    done
-    sleep 4
-  done | sort -n -k1,1 -k2,2 | awk '!seen[$1]++ { printf "%d ", $2 }'
+  for number in 0 1 2 3 4; do
+    jcmd "$(cut -d' ' -f1 "$cluster/monitor-$number/pid")" GC.class_histogram |
+      tee "${HISTOGRAMS:-$dir}/heap-$number-$1" | awk '/^Total/ { printf "%d ", $3 / 1000 }'
+  done
 }
+
+# Prints the most that a heap has grown since minute 20, in percent. Its arrays of bytes rise and fall by 12 MB
+# with the Raft log's cache, so they are held against the most that any monitor had until then.
+heap_growth() (
+  cd "${HISTOGRAMS:-$dir}" && awk '
+    $4 == "[B" { bytes[FILENAME] = $3; if (FILENAME !~ /30$/ && $3 > peak) peak = $3 }
+    /^Total/ { rest[FILENAME] = $3 - bytes[FILENAME] }
+    END {
+      for (n = 0; n < 5; n++) {
+        last = "heap-" n "-30"
+        printf "%.1f\n%.1f\n", 100 * rest[last] / rest["heap-" n "-20"] - 100, 100 * bytes[last] / peak - 100
+      }
+    }' heap-?-{10,15,20,30} | sort -n | tail -n 1
+)
 
 # Prints the kB that the first monitor's store holds: of findings and nodes with their indexes, and of all else.
 stored() {
@@ -35,7 +46,7 @@ sim --fleet-day --all-peers --text-ids --slow-hops --old-acks 120 --nodes "${NOD
 await_load
 began=$SECONDS rest=()
 for minute in 5 10 15 20 25 30; do
-  while ((SECONDS - began < 60 * minute)); do sleep 1; done
+  while ((SECONDS - began < 60 * minute + 25)); do sleep 1; done
   kill -0 "$sim" || exit 2
   heaps $minute >"$dir/heaps-$minute"
   read -r asked "rest[$minute]" < <(stored $minute)
@@ -50,6 +61,4 @@ if ((100 * rest[30] > 105 * rest[20] || entries > 2 * 2048)); then
   echo "the ledger keeps more than it was asked to"
   exit 1
 fi
-judge "$(cat "$dir/heaps-20" "$dir/heaps-30" | python3 -c "
-kb = list(map(int, input().split()))
-print(max(round(100 * (kb[5 + n] / kb[n] - 1), 1) for n in range(5)))")" 5 "the most that a heap grew in the last ten minutes, in percent"
+judge "$(heap_growth)" 5 "the most that a heap grew in the last ten minutes, in percent"
