@@ -53,9 +53,11 @@ So after 0.2.0 a missing ack is a report, and an ack that was sent before the up
 `lab/check pekko-upgrade` reported all 355. Both first failed for 231 and 59 late reports, since the check had not allowed for the 28 s in which no monitor ran.
 With a third of the acks 160 s old, so that searches needed the old archives, all 769 were reported at 6,000 messages a second. In that run 12% of the triggers stayed under a gap:
 the outage's own, for races and for windows that only `until` closes, as after any restart of all monitors.
+A run on crowded cores failed with 12 "changed" reports. Each differed only in `noLossDiscounted`: the watcher of 0.5.0 parses its last page, and drops the fields that it does not know.
+So the check now changes its watcher with the monitors. Both checks then passed, with 2,251 of 2,251 and 356 of 356 reported.
 
 ## An agent that is refused had no gap
 
 An agent of 0.2.0 that starts beside new monitors never becomes a node. It printed the refusal and the monitors logged it, but `checkedThrough` went on with no gap, so its violations were silent misses.
 Registering it as a silent node would have put the whole fleet's verdicts in doubt until an operator came. So the monitors only state a gap for all rules, which grows for as long as the agent keeps calling (`RefusedAgents`).
-`lab/finds/run old-agents` runs each release's agent.
+`lab/finds/run old-agents` runs each release's agent. Before the fix, 16 of 16 violations were silent.
