@@ -18,6 +18,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
 - [The hooks' own cost](decisions/agent-hot-path.md)
 - [The audit of release 0.1.0](decisions/audit-of-0.1.0.md)
+- [The audits of releases 0.2.0 to 0.5.0](decisions/audit-of-0.5.0.md)
+- [Auditing crossings, teams and stories under faults](decisions/audit-of-0.6.0.md)
 - [The first audit of the divided design](decisions/audit-of-the-divided-design.md)
 - [Batches as packed columns](decisions/batches-as-columns.md)
 - [Agents send two slices at a time](decisions/batches-in-rounds.md)
@@ -55,6 +57,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the framework sends in answer](decisions/framework-answers.md)
 - [Free names: wildcards, and ends that the agent has forgotten](decisions/free-names.md)
 - [The last cuts to the agent's latency, and what is left](decisions/giving-way.md)
+- [Half an hour at the reference load](decisions/half-an-hour.md)
 - [Hints in the stamp, or footholds alone](decisions/hints-or-footholds.md)
 - [A hot key is judged by walking from the trigger](decisions/hot-keys.md)
 - [Checking the monitors from outside](decisions/independent-verifier.md)
@@ -210,6 +213,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [connectors-12 and connectors-15: a search missed its value, and `reports` was out of order](bugs/clients/connectors-12-searches.md)
 - [connectors-13: a malformed change switched checking off](bugs/clients/connectors-13-coerced-changes.md)
 - [Under a retention, the open page missed new reports (edge-5)](bugs/clients/edge-5-page-under-a-retention.md)
+- [A reader of the feed is sent back to its start (feed-restarts, open)](bugs/clients/feed-restarts.md)
 - [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
@@ -271,6 +275,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
+- [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
@@ -486,7 +491,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `apps-12` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `apps-13` | [apps-12-futures-of-converters](bugs/futures/apps-12-futures-of-converters.md) |
 | `archive-rounds` | [needless-gaps](decisions/needless-gaps.md) |
-| `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md) |
+| `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
@@ -545,10 +550,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
+| `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
+| `fleet-paused` | [second-loss](bugs/gaps/second-loss.md) |
 | `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-witness` | [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
@@ -717,6 +724,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-10` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
+| `second-loss` | [second-loss](bugs/gaps/second-loss.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -773,7 +781,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `stress-4` | [stress-4-newest-batches-dropped](bugs/overload/stress-4-newest-batches-dropped.md) |
 | `tally-1` | [tally-1-late-writes-missed](bugs/stores/tally-1-late-writes-missed.md) |
 | `tally-2` | [tally-2-monitored-peer-left-behind](bugs/gaps/tally-2-monitored-peer-left-behind.md) |
-| `teams` | [agendas](decisions/agendas.md), [earlier-measurements](decisions/earlier-measurements.md), [leaner-linker](decisions/leaner-linker.md), [sets-of-rules](decisions/sets-of-rules.md), [witnesses-on-demand](decisions/witnesses-on-demand.md) |
+| `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `tell-1` | [tell-1-held-gap-set-aside](bugs/alerts/tell-1-held-gap-set-aside.md) |
 | `tell-2` | [tell-2-gateway-stays-with-a-removed-monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md) |
 | `tell-3` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |

@@ -111,7 +111,7 @@ On 5 cores, in the 24 s after five monitors met 150,000 messages a second, the c
 
 The cores were full in the first three, so those show no gain, and the last would cost a warm monitor its speed. Nothing was changed.
 The simulator's own compilers mattered as much: without them the released options reached 3.1 s.
-On 8 cores [`all-killed`](../../docs/audit.md#the-scenarios) then passed once and failed once. In the failure the ledger was back after 9 s, not 7, and the monitors skipped twice.
+On 8 cores [`all-killed`](audit-of-0.5.0.md#the-scenarios) then passed once and failed once. In the failure the ledger was back after 9 s, not 7, and the monitors skipped twice.
 Checking runs at a lower priority for 10 s after any skip, which may hurt where the load shares the machine. That was not tested.
 
 ## Not built

@@ -1,6 +1,6 @@
 # audit-3: `checkedThrough` was 10.1 s old with two slow disks (open)
 
-**Found by** the examination that checks records against the promises, once in [half an hour of random faults](../../../docs/audit.md#random-faults-on-one-machine).
+**Found by** the examination that checks records against the promises, once in [half an hour of random faults](../../decisions/audit-of-0.5.0.md#random-faults-on-one-machine).
 
 **How it showed.** Two monitors had slow disks, and the lead passed from one of them to the other. No violation was told late.
 
