@@ -58,6 +58,8 @@ Each row is one run of the load's first 14 s, on 8 cores of a busy machine. The 
 
 \* These had the quick compiler at its usual priority and no scaled thresholds, and ran half an hour earlier. Two more runs of that time shared their cores by accident, and are left out.
 
+The whole check then passed, in one run, with no gap and a p99 of 2.7 s.
+
 **The four changes were not measured one by one.** The starred rows suggest that the compilers' options matter most. One optimiser thread was not kept, since it would slow a large monitor's start, and that could not be measured.
 
 | Also tried | Result |

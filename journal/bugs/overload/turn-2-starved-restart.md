@@ -1,4 +1,4 @@
-# turn-2: a monitor that restarts while starved stays at "catching up" (open)
+# turn-2: a monitor that restarts while starved stays at "catching up"
 
 **Found by** the examination of the fixes to membership, twice in this release and once in 0.4.0.
 
@@ -8,3 +8,6 @@ while the others checked late. Only three of five worked in that time. K21's scr
 **Cause.** Not found, and no fix was tried. A guess is that late checking takes the processor time that the cold JVMs need.
 
 **Test.** `lab/finds/run turn-2`. It depends on the machine's speed.
+
+**Now.** After [the changes for cold monitors](../../decisions/cold-monitors.md#beside-a-cold-application) the script passed in both of two runs, on cores that other work crowded.
+It was not run just before those changes, so they may not be the reason. A restarted monitor still took 45 to 70 s to get its share while the overload lasted.
