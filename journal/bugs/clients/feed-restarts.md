@@ -1,4 +1,4 @@
-# A reader of the feed is sent back to its start (feed-restarts, open)
+# A reader of the feed is sent back to its start (feed-restarts)
 
 **Found by** `lab/finds/yard/faults.py` with seed 61080005, once in four runs.
 
@@ -8,6 +8,6 @@ The five positions just before were gaps of an overload, which had closed togeth
 **Cause, from the record and the code.** `OverloadGap.follow` runs for every entry of the log, and may store gaps. An entry with only readers' barriers leaves the ledger's time as it is,
 and `Views.show` drops a state whose time has not moved. So the view's last position lags the store's until the next command. `Feed` takes a position beyond it for another cluster's.
 
-**A fix that was tried but is not in.** Let `Views.ORDER` also compare `View::sequence`. The test passes with it. Nothing else was run with it.
+**Fix.** `Views.ORDER` also compares `View::sequence`. The test fails without that.
 
 **Test.** `lab/finds/run feed-restarts` runs `ViewsTest`.

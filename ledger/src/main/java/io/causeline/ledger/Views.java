@@ -20,10 +20,11 @@ public final class Views {
   public static final View.Health STARTING =
       new View.Health(null, List.of(), "this monitor is starting", null);
 
-  /** A recovery can set the ledger's time back. */
+  /** A recovery can set the ledger's time back. The feed can grow while that stands still. */
   private static final Comparator<View> ORDER =
       Comparator.<View>comparingLong(view -> view.lineage().generation())
-          .thenComparingLong(View::rosterTime);
+          .thenComparingLong(View::rosterTime)
+          .thenComparingLong(View::sequence);
 
   private final List<Consumer<View>> listeners = new CopyOnWriteArrayList<>();
   private volatile View shown;

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class ViewsTest {
   /** An entry with only readers' barriers can close an overload's gaps, and moves no time. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void theFeedsEndIsShownThoughTheLedgersTimeStandsStill() {
     Views views = new Views(List.of());
     View before = views.current();
