@@ -213,7 +213,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [connectors-12 and connectors-15: a search missed its value, and `reports` was out of order](bugs/clients/connectors-12-searches.md)
 - [connectors-13: a malformed change switched checking off](bugs/clients/connectors-13-coerced-changes.md)
 - [Under a retention, the open page missed new reports (edge-5)](bugs/clients/edge-5-page-under-a-retention.md)
-- [A reader of the feed is sent back to its start (feed-restarts, open)](bugs/clients/feed-restarts.md)
+- [A reader of the feed is sent back to its start (feed-restarts)](bugs/clients/feed-restarts.md)
 - [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
@@ -277,6 +277,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
+- [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
@@ -371,7 +372,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [stress-3, rules-7: one costly rule put the others under gaps](bugs/overload/stress-3-costly-rule.md)
 - [stress-4: a full log dropped batches that were confirmed and not yet checked](bugs/overload/stress-4-newest-batches-dropped.md)
 - [The leads of the examination of overload](bugs/overload/stress-leads.md)
-- [turn-2: a monitor that restarts while starved stays at "catching up" (open)](bugs/overload/turn-2-starved-restart.md)
+- [turn-2: a monitor that restarts while starved stays at "catching up"](bugs/overload/turn-2-starved-restart.md)
 
 ### Recovery
 
@@ -749,7 +750,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-load` | [cold-monitors](decisions/cold-monitors.md) |
-| `shed-1` | [one-controller](decisions/one-controller.md) |
+| `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
 | `shift-1` | [shift-1-absence-forgets-writes](bugs/stores/shift-1-absence-forgets-writes.md) |
 | `shift-2` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-3` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |

@@ -202,3 +202,16 @@ With such small heaps the collector takes 150 to 200 ns, since over 45% is live 
 | Checkpoints every 10 s while calm, for perhaps 45 ns | Decoded slices are kept for 7.5 s, so a replay would lack witnesses |
 
 The profile is as flat as before. Apart from the kernel's switching of threads, nothing in it has over 2%.
+
+## With calm rounds and less compiling
+
+25bb50b4 and 0.5.0 took turns on a quiet machine of 32 cores, with seeds 9311 to 9313.
+
+| Messages a core-second | First | Second | Third |
+|---|---|---|---|
+| 25bb50b4 | 557,364 | 578,136 | 466,339 |
+| 0.5.0 | 233,029 | 289,024 | 286,228 |
+
+The medians' ratio is 1.95, where we had expected 2.05. The host withheld cores in 0.5.0's first run and in the other's third, for 19 and 10 core-seconds.
+The second run's 1,730 ns are 4.7 times the hardware's 370: judging 482, linking and slices 231, network 228, ledger and other 171, compilers 142, exchange 132 and the archive 97.
+The delay's p99 rose from 1.4 to 1.8 s.
