@@ -215,3 +215,6 @@ The profile is as flat as before. Apart from the kernel's switching of threads, 
 The medians' ratio is 1.95, where we had expected 2.05. The host withheld cores in 0.5.0's first run and in the other's third, for 19 and 10 core-seconds.
 The second run's 1,730 ns are 4.7 times the hardware's 370: judging 482, linking and slices 231, network 228, ledger and other 171, compilers 142, exchange 132 and the archive 97.
 The delay's p99 rose from 1.4 to 1.8 s.
+
+At c8f444fa, `bench/burst 10` with seed 9321 failed by 9 triggers, which were checked late. The host took up to 8% of the cores near the burst's end, where the one incident lay.
+`KILL=2 CORES=4 DELAY_MS=5000 bench/burst 1` passed with a longest delay of 4.5 s, where two runs before the calm rounds had 4.1 and 3.8.
