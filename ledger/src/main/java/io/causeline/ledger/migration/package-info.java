@@ -1,6 +1,6 @@
 /**
- * Makes the ledgers of earlier releases open whole. Formats 1 to 5 are those of releases 0.1.0 to
- * 0.5.0. A database is never rewritten: each old value is converted when it is read. {@code
+ * Makes the ledgers of earlier releases open whole. Formats 1 to 6 are those of releases 0.1.0 to
+ * 0.6.0. A database is never rewritten: each old value is converted when it is read. {@code
  * StoredFormatTest} opens a stored folder of each format.
  *
  * <ul>

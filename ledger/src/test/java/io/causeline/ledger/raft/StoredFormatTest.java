@@ -47,7 +47,14 @@ class StoredFormatTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"format-1.zip", "format-2.zip", "format-3.zip", "format-4.zip", "format-5.zip"})
+      strings = {
+        "format-1.zip",
+        "format-2.zip",
+        "format-3.zip",
+        "format-4.zip",
+        "format-5.zip",
+        "format-6.zip"
+      })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
         var zip = FileSystems.newFileSystem(KEPT.resolveSibling(kept))) {
@@ -83,19 +90,21 @@ class StoredFormatTest {
       assertThat(view.openSince()).isEqualTo(OpenSince.of("r1", 7, 6));
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
-      assertRulesAreTheDefaultSet(ledger);
+      assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ kept.equals("format-6.zip"));
     }
   }
 
   /** The first version is in the store, and the second only in the log. */
-  private static void assertRulesAreTheDefaultSet(Ledger ledger) {
+  private static void assertRulesAreTheDefaultSet(Ledger ledger, boolean hasHistory) {
     StoredRules rules = ledger.view().rules();
     assertThat(rules.texts()).isEqualTo(Map.of(NamedSet.DEFAULT, "rules 1"));
     assertThat(rules.rulesOf(NamedSet.DEFAULT)).containsExactly("r1");
     List<SetVersion> history = ledger.archive().versionsOf(NamedSet.DEFAULT, 2);
     assertThat(history)
         .extracting(SetVersion::version, SetVersion::rules, SetVersion::text)
-        .containsExactly(tuple(2, List.of("r0"), "rules 0"), tuple(3, List.of("r1"), null));
+        .containsExactly(
+            hasHistory ? tuple(1, List.of("r0"), null) : tuple(2, List.of("r0"), "rules 0"),
+            tuple(3, List.of("r1"), null));
   }
 
   /** Release 0.1.0 stopped for good at report 1 of this folder, which only its log holds. */
@@ -107,7 +116,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-6")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-7")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -126,16 +135,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 6"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 7"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-7"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-8"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 7, from release 9.9");
+          .hasMessageContaining("has stored format 8, from release 9.9");
     }
   }
 
