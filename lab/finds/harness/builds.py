@@ -12,6 +12,7 @@ RELEASES = {
     "0.3.0": "336f6892",
     "0.4.0": "99f3e5c2",
     "0.5.0": "00d70a08",
+    "0.6.0": "84ec952b",
 }
 WORKLOAD_RULES = Path("lab/workload/src/main/resources/io/causeline/workload")
 
