@@ -12,6 +12,8 @@ import io.causeline.wire.Elements;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rules that look inside a collection, at its limit of size. */
 class CollectionsTest {
@@ -56,6 +58,32 @@ class CollectionsTest {
     assertThat(scene.counts("listed").unchecked()).isEqualTo(2);
     assertThat(scene.counts("listed").errors()).anyMatch(it -> it.contains("over 1,000 elements"));
     assertThat(scene.gaps()).isNotEmpty();
+  }
+
+  record Line(Object shipment, int count) {}
+
+  record Order(List<Line> lines) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"must", "must not"})
+  void aCauseMayMatchByAnUnreadableElementThoughAnotherDoesNot(String must) throws RuleException {
+    Scene scene =
+        new Scene(
+            """
+            rule ordered {
+              when Dock(d) sends Release(shipment: s)
+              %s be caused by any sends Order(lines[].shipment: s, lines[].count: n)
+                where n > d within 1m
+            }
+            """
+                .formatted(must));
+    scene.pass(ofSeconds(1));
+    var order = new Order(List.of(new Line(7, 1), new Line(new Object(), 5)));
+    scene.east.start("Dock", 1).receives(scene.fromOutside(order)).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("ordered").unchecked()).isEqualTo(1);
   }
 
   @Test

@@ -10,6 +10,8 @@ import io.causeline.engine.order.Order;
 import io.causeline.engine.order.Recoveries;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
+import io.causeline.engine.plan.Route;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
@@ -238,7 +240,7 @@ final class Absence {
       boolean isFirst = Stamp.isRecord(cause.cause) && !known.contains(cause.cause);
       if (mayBeMisrecorded(trial, cause.node(), cause.clock)
           || (isFirst && mayBeMisrecorded(trial, Stamp.node(cause.cause), from))
-          || (cause.id != trial.record && mayMatch(trial, cause) && !isInRow(trial, cause))) {
+          || (cause.id != trial.record && mayMatchOutsideRow(trial, cause))) {
         return false;
       }
     }
@@ -250,8 +252,23 @@ final class Absence {
         || key.coverage.hasLost(node, from, trial.clock);
   }
 
-  private boolean mayMatch(Trial trial, Vertex record) {
-    return key.matches(trial.check, record, trials.withValues(trial).bindings) != Answer.NO;
+  /** A record's cell lacks the elements whose key is unreadable, so it cannot answer for those. */
+  private boolean mayMatchOutsideRow(Trial trial, Vertex record) {
+    @Nullable Object[] bindings = trials.withValues(trial).bindings;
+    boolean matches = false;
+    for (Way way : key.plan.ways(record.type, record::values, trial.check.target)) {
+      key.spend(1);
+      Answer answer =
+          way.bind(
+              bindings == Trial.NO_VALUES
+                  ? Route.unbound(trial.check.target.variables)
+                  : bindings.clone());
+      if (answer == Answer.UNKNOWN) {
+        return true;
+      }
+      matches |= answer == Answer.YES;
+    }
+    return matches && !isInRow(trial, record);
   }
 
   private boolean isInRow(Trial trial, Vertex record) {
