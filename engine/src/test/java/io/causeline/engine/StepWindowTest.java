@@ -10,6 +10,7 @@ import io.causeline.engine.Freight.Confirm;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Homes;
 import java.time.Duration;
@@ -18,6 +19,64 @@ import org.junit.jupiter.api.Test;
 
 /** An open step window sleeps until its actor moves, and must miss no step for that. */
 class StepWindowTest {
+  private static final class Truck {}
+
+  /** A truck takes three steps and stops. Another gets its name, and confirms in this step. */
+  private static Scene confirmedByNamesakeIn(int step) throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("1h", "9s"));
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    Sent release = dock.sends(new Release(7));
+    Entity first = scene.east.spawn(Truck.class, "7", 0, dock.sends(BuiltIn.SPAWN));
+    first.receives(release).wakes().wakes().stops();
+    scene.pass(ofSeconds(5));
+    Entity second = scene.east.spawn(Truck.class, "7", 0, dock.wakes().sends(BuiltIn.SPAWN));
+    for (int taken = 0; taken < step; taken++) {
+      second.wakes();
+    }
+    second.sends(new Confirm(7));
+    scene.pass(ofSeconds(1));
+    scene.pass(ofSeconds(9));
+    return scene;
+  }
+
+  @Test
+  void anActorWithAnOldNameIsChargedOnlyItsOwnSteps() throws RuleException {
+    Scene inTime = confirmedByNamesakeIn(5);
+
+    assertThat(inTime.reports()).isEmpty();
+    assertThat(inTime.counts("confirmed").held()).isEqualTo(1);
+    assertThat(shipments(confirmedByNamesakeIn(6).reports())).containsExactly(7L);
+  }
+
+  @Test
+  void aTwinsEventIsNotPutOutsideTheWindowByTheOthersSteps() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("1h", "9s"));
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.east.start("Truck", 7).receives(release).wakes().wakes();
+    scene.pass(ofSeconds(5));
+    scene.west.start("Truck", 7).receives(release).wakes().wakes().sends(new Confirm(7));
+    scene.pass(ofSeconds(1));
+    scene.pass(ofSeconds(9));
+
+    assertThat(scene.reports()).isEmpty();
+    assertThat(scene.counts("confirmed").unchecked()).isEqualTo(1);
+  }
+
+  @Test
+  void aCountThatOneActorHasClosedDoesNotShutOutANamesakesEvent() throws RuleException {
+    Scene scene = new Scene(CONFIRMED.replace("must be", "must not be"));
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    Sent release = dock.sends(new Release(7));
+    Entity first = scene.east.spawn(Truck.class, "7", 0, dock.sends(BuiltIn.SPAWN));
+    first.receives(release).wakes().wakes().wakes().wakes().wakes().stops();
+    Entity second = scene.east.spawn(Truck.class, "7", 0, dock.wakes().sends(BuiltIn.SPAWN));
+    scene.east.task(second).sends(new Confirm(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("confirmed").held()).isZero();
+    assertThat(scene.counts("confirmed").unchecked()).isEqualTo(1);
+  }
+
   @Test
   void aTwinsStepsAreNotAddedToACountThatWasBegunEarlier() throws RuleException {
     Scene split = new Scene(Freight.CONFIRMED);

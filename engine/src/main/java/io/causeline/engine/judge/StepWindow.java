@@ -154,10 +154,16 @@ final class StepWindow {
       if (!sameNode && Math.abs(count.through - clock) <= skew) {
         return Order.unknown(Doubt.CLOCK);
       }
-      return (sameNode ? row.id(cell) < count.last : clock < count.through) ? Order.YES : Order.NO;
+      boolean isBefore = sameNode ? row.id(cell) < count.last : clock < count.through;
+      return isBefore ? Order.YES : beyond(trial, cell, count);
     } else if (onStrand || (count.doubt == null && count.through >= clock)) {
       return count.doubt == null ? Order.YES : Order.unknown(count.doubt);
     }
+    return countBackFrom(trial, cell, count);
+  }
+
+  /** Adds to a count the steps that an event's actor has taken since. */
+  private Order countBackFrom(Trial trial, int cell, Count count) {
     boolean resumes = count.doubt == null && count.through != 0;
     int room = trial.check.clause.withinSteps() - (resumes ? count.steps : 0);
     long from = resumes ? firstUncounted(trial, count) : earliestAfter(trial);
@@ -166,13 +172,30 @@ final class StepWindow {
       key.misses.missedSteps(key.moment.frontier());
       return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
     } else if (resumes && count.steps > 0) {
-      return Order.NO;
+      return beyond(trial, cell, count);
     }
     Order after = Search.before(key.graph(), key.vertex(trial.cell), found.steps().get(0).id, null);
     if (after.answer() != Answer.NO) {
       return after.answer() == Answer.YES ? Order.NO : after;
     }
     return found.doubt() == null ? Order.YES : Order.unknown(found.doubt());
+  }
+
+  /** For an event that a count puts outside the window, which holds only if it is its actor's. */
+  private Order beyond(Trial trial, int cell, Count count) {
+    long counted = row.notes.get(trial.code(Trial.NoteKind.STEPPING_ACTOR, trial.address()));
+    long actor = row.actor(cell);
+    boolean onStrand = row.is(cell, Cell.ON_STRAND);
+    if (Identities.namesakes(counted) != Identities.namesakes(actor)) {
+      return onStrand ? Order.unknown(Doubt.ORDER) : countBackFrom(trial, cell, Count.NONE);
+    } else if (onStrand
+        || (counted == actor && Stamp.node(count.last) == Stamp.node(row.id(cell)))) {
+      // A continuation outlives its incarnation, so only the clock places it among the steps.
+      return Order.NO;
+    }
+    long begins = key.futureBegins(trial.check, trial.cell);
+    Doubt twin = Steps.breakBetween(key.graph(), count.last, counted, begins, key.vertex(cell));
+    return twin == null ? Order.NO : Order.unknown(twin);
   }
 
   /** Counts on to a time, unless the window has closed or cannot be counted. */
