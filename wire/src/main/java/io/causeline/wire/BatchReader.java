@@ -100,7 +100,7 @@ public final class BatchReader {
     if (!BatchHeader.isInRows(batch)) {
       return batch;
     }
-    RowBatches rows = converter != null ? converter : new RowBatches(roles, shapes);
+    RowBatches rows = converter != null ? converter : new RowBatches(roles);
     converter = null;
     byte[] converted = rows.toColumns(batch);
     converter = rows;

@@ -3,6 +3,7 @@ package io.causeline.wire;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gives types to what batches of formats 2 and 3 say only in words. Those words are fixed for ever,
@@ -29,6 +30,25 @@ final class OldFormats {
   static Shape marked(Shape plain) {
     Mark mark = MARKS.get(plain);
     return mark == null ? plain : mark.newShape();
+  }
+
+  /**
+   * Before format 5, agents left out a path into a collection as if the class had no such field.
+   */
+  static Shape withoutCollections(Shape shape) {
+    if (shape.types().isEmpty()) {
+      return shape;
+    }
+    List<String> types =
+        Stream.concat(shape.types().stream(), Stream.of(Shape.NO_COLLECTIONS)).toList();
+    return new Shape(
+        shape.name(),
+        types,
+        shape.fields(),
+        shape.planVersion(),
+        shape.standsFor(),
+        shape.source(),
+        shape.mark());
   }
 
   private static Shape builtIn(String name, List<String> fields) {

@@ -32,7 +32,8 @@ final class RowBatches {
   private static final int CAUSE_LOCAL = 3;
 
   private final Definitions<Role> roles;
-  private final Definitions<Shape> shapes;
+  private final Definitions<Shape> shapes =
+      new Definitions<>(text -> OldFormats.withoutCollections(Shape.read(text)));
   private final ColumnWriter out = new ColumnWriter();
   private final ByteWriter whole = new ByteWriter();
   private final ByteReader in = new ByteReader(new byte[0]);
@@ -52,9 +53,8 @@ final class RowBatches {
   private long record;
   private long clock;
 
-  RowBatches(Definitions<Role> roles, Definitions<Shape> shapes) {
+  RowBatches(Definitions<Role> roles) {
     this.roles = roles;
-    this.shapes = shapes;
   }
 
   /** After it has refused a batch, it must not be used again. */

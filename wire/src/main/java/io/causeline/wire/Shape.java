@@ -32,6 +32,9 @@ public record Shape(
     public static final Source UNKNOWN = new Source(List.of(), false);
   }
 
+  /** Among the {@link #types} of an agent that reads no collection. No rule can spell it. */
+  public static final String NO_COLLECTIONS = unrecorded(Elements.EACH);
+
   public Shape(String name, List<String> types, List<String> fields, int planVersion) {
     this(name, types, fields, planVersion, null, Source.UNKNOWN, Mark.NONE);
   }
@@ -70,6 +73,11 @@ public record Shape(
         .map(it -> it.substring(start.length()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Whether the class is known not to have a field that the plan asks for. */
+  public boolean lacks(String path) {
+    return !fields.contains(path) && !(Elements.areReadBy(path) && types.contains(NO_COLLECTIONS));
   }
 
   public static Shape builtIn(String name) {

@@ -37,8 +37,13 @@ class ColumnsTest {
     records.batch(50);
     records.batch(200);
 
-    assertThat(read(ofFormat3())).hasSize(200).isEqualTo(records.written);
-    assertThat(read(FinishedBatch.withClockError(ofFormat3(), 9))).isEqualTo(records.written);
+    List<String> written =
+        records.written.stream()
+            .map(it -> it.replace("], fields=", ", " + Shape.NO_COLLECTIONS + "], fields="))
+            .toList();
+
+    assertThat(read(ofFormat3())).hasSize(200).isEqualTo(written);
+    assertThat(read(FinishedBatch.withClockError(ofFormat3(), 9))).isEqualTo(written);
   }
 
   @Test

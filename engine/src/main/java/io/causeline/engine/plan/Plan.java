@@ -9,6 +9,7 @@ import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.Selector;
 import io.causeline.wire.Keys;
+import io.causeline.wire.Shape;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -254,7 +255,9 @@ public final class Plan {
 
   /** Whether the class lacks a field of this alternative, and has those of one that replaces it. */
   private static boolean isForAnotherVersion(Slot slot, Pattern pattern, RecordType type) {
-    return !hasFields(type, pattern)
+    Shape shape = type.shape;
+    return shape != null
+        && pattern.fields().stream().anyMatch(field -> shape.lacks(field.path()))
         && slot.selector.alternatives().stream()
             .anyMatch(other -> pattern.differsByFieldNames(other) && hasFields(type, other));
   }

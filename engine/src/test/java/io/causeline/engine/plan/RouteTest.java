@@ -35,11 +35,26 @@ class RouteTest {
     assertThat(omitted.problem(VALUES)).contains("is not recorded");
   }
 
+  @Test
+  void anAlternativeIsPassedOverOnlyIfItsCollectionWouldHaveBeenRead() throws RuleException {
+    String text = "rule r { never any sends Done(id: 8) or any sends Done(others[]: 8) }";
+
+    assertThat(routes(text, "Done"))
+        .extracting(route -> route.bind(VALUES, Route.unbound(0)))
+        .containsOnly(Answer.NO);
+    assertThat(routes(text, "Done", Shape.NO_COLLECTIONS))
+        .extracting(route -> route.bind(VALUES, Route.unbound(0)))
+        .containsOnly(Answer.NO, Answer.UNKNOWN);
+  }
+
   private static Route route(String type, int wantedId) throws RuleException {
-    String text = "rule r { never any sends Done(id: %d) }".formatted(wantedId);
+    return routes("rule r { never any sends Done(id: %d) }".formatted(wantedId), type)[0];
+  }
+
+  private static Route[] routes(String text, String... types) throws RuleException {
     Plan plan = new Plan();
     plan.install(RuleEdition.NONE.next(RuleCompiler.compile("test.rules", text).rules(), 1, 0));
-    Shape shape = new Shape("Done", List.of(type), List.of("id"), 1);
-    return plan.routes(new RecordTypes().of(Role.THREAD, shape, RecordKind.ROOT))[0];
+    Shape shape = new Shape("Done", List.of(types), List.of("id"), 1);
+    return plan.routes(new RecordTypes().of(Role.THREAD, shape, RecordKind.ROOT));
   }
 }
