@@ -8,12 +8,16 @@ package io.causeline.wire;
  * </pre>
  *
  * The realm is a code of what all members of one cluster must share, so systems of different realms
- * are in different clusters. The number tells apart one JVM's systems of one realm. A scripted run
- * has the realm 0, and is one cluster.
+ * are in different clusters. The number tells apart one JVM's systems of one realm, and the actors
+ * of one entity that live at once in one system. A scripted run has the realm 0, and is one
+ * cluster.
  */
 public final class Homes {
   public static final int BITS = 22;
   public static final int NUMBERS = 1 << 10;
+
+  /** For the entities that found no number free. It tells none apart, so they show no id. */
+  public static final int CROWDED = NUMBERS - 1;
 
   private static final int REALMS = (1 << BITS) / NUMBERS;
 
@@ -30,5 +34,9 @@ public final class Homes {
 
   public static int realm(int home) {
     return home / NUMBERS;
+  }
+
+  public static boolean isCrowded(int home) {
+    return home % NUMBERS == CROWDED;
   }
 }

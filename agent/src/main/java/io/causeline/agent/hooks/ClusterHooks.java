@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
@@ -17,10 +16,8 @@ public final class ClusterHooks {
   public static final class MemberUp {
     @OnMethodEnter
     public static void enter(@This Object watcher, @Argument(0) Object member) {
-      Node.recorder()
-          .memberUp(
-              Systems.homeOf(Reflect.call(watcher, "self")),
-              (Long) Reflect.call(member, "uniqueAddress", "longUid"));
+      Systems.memberUp(
+          Reflect.call(watcher, "self"), (Long) Reflect.call(member, "uniqueAddress", "longUid"));
     }
   }
 }

@@ -9,6 +9,7 @@ import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.RecordingOrder;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Homes;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
@@ -202,7 +203,9 @@ public final class AppliedPlan {
   private RoleReader newReader(RoleKey key) {
     Role role = role(key);
     sighted(role, EventKind.START, null);
-    if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {
+    if (Homes.isCrowded(key.home())) {
+      return new RoleReader(this, role, IdForm.WITHHELD, key.kindOpen());
+    } else if (!Collections.disjoint(role.kinds(), plan.hashedKinds())) {
       return new RoleReader(this, role, IdForm.HASHED, key.kindOpen());
     }
     return new RoleReader(

@@ -278,6 +278,9 @@ public final class Activation {
       markJournal(Mark.LEAVING);
       Node.recorder().stop(frame.context, traced());
       Journals.end(traced());
+      if (traced().entityType != null) {
+        Systems.moveOut(traced());
+      }
     }
   }
 

@@ -330,7 +330,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     if (role == Role.APPLICATION && entity != null) {
       Object entityType = Reflect.call(entity, "path", "parent", "parent", "name");
       describe(decode(entityType), decode(name(entity)), type, this);
-      findHome();
+      if (home() == 0) {
+        Systems.moveIn(this, self);
+      }
     } else if (role == Role.APPLICATION) {
       describe(null, name(self), type, this);
     } else if (role == Role.OPAQUE) {
