@@ -59,9 +59,6 @@ final class Inquiry {
     if (clause.isNever()) {
       return List.of(breach(Answer.YES, run.time(trigger.event()), Run.NONE));
     }
-    if (window.steps != null && window.steps.ambiguous()) {
-      return List.of(new Breach(false, Window.NEVER, Run.NONE));
-    }
     Slice slice = plan.targets().between(trigger.bindings(), window.earliest, window.latest);
     if (clause.relation() == Relation.CONCURRENT_WITH) {
       return concurrentPairs(slice);
@@ -224,6 +221,7 @@ final class Inquiry {
   private boolean isBeyondSteps(StepWindow steps, int event) {
     return !matches(event).isEmpty()
         && steps.contains(event) == Answer.NO
+        && steps.closingStep() != Run.NONE
         && run.time(event) > run.time(steps.closingStep()) + desk.tolerance();
   }
 

@@ -2,6 +2,7 @@ package io.causeline.verifier;
 
 import io.causeline.truth.EventKind;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class StepWindow {
 
   /** No step before this time can close the window, whatever the order. */
   private final long safeUntil;
+
+  /** A window for each life, if the lives have no one count. Otherwise it is empty. */
+  private final List<StepWindow> apart;
 
   private @Nullable IntArrayList counted;
 
@@ -34,10 +38,18 @@ final class StepWindow {
                     || run.time(run.laneFirst[life]) > latest);
     IntArrayList byClock = stepsFrom(life -> run.firstAt(life, run.time(trigger)));
     safeUntil = byClock.size() > allowed ? run.time(byClock.getInt(allowed)) : Long.MAX_VALUE;
+    apart =
+        ambiguous()
+            ? lives
+                .intStream()
+                .mapToObj(
+                    life -> new StepWindow(desk, trigger, allowed, latest, IntArrayList.of(life)))
+                .toList()
+            : List.of();
   }
 
   /** True if several actors share the name, or incarnations overlap: then no count is the count. */
-  boolean ambiguous() {
+  private boolean ambiguous() {
     for (int i = 1; i < lives.size(); i++) {
       int earlier = lives.getInt(i - 1);
       int later = lives.getInt(i);
@@ -50,6 +62,9 @@ final class StepWindow {
   }
 
   Answer contains(int event) {
+    if (!apart.isEmpty()) {
+      return containsByEveryCount(event);
+    }
     int closing = run.time(event) + desk.tolerance() < safeUntil ? Run.NONE : closingStep();
     if (closing == Run.NONE) {
       return Answer.YES;
@@ -61,6 +76,31 @@ final class StepWindow {
     return Math.abs(lead) <= desk.tolerance() ? Answer.MAYBE : Answer.of(lead > 0);
   }
 
+  /**
+   * An event is outside after too many steps of its own life, and inside if no actor took so many.
+   */
+  private Answer containsByEveryCount(int event) {
+    int own = run.laneOwner[run.lane(event)];
+    if (apart.stream().anyMatch(it -> it.lives.contains(own) && it.contains(event) == Answer.NO)) {
+      return Answer.NO;
+    }
+    return mayCloseBy(run.time(event) + desk.tolerance()) ? Answer.MAYBE : Answer.YES;
+  }
+
+  /** For lives that have no one count: whether those of one actor had too many steps by a time. */
+  boolean mayCloseBy(long time) {
+    return !apart.isEmpty()
+        && lives.intStream().anyMatch(life -> stepsOfActor(life, time) > allowed);
+  }
+
+  private long stepsOfActor(int life, long until) {
+    return apart.stream()
+        .filter(other -> run.sameActor(life, other.lives.getInt(0)))
+        .flatMapToInt(other -> other.steps().intStream())
+        .filter(step -> run.time(step) <= until)
+        .count();
+  }
+
   /** The receive that begins step N+1, or {@link Run#NONE}. */
   int closingStep() {
     return safeUntil != Long.MAX_VALUE && steps().size() > allowed
@@ -68,10 +108,12 @@ final class StepWindow {
         : Run.NONE;
   }
 
-  /** The receives that begin steps 1 to N+1, as far as they were taken in time. */
+  /**
+   * The receives that begin steps 1 to N+1, as far as they were taken in time and have one count.
+   */
   IntArrayList steps() {
     if (counted == null) {
-      counted = stepsFrom(this::firstAfterTrigger);
+      counted = apart.isEmpty() ? stepsFrom(this::firstAfterTrigger) : new IntArrayList();
     }
     return counted;
   }

@@ -90,7 +90,10 @@ final class Window {
 
   /** Whether it may have closed, if only after the log's end. */
   boolean mayClose() {
-    return within != NEVER || possibleEnd != Run.NONE || closedAt() != NEVER;
+    return within != NEVER
+        || possibleEnd != Run.NONE
+        || closedAt() != NEVER
+        || (steps != null && steps.mayCloseBy(latest));
   }
 
   private void findEnds(HistoryEvents ends, Trigger trigger, long until) {
