@@ -58,6 +58,7 @@ final class SetEditor {
       throw Refusal.badInput(
           file.name() + " holds no rule; to remove all rules, use 'rules clear'");
     }
+    requireToCompileAsStored(installed, file);
     // Before the first node joins, no rule has anything to forget.
     if (!file.restartOthers() && !(view.roster().isEmpty() && view.counts().isEmpty())) {
       refuseToDisturb(file.set(), installed, next);
@@ -73,6 +74,17 @@ final class SetEditor {
                                 rule.name(), new RuleTags(set, rule.labels(), rule.shadow()))));
     return new SetEdit(
         file.set(), file.text(), definitions(next), tags, installed.versionsBeside(file.set()));
+  }
+
+  /** Monitors take the sets by name, while an edit takes its own last so that it gets the blame. */
+  private static void requireToCompileAsStored(StoredRules installed, SetFile file)
+      throws RuleException {
+    Map<String, String> texts = new HashMap<>(installed.texts());
+    texts.put(file.set(), file.text());
+    texts.remove(file.set(), "");
+    if (texts.size() > 1) {
+      RuleSets.compile(texts);
+    }
   }
 
   private static void refuseToDisturb(String set, StoredRules installed, RuleSets next) {

@@ -103,7 +103,10 @@ final class StatusPage {
     peers.live().forEach(peer -> live.add(peer.standing()));
     String shortage = CopyCounts.shortage(view, live, peers.members().size());
     return Stream.of(
-            view.health().warning(), idlers(view), shortage != null ? shortage : replacements())
+            stages.rulebook.problem(),
+            view.health().warning(),
+            idlers(view),
+            shortage != null ? shortage : replacements())
         .filter(Objects::nonNull)
         .reduce((one, other) -> one + "; " + other)
         .orElse(null);

@@ -35,6 +35,8 @@ final class SetClashes {
     for (ParseTree kind : Trees.findAllRuleNodes(file, RulesParser.RULE_kind)) {
       firstMentions.putIfAbsent(Literals.text(kind.getText()), (KindContext) kind);
     }
+    // Both sides must count the same mentions, or the order of the sets would decide a clash.
+    firstMentions.keySet().retainAll(kindsNamedIn(own));
     others.forEach(this::refuseRuleNames);
     others.forEach((set, other) -> refuseKinds(firstMentions, set, other));
     refuseTooMany(new RuleSets(others).all());
@@ -67,6 +69,7 @@ final class SetClashes {
     }
   }
 
+  /** A {@code hash} does not count: it binds every set, and so any set's declaration. */
   private static Set<String> kindsNamedIn(RuleSet set) {
     Set<String> kinds = new TreeSet<>();
     set.kinds().forEach(kind -> kinds.add(kind.name()));

@@ -2,6 +2,7 @@ package io.causeline.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
@@ -101,5 +102,40 @@ class RuleSetsTest {
     assertThat(rule.variables()).containsExactly("label");
     assertThat(rule.shadow()).isFalse();
     assertThat(only("show shadow rule r { never A fails }").shadow()).isFalse();
+  }
+
+  @Test
+  void setsThatAreAcceptedInOneOrderCompileInEveryOrder() {
+    List<String> uses =
+        List.of(
+            "hash actor Till rule NAME { never Dock fails }",
+            "actor Till = name \"t*\" rule NAME { never Dock fails }",
+            "actor Till = class Till hash actor Till rule NAME { never Till fails }",
+            "rule NAME { never Till fails }",
+            "rule NAME { when any sends A must be caused by any sends B through Till }");
+    for (String one : uses) {
+      for (String other : uses) {
+        String first = one.replace("NAME", "first");
+        String second = other.replace("NAME", "second");
+        Throwable atTheEdit = catchThrowable(() -> beside(first, second));
+        Throwable whenStored =
+            catchThrowable(() -> RuleSets.compile(Map.of("payments", first, "docks", second)));
+
+        assertThat(whenStored == null)
+            .as("%s, then %s", first, second)
+            .isEqualTo(atTheEdit == null);
+      }
+    }
+  }
+
+  /** Release 0.6.0 could store these. */
+  @Test
+  void aHashBindsAKindThatOnlyAnotherSetDeclares() throws Exception {
+    String docks = "actor Customer = class Customer rule calm { never Customer fails }";
+    RuleSet all =
+        RuleSets.compile(Map.of("payments", "hash actor Customer " + PAID, "docks", docks)).all();
+
+    assertThat(all.rules()).extracting(Rule::name).containsExactly("calm", "paid");
+    assertThat(all.capturePlan(1).hashedKinds()).containsExactly("Customer");
   }
 }

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's sets of rules in compiled form. Compiling is slow, so it has a thread of its own.
@@ -33,6 +34,7 @@ public final class Rulebook {
   private final Queue<View> waiting = new ConcurrentLinkedQueue<>();
   private int followed;
   private volatile Edition current = new Edition(RuleEdition.NONE, CapturePlan.EMPTY.encode(), 0);
+  private volatile @Nullable String problem;
 
   // The rest is the compiler thread's.
   private final List<EndedRule> ended = new ArrayList<>();
@@ -61,6 +63,11 @@ public final class Rulebook {
   /** It may be behind the ledger for a moment. */
   public Edition current() {
     return current;
+  }
+
+  /** Why the ledger's latest rules cannot be checked, or null. */
+  public @Nullable String problem() {
+    return problem;
   }
 
   /** Starts to compile the file if it is new. One thread calls it. */
@@ -106,8 +113,12 @@ public final class Rulebook {
       var rules =
           new RuleEdition(stored.version(), switchedOn(compiled, stored), List.copyOf(ended));
       current = new Edition(rules, plan, view.rosterTime());
+      problem = null;
     } catch (RuleException e) {
       // Another release accepted the file. This monitor checks nothing until there is a new one.
+      problem =
+          "no rule is checked until a set that this release cannot compile is replaced or cleared: "
+              + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       counters.bug(e);
     }
   }

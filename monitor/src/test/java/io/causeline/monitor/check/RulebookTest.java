@@ -104,4 +104,17 @@ class RulebookTest {
         .extracting(EndedRule::endedAt)
         .containsExactly(200L);
   }
+
+  @Test
+  void aStoredSetThatDoesNotCompileIsNamedUntilItIsReplaced() {
+    var unreadable =
+        new StoredRules(1, 100, "a syntax of another release", List.of(on("old", 1)), 0);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(view(unreadable, List.of(), 0));
+    assertThat(rulebook.problem()).contains("no rule is checked", "the set default:1:1");
+
+    rulebook.follow(view(file(2, on("new", 2)), List.of(unreadable), 0));
+    assertThat(rulebook.problem()).isNull();
+  }
 }
