@@ -32,6 +32,18 @@ public record Condition(Expression expression) {
     return variables;
   }
 
+  /** How many operators each test applies. */
+  public int operators() {
+    return operatorsIn(expression);
+  }
+
+  private static int operatorsIn(Expression expression) {
+    if (expression instanceof Expression.Binary binary) {
+      return 1 + operatorsIn(binary.left()) + operatorsIn(binary.right());
+    }
+    return expression instanceof Expression.Not not ? 1 + operatorsIn(not.operand()) : 0;
+  }
+
   /** Evaluates with normalised values, indexed as {@link Rule#variables()} is. */
   public Result test(@Nullable Object[] bindings) {
     if (evaluate(expression, bindings) instanceof Boolean truth) {

@@ -85,7 +85,7 @@ public final class EngineConfig {
   /** The most state that one partition holds. Its checkpoints pass through the heap. */
   public long partitionBytesMax = Long.MAX_VALUE;
 
-  /** The most that one slice's cells may take. Its further records count as lost. */
+  /** The most that one slice's cells may take. The rules that need more get a gap. */
   public long sliceCellBytesMax = Long.MAX_VALUE;
 
   /** How many tasks each half of the engine may give {@link #executor} at once. */

@@ -36,6 +36,9 @@ public final class Visit {
   /** A key with more words than this loses the older half of its busiest slot's events. */
   private static final int WORDS_PER_KEY = Rows.WORDS_MAX * 3 / 4;
 
+  private static final String NO_ROOM =
+      "there was no room for so many of the rule's events at once";
+
   public final Row row;
   public final HistoriesAhead historiesAhead;
   private final Key key;
@@ -262,17 +265,27 @@ public final class Visit {
     return oldest;
   }
 
-  /** Every partition hears of a trigger whose key is unreadable, so one counts it for all. */
+  /** Takes what a slice says of the events that it filed under no key. */
   public void countKeyless(JudgedPartition scope, Outline outline) {
     for (Announcement announcement : outline.announcements()) {
+      boolean hadNoRoom = announcement.kind() == Announcement.Kind.NO_ROOM;
+      if (hadNoRoom) {
+        scope.coverage.forget(announcement.subject(), announcement.from(), announcement.to());
+      }
       Slot slot =
-          announcement.kind() == Announcement.Kind.UNREADABLE_KEY
+          hadNoRoom || announcement.kind() == Announcement.Kind.UNREADABLE_KEY
               ? key.plan.named(announcement.subject())
               : null;
-      if (slot != null
-          && slot.part == Slot.Part.TRIGGER
-          && slot.check != null
-          && Keys.partition(slot.emptyKeyHash) == scope.partition) {
+      if (slot == null || slot.part != Slot.Part.TRIGGER || slot.check == null) {
+        continue;
+      }
+      if (hadNoRoom) {
+        List<String> rule = List.of(slot.check.rule.name());
+        scope.output.addUnjudged(
+            Unjudged.forgotten(announcement.from(), announcement.to(), rule, NO_ROOM));
+      }
+      // Every partition hears of these triggers, so one counts them for all.
+      if (Keys.partition(slot.emptyKeyHash) == scope.partition) {
         scope.output.counts.add(
             announcement.to(), slot.check, Counts.Kind.TRIGGERS, announcement.number());
         scope.output.counts.add(

@@ -35,6 +35,9 @@ public final class Route {
   /** Whether the records only say that such an event happened, in no order and under no key. */
   public final boolean unrecorded;
 
+  /** What one {@link #bind} takes, where that of a usual pattern takes 1. */
+  public final int work;
+
   /** For each term: its place among a record's values, of which the actor's id is the first. */
   private final int[] places;
 
@@ -85,6 +88,7 @@ public final class Route {
             .toArray();
     key = slot.key.stream().mapToInt(Integer::intValue).toArray();
     where = pattern.where();
+    work = Math.max(1, where == null ? 0 : where.operators()) + slot.variables / 16;
     conditionNeeds =
         where == null
             ? new int[0]

@@ -108,7 +108,9 @@ public record Announcement(
     /** Positions in journals were recorded in the form that the number stands for. */
     POSITION_SCHEME,
     /** The node has exited, and has recorded as many stops of entities as starts. */
-    ENTITIES_STOPPED
+    ENTITIES_STOPPED,
+    /** So many records may be events of the subject's slot, and the slice had no room for them. */
+    NO_ROOM
   }
 
   /** One that tells of no missing or lost records. */

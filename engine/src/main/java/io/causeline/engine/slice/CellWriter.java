@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class CellWriter {
-  private static final int DRAFT_CELL = 2;
+  static final int DRAFT_CELL = 2;
   private static final int WORDS_OF_LINE = 8;
   private static final int WORDS_WARMED = 8 * WORDS_OF_LINE;
   private static final long NEEDS_PARENT = 1L << 32;

@@ -10,7 +10,12 @@ import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +35,75 @@ final class ElementCells {
 
   private final Long2ObjectMap<OfKey> byKey = new Long2ObjectLinkedOpenHashMap<>();
 
-  ElementCells(@Nullable Object[] read) {
-    ByteWriter all = new ByteWriter();
-    Arrays.stream(read).forEach(value -> Values.write(all, value));
-    boolean fits = Cell.wordsFor(all.size()) <= Cell.VALUE_WORDS_MAX;
+  private final CellRoom room;
+  private final long record;
+  private final long clock;
+  private final long bytesOfCell;
+  private final long bytesOfElement;
+
+  /** The size of its largest collection. */
+  final int elementsMost;
+
+  private record Match(long key, long use, int element) {}
+
+  /** A slot gets all its matches or none, so that no cell lacks one of its key's elements. */
+  private final List<Match> ofSlot = new ArrayList<>();
+
+  ElementCells(@Nullable Object[] read, CellRoom room, long record, long clock) {
+    this.room = room;
+    this.record = record;
+    this.clock = clock;
+    boolean fits = Cell.wordsFor(bytesOf(Arrays.stream(read))) <= Cell.VALUE_WORDS_MAX;
     values = fits ? read : Arrays.stream(read).map(Elements::unreadableIfAny).toArray();
+    elementsMost =
+        Arrays.stream(values)
+            .mapToInt(value -> value instanceof Elements all ? all.values().size() : 0)
+            .reduce(1, Math::max);
+    bytesOfCell = bytesOfCell(values);
+    bytesOfElement =
+        bytesOf(Arrays.stream(values).filter(Elements.class::isInstance)) / elementsMost;
+  }
+
+  /** About what a draft with these values takes, but for its uses and elements. */
+  static long bytesOfCell(@Nullable Object[] values) {
+    return (CellWriter.DRAFT_CELL + Cell.USES) * (long) Long.BYTES
+        + bytesOf(Arrays.stream(values).map(Elements::unreadableIfAny));
+  }
+
+  private static int bytesOf(Stream<?> values) {
+    ByteWriter all = new ByteWriter();
+    values.forEach(value -> Values.write(all, value));
+    return all.size();
   }
 
   /** A slot's uses must come together. */
   void note(long key, long use, int element) {
+    if (!ofSlot.isEmpty() && Use.slot(ofSlot.get(0).use) != Use.slot(use)) {
+      endSlot();
+    }
+    ofSlot.add(new Match(key, use, element));
+  }
+
+  private void endSlot() {
+    LongSet keys = new LongOpenHashSet(ofSlot.size());
+    long bytes = 0;
+    for (Match match : ofSlot) {
+      OfKey known = byKey.get(match.key);
+      if (keys.add(match.key)) {
+        bytes += Long.BYTES + (known == null ? bytesOfCell : 0);
+      }
+      bytes += known != null && known.elements.contains(match.element) ? 0 : bytesOfElement;
+    }
+    int slot = Use.slot(ofSlot.get(0).use);
+    if (room.grantsBytes(slot, bytes)) {
+      ofSlot.forEach(match -> add(match.key, match.use, match.element));
+    } else {
+      room.leaveOut(slot, record, clock);
+    }
+    ofSlot.clear();
+  }
+
+  private void add(long key, long use, int element) {
     OfKey own = byKey.computeIfAbsent(key, unused -> new OfKey());
     boolean repeats = !own.uses.isEmpty() && Use.slot(own.uses.topLong()) == Use.slot(use);
     own.uses.add(repeats ? own.uses.popLong() | use : use);
@@ -48,6 +113,9 @@ final class ElementCells {
   }
 
   void file(Records records, int position, CellWriter cells) {
+    if (!ofSlot.isEmpty()) {
+      endSlot();
+    }
     ByteWriter kept = new ByteWriter();
     byKey.forEach(
         (key, own) -> {
@@ -68,6 +136,7 @@ final class ElementCells {
                 kept);
           }
         });
+    room.noteDrafted();
     if (!byKey.isEmpty()) {
       records.hops.mark(position, byKey.keySet().toLongArray(), byKey.size());
     }

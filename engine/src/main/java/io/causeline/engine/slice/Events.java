@@ -21,6 +21,7 @@ final class Events {
   private static final int FITS_MAX = 256;
 
   private final CellWriter cells;
+  private final CellRoom room;
   private final AtHand atHand = new AtHand();
   private long[] possible = new long[0];
   private long[] undecided = new long[0];
@@ -82,7 +83,8 @@ final class Events {
    */
   record Fit(Route keyedAs, Filing filing, @Nullable Fit next) {}
 
-  Events(CellWriter cells) {
+  Events(CellWriter cells, CellRoom room) {
+    this.room = room;
     this.cells = cells;
   }
 
@@ -105,7 +107,8 @@ final class Events {
     atHand.set(records, position);
     long fitting = handling.table.matchPlainly(atHand);
     if (fitting == RouteTable.NOT_PLAIN
-        || (fitting != 0 && !filePlainly(records, position, handling, fitting))) {
+        || (fitting != 0
+            && (room.isFull() || !filePlainly(records, position, handling, fitting)))) {
       matchEach(records, position, handling, announcements);
     }
   }
@@ -161,7 +164,9 @@ final class Events {
     count = 0;
     unreadableSlot = 0;
     if (handling.table.hasElements) {
-      ofElements = new ElementCells(values(handling.type));
+      ofElements =
+          new ElementCells(
+              values(handling.type), room, records.id(position), records.clock(position));
     }
     int keying = -1;
     long key = 0;
@@ -169,7 +174,9 @@ final class Events {
     for (int word = 0; word < handling.table.words; word++) {
       for (long left = possible[word]; left != 0; left &= left - 1) {
         int at = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-        if ((undecided[word] & Long.lowestOneBit(left)) == 0) {
+        if (!mayTry(routes[at])) {
+          room.leaveOut(routes[at].slot.id, records.id(position), records.clock(position));
+        } else if ((undecided[word] & Long.lowestOneBit(left)) == 0) {
           handling.matched[at] = true;
           if (handling.table.keying(at) != keying) {
             keying = handling.table.keying(at);
@@ -186,8 +193,17 @@ final class Events {
       ofElements.file(records, position, cells);
       ofElements = null;
     } else if (count > 0) {
-      records.hops.mark(position, keys, file(records, position));
+      int filed = file(records, position);
+      if (filed > 0) {
+        records.hops.mark(position, keys, filed);
+      }
     }
+  }
+
+  private boolean mayTry(Route route) {
+    return ofElements != null && route.readsElements()
+        ? room.grantsTries(route.slot.id, ofElements.elementsMost * route.work)
+        : !room.isClosed(route.slot.id);
   }
 
   /** Returns whether the record is sure to match. */
@@ -268,16 +284,37 @@ final class Events {
             uses[at] = 0;
           }
         }
+        own = room.isFull() ? keepThoseWithRoom(records, position, own) : own;
+        if (own == 0) {
+          continue;
+        }
         cells.draft(
             records,
             position,
             keys[first],
             cells.filing(records.type(position), usesOfKey, own),
             null);
+        room.noteDrafted();
         keys[filed++] = keys[first];
       }
     }
     return filed;
+  }
+
+  /** Of so many uses of one cell, moves those that get room to the front, and counts them. */
+  private int keepThoseWithRoom(Records records, int position, int useCount) {
+    long bytesOfUse =
+        Long.BYTES + ElementCells.bytesOfCell(values(records.type(position))) / useCount;
+    int kept = 0;
+    for (int at = 0; at < useCount; at++) {
+      int slot = Use.slot(usesOfKey[at]);
+      if (room.grantsBytes(slot, bytesOfUse)) {
+        usesOfKey[kept++] = usesOfKey[at];
+      } else {
+        room.leaveOut(slot, records.id(position), records.clock(position));
+      }
+    }
+    return kept;
   }
 
   static void announceMatches(List<Handling> handlings, Announcements announcements) {

@@ -39,7 +39,8 @@ final class Linker {
   private final Plan noRules = new Plan();
   private final long searchMicros;
   private final CellWriter cells = new CellWriter();
-  private final Events events = new Events(cells);
+  private final CellRoom room = new CellRoom(cells);
+  private final Events events = new Events(cells, room);
   private final ByteWriter values = new ByteWriter();
   private final IndexKeys index = new IndexKeys();
   private final Handlings handlings;
@@ -55,7 +56,7 @@ final class Linker {
   /** If false, only the index of what it gives is of use. That takes half the time. */
   private boolean withCells;
 
-  /** Once a slice's cells take more, its further pieces count as lost. */
+  /** The size of a slice's {@link CellRoom}. */
   long cellBytesMax = Long.MAX_VALUE;
 
   WitnessHints hints = WitnessHints.NONE;
@@ -101,13 +102,7 @@ final class Linker {
         return null;
       }
       int firstActor = records.actorCount();
-      String problem;
-      if (header.records() > 0 && cells.draftBytes() > cellBytesMax) {
-        problem = "there was no room for so many at once";
-        records.putMissing(table.starts[piece], table.starts[piece + 1]);
-      } else {
-        problem = decoder.decode(records, piece, batch);
-      }
+      String problem = decoder.decode(records, piece, batch);
       if (problem == null) {
         read(records, piece, firstActor);
         continue;
@@ -171,6 +166,7 @@ final class Linker {
     records.reset(table, 0, table.pieces.length);
     records.hops.makeRoom(table.size());
     cells.reset(plan, hints, table.size(), sliceEnd);
+    room.beginSlice(cellBytesMax);
     handlings.beginSlice(plan);
     index.clear();
     stepped.clear();
@@ -308,6 +304,7 @@ final class Linker {
   private byte[] outline(
       Records records, Extent sealed, IntList lacking, Plan plan, long retentionMicros) {
     Events.announceMatches(handlings.seen, announcements);
+    room.announce(plan, announcements);
     List<RecordType> routed = new ArrayList<>();
     for (Handling handling : handlings.seen) {
       announceIds(handling);

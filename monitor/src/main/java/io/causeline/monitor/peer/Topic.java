@@ -21,7 +21,7 @@ public enum Topic {
   /** What one monitor asks the others for the story of a key, or their answer. */
   STORY;
 
-  public static final int PROTOCOL_VERSION = 6;
+  public static final int PROTOCOL_VERSION = 7;
 
   private static final Topic[] ALL = values();
 
