@@ -21,6 +21,8 @@ final class Beginnings {
   /** A sequence that takes more events than this leaves its trigger unchecked. */
   private static final int EVENTS_MAX = 60_000;
 
+  private static final int WORK_PER_LINK = 2;
+
   private final Key key;
   private final Row row;
   private final Orders orders;
@@ -28,6 +30,8 @@ final class Beginnings {
 
   /** How many events have been looked at. */
   private int work;
+
+  private int links;
 
   /** Why the last unknown answer is so. */
   Doubt doubt = Doubt.UNREADABLE;
@@ -115,6 +119,9 @@ final class Beginnings {
             slot,
             group.bindings,
             (matches, more) -> {
+              // One link for each event is within the limit of those.
+              key.budget.requireRoomFor(++links - work);
+              key.budget.spend(WORK_PER_LINK);
               Group own = next.computeIfAbsent(Arrays.asList(more), unused -> new Group(more));
               own.links.add(new Link(cell, slot, matches, after));
               own.earliest = Math.min(own.earliest, row.clock(cell));
@@ -136,6 +143,7 @@ final class Beginnings {
         continue;
       }
       work++;
+      key.budget.spend(1);
       Answer answer = link.matches.and(before(link.cell, later));
       if (answer != Answer.NO) {
         if (link.way == null) {

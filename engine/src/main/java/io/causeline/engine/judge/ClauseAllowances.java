@@ -58,6 +58,8 @@ public final class ClauseAllowances {
   private final AtomicLong spareChains = new AtomicLong(Long.MAX_VALUE);
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
+  final ElementWork elementWork = new ElementWork();
+
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
   final Budget keys = new Budget(10_000, 15);
 
@@ -187,6 +189,7 @@ public final class ClauseAllowances {
     boolean severalRules = checks.stream().map(check -> check.rule.name()).distinct().count() > 1;
     mayGiveWay = false;
     measureBusyCores(now);
+    elementWork.review(now, judged);
     for (Check check : checks) {
       OfClause clause = of(check);
       if (severalRules) {

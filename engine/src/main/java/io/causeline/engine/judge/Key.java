@@ -50,7 +50,11 @@ final class Key {
   /** Reading an event's values, and matching them. */
   private static final int WORK_PER_READING = 3;
 
+  /** Decoding so many words of a collection is one more. */
+  private static final int WORDS_PER_WORK = 16;
+
   final Row row = new Row();
+  final TriggerBudget budget = new TriggerBudget();
   final Plan plan;
   final WitnessMisses misses;
   JudgedPartition scope;
@@ -197,6 +201,7 @@ final class Key {
 
   @Nullable Object[] values(int cell) {
     spend(WORK_PER_READING);
+    budget.spend(WORK_PER_READING + Cell.valueWords(row.words[cell]) / WORDS_PER_WORK);
     return row.values(cell, type(cell));
   }
 
@@ -416,20 +421,43 @@ final class Key {
   /** The values with which an event alone may be a check's trigger under this key. */
   List<@Nullable Object[]> bindOwn(Check check, int cell) {
     List<@Nullable Object[]> own = new ArrayList<>(1);
+    forEachOwn(check, cell, (way, bindings) -> own.add(bindings));
+    return own;
+  }
+
+  /** Gives each of those, with the way that has it. */
+  void forEachOwn(Check check, int cell, BiConsumer<Way, @Nullable Object[]> action) {
     for (Way way : ways(cell, check.trigger)) {
       Route route = way.route();
       @Nullable Object[] bindings = Route.unbound(route.slot.variables);
       if (way.bind(bindings) != Answer.NO
           && route.hasKey(bindings)
           && (!check.hasSeveralWays || route.keyHash(bindings) == row.key)) {
-        own.add(bindings);
+        action.accept(way, bindings);
       }
     }
-    return own;
   }
 
   List<Way> ways(int cell, Slot slot) {
-    return plan.ways(type(cell), () -> values(cell), slot);
+    return charged(plan.ways(type(cell), () -> values(cell), slot));
+  }
+
+  private List<Way> charged(List<Way> ways) {
+    for (int at = 0; at < ways.size(); at++) {
+      charge(ways.get(at));
+    }
+    return ways;
+  }
+
+  /** Counts one try of a way. */
+  void charge(Way way) {
+    Route route = way.route();
+    if (route.readsElements()) {
+      spend(route.work);
+      budget.spendOnElements(route.work);
+    } else {
+      budget.spend(route.work);
+    }
   }
 
   /** Gives each way in which an event may match a slot, as bindings that extend the given ones. */
@@ -438,6 +466,7 @@ final class Key {
       Slot slot,
       @Nullable Object[] bindings,
       BiConsumer<Answer, @Nullable Object[]> action) {
+    budget.requireTime();
     for (Way way : ways(cell, slot)) {
       @Nullable Object[] extended = bindings.clone();
       Answer answer = way.bind(extended);
@@ -464,8 +493,9 @@ final class Key {
   /** The same for a record that need not be in the row. The bindings must be the trigger's own. */
   Answer matches(Check check, Vertex record, @Nullable Object[] bindings) {
     spend(1);
+    budget.requireTime();
     Answer any = Answer.NO;
-    for (Way way : plan.ways(record.type, record::values, check.target)) {
+    for (Way way : charged(plan.ways(record.type, record::values, check.target))) {
       any =
           any.or(
               way.bind(

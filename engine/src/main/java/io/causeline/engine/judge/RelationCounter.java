@@ -215,7 +215,7 @@ final class RelationCounter {
   /** Lists the events in the window that the trigger has yet to be held against. */
   private void gather(Trial trial) {
     candidates.clear();
-    work += row.useCount / 8;
+    spend(row.useCount / 8);
     int target = trial.check.target.id;
     long early = key.readEarlyBy(trial.check, trial.clock);
     long before = trial.skew + (trial.check.relation.forward() ? early : 0);
@@ -251,7 +251,7 @@ final class RelationCounter {
       }
       candidates.set(0, candidates.set(witnessedOr(nearest, trial), candidates.getInt(0)));
     } else if (at == 1 && candidates.size() > 2) {
-      work += candidates.size();
+      spend(candidates.size());
       IntArrays.stableSort(
           candidates.elements(),
           1,
@@ -283,7 +283,7 @@ final class RelationCounter {
   }
 
   private Answer counts(Trial trial, int use, Ruling ruling) {
-    work++;
+    spend(1);
     if (!trial.check.needsValues && !row.is(row.cellOf(use), Cell.UNDECIDED)) {
       countedWith = Trial.NO_VALUES;
       Answer matches = key.matches(trial.check, use, trial.bindings);
@@ -411,7 +411,7 @@ final class RelationCounter {
       return Answer.NO;
     }
     Doubt unknown = null;
-    work += row.useCount / 8;
+    spend(row.useCount / 8);
     for (int use = 0; use < row.useCount; use++) {
       long clock = row.clock(row.cellOf(use));
       // An event past the frontier is in the row already, and may lie between by a hand-off.
@@ -441,7 +441,7 @@ final class RelationCounter {
 
   /** The order against the trigger is asked first, since that answer serves every event. */
   private Answer liesBetween(Trial trial, int use, int cell, @Nullable Object[] bindings) {
-    work++;
+    spend(1);
     int other = row.cellOf(use);
     boolean backward = trial.check.relation.backward();
     orders.doubt = Doubt.VALUE;
@@ -455,6 +455,12 @@ final class RelationCounter {
     return between == Answer.NO
         ? between
         : between.and(orders.before(trial, backward ? cell : other, backward ? other : cell, null));
+  }
+
+  private void spend(long events) {
+    work += events;
+    key.budget.spend(events);
+    key.budget.requireTime();
   }
 
   private Answer inOrder(Answer answer) {

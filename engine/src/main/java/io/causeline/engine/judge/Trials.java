@@ -6,6 +6,7 @@ import io.causeline.engine.order.Order;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Slot;
+import io.causeline.engine.plan.Way;
 import io.causeline.engine.protocol.Use;
 import io.causeline.engine.state.Row;
 import io.causeline.rules.Relation;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the values of the {@code when} variables with which an event is a trigger. */
@@ -63,17 +65,21 @@ final class Trials {
     int cell = row.cellOf(use);
     seen = seen.isEmpty() ? seen : new HashSet<>();
     unsure.clear();
-    List<@Nullable Object[]> ways = key.bindOwn(check, cell);
-    for (@Nullable Object[] bindings : ways) {
-      Trial bare = new Trial(row, check, use, bindings, List.of());
-      if (check.hasSeveralWays) {
-        extend(bare);
-      } else if (row.useIs(use, Use.UNSURE)) {
-        doubt = Doubt.UNREADABLE;
-      } else {
-        found.add(bare);
-      }
-    }
+    List<@Nullable Object[]> ways = new ArrayList<>(1);
+    key.forEachOwn(
+        check,
+        cell,
+        (way, bindings) -> {
+          ways.add(bindings);
+          Trial bare = new Trial(row, check, use, bindings, List.of());
+          if (check.hasSeveralWays) {
+            extend(bare, way);
+          } else if (row.useIs(use, Use.UNSURE)) {
+            doubt = Doubt.UNREADABLE;
+          } else {
+            found.add(bare);
+          }
+        });
     for (Doubt more : unsure.values()) {
       doubt = Doubt.first(doubt, more);
     }
@@ -94,24 +100,25 @@ final class Trials {
     return refuted.values();
   }
 
-  /** All that a trigger could have, however its key's events are ordered. It asks no question. */
-  List<Trial> inAnyOrder(Check check, int use) {
-    List<Trial> all = new ArrayList<>();
-    for (@Nullable Object[] bindings : key.bindOwn(check, row.cellOf(use))) {
-      Trial bare = new Trial(row, check, use, bindings, List.of());
-      if (!check.hasEarlierVariables) {
-        all.add(bare);
-        continue;
-      }
-      for (Beginnings.Group group : new Beginnings(key, orders, bare).groups()) {
-        key.forEachMatch(
-            bare.cell,
-            check.trigger,
-            group.bindings,
-            (matches, values) -> all.add(new Trial(row, check, use, values, List.of())));
-      }
-    }
-    return all;
+  /** Gives all that a trigger could have, however its key's events are ordered. It asks nothing. */
+  void inAnyOrder(Check check, int use, Consumer<Trial> action) {
+    key.forEachOwn(
+        check,
+        row.cellOf(use),
+        (way, bindings) -> {
+          Trial bare = new Trial(row, check, use, bindings, List.of());
+          if (!check.hasEarlierVariables) {
+            action.accept(bare);
+            return;
+          }
+          for (Beginnings.Group group : new Beginnings(key, orders, bare).groups()) {
+            @Nullable Object[] values = group.bindings.clone();
+            if (way.bind(values) != Answer.NO) {
+              action.accept(new Trial(row, check, use, values, List.of()));
+            }
+            key.charge(way);
+          }
+        });
   }
 
   /** Whether the event fits two alternatives with different values, and not both were found. */
@@ -127,40 +134,42 @@ final class Trials {
     return own.isEmpty() ? trial : trial.with(row, own.get(0));
   }
 
-  private void extend(Trial bare) {
+  private void extend(Trial bare, Way own) {
     Beginnings beginnings = new Beginnings(key, orders, bare);
     for (Beginnings.Group group : beginnings.groups()) {
+      key.charge(own);
+      key.budget.requireTime();
       // The trigger's condition may read variables that only now have values.
-      key.forEachMatch(
-          bare.cell,
-          bare.check.trigger,
-          group.bindings,
-          (matches, all) -> {
-            List<@Nullable Object> values =
-                Arrays.asList(all).subList(0, bare.check.rule.whenVariableCount());
-            if (seen.contains(values)) {
-              return;
-            }
-            Beginnings.Way way = beginnings.wayTo(group, bare.cell);
-            Answer answer = matches.and(way.answer());
-            if (answer == Answer.YES) {
-              seen.add(values);
-              unsure.remove(values);
-              unordered.remove(values);
-              refuted.remove(values);
-              found.add(new Trial(row, bare.check, bare.use, all, way.cells()));
-            } else if (answer == Answer.UNKNOWN) {
-              unsure.putIfAbsent(values, beginnings.doubt);
-              refuted.remove(values);
-              if (matches == Answer.YES && !way.cells().isEmpty()) {
-                Trial maybe = new Trial(row, bare.check, bare.use, all, way.cells());
-                maybe.sequenceDoubt = beginnings.doubt;
-                unordered.putIfAbsent(values, maybe);
-              }
-            } else if (!unsure.containsKey(values)) {
-              refuted.put(values, new Trial(row, bare.check, bare.use, all, List.of()));
-            }
-          });
+      @Nullable Object[] all = group.bindings.clone();
+      Answer matches = own.bind(all);
+      if (matches == Answer.NO) {
+        continue;
+      }
+      List<@Nullable Object> values =
+          Arrays.asList(all).subList(0, bare.check.rule.whenVariableCount());
+      if (seen.contains(values)) {
+        continue;
+      }
+      key.budget.requireRoomFor(found.size() + unsure.size() + refuted.size());
+      Beginnings.Way way = beginnings.wayTo(group, bare.cell);
+      Answer answer = matches.and(way.answer());
+      if (answer == Answer.YES) {
+        seen.add(values);
+        unsure.remove(values);
+        unordered.remove(values);
+        refuted.remove(values);
+        found.add(new Trial(row, bare.check, bare.use, all, way.cells()));
+      } else if (answer == Answer.UNKNOWN) {
+        unsure.putIfAbsent(values, beginnings.doubt);
+        refuted.remove(values);
+        if (matches == Answer.YES && !way.cells().isEmpty()) {
+          Trial maybe = new Trial(row, bare.check, bare.use, all, way.cells());
+          maybe.sequenceDoubt = beginnings.doubt;
+          unordered.putIfAbsent(values, maybe);
+        }
+      } else if (!unsure.containsKey(values)) {
+        refuted.put(values, new Trial(row, bare.check, bare.use, all, List.of()));
+      }
     }
     work += beginnings.work();
     doubt = beginnings.isOverBudget() ? Doubt.BUDGET : doubt;

@@ -101,6 +101,7 @@ final class TriggerLifecycle {
     long workBefore = work();
     int askedBefore = key.questions();
     long begunAt = effort.begin();
+    key.budget.begin(limits.elementWork.left());
     try {
       long due = judgeTrials(check, use, woken);
       return refused && due == DONE ? postponements.postpone(check, use) : due;
@@ -113,7 +114,10 @@ final class TriggerLifecycle {
       }
       limits.searchCosts(check).addQuestions(key.questions() - askedBefore);
       throw question;
+    } catch (TriggerBudget.Exceeded over) {
+      return over.mayPass ? giveWay(check, use, Doubt.COSTLY) : abandon(check, use, Doubt.BUDGET);
     } finally {
+      limits.elementWork.spend(key.budget.end());
       effort.spend(work() - workBefore, begunAt, key.hasWaited);
     }
   }
@@ -157,6 +161,7 @@ final class TriggerLifecycle {
     for (int at = 0; at < all.size(); at++) {
       Trial trial = all.get(at);
       key.spend(WORK_PER_TRIAL);
+      key.budget.requireTime();
       trial.watched = !woken && row.useIs(use, Use.WATCHING);
       long next;
       try {
@@ -356,7 +361,25 @@ final class TriggerLifecycle {
     } else if (slot == check.trigger
         && !row.useIs(use, Use.UNSURE)
         && mayHaveSuspect(row.id(cell), row.clock(cell))) {
-      trials.inAnyOrder(check, use).forEach(trial -> clearSuspect(trial, Row.NO_CELL));
+      clearSuspectsOfEachTrial(check, use);
+    }
+  }
+
+  private void clearSuspectsOfEachTrial(Check check, int use) {
+    key.budget.begin(TriggerBudget.WORK_MAX);
+    int[] count = {0};
+    try {
+      trials.inAnyOrder(
+          check,
+          use,
+          trial -> {
+            key.budget.requireRoomFor(count[0]++);
+            clearSuspect(trial, Row.NO_CELL);
+          });
+    } catch (TriggerBudget.Exceeded over) {
+      // Nor could any owner go through so many, so none of them has a suspect.
+    } finally {
+      limits.elementWork.spend(key.budget.end());
     }
   }
 
@@ -440,6 +463,7 @@ final class TriggerLifecycle {
       matches.removeIf(isLate.negate());
     }
     if (said != digest) {
+      key.budget.requireRoomForChain();
       ClauseAllowances.Chains chains = limits.of(check).reports();
       settledAt = settledAt(trial, partner);
       boolean flood = said == Notes.ABSENT && !admits(chains, trial, code);
@@ -531,6 +555,7 @@ final class TriggerLifecycle {
   }
 
   private void charge(ClauseAllowances.Chains chains, Report report) {
+    key.budget.addChain(report.events().size());
     if (chains.limits(key.scope)) {
       chains.made(report, key.moment.frontier());
     }
