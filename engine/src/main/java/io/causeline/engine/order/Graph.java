@@ -86,6 +86,7 @@ public final class Graph {
   private final FateFinder fates = new FateFinder(this);
   private long undecidedInChain;
   private long work;
+  private long fetchedBytes;
   private int rounds;
   private int archiveRounds;
   private boolean unanswered;
@@ -169,7 +170,9 @@ public final class Graph {
     lookFrom(lookup.askedFrom);
     Question question = lookup.question;
     Reply reply = lookup.reply;
-    reply.records.forEach(record -> known.putIfAbsent(record.id, record));
+    for (Vertex record : reply.records) {
+      fetchedBytes += known.putIfAbsent(record.id, record) == null ? record.heapBytes() : 0;
+    }
     firstInSlice.putAll(reply.firstInSlice);
     if (question != null && lookup.ofArchives) {
       boolean whole = archivesGaveAll(question, reply, lookup.nodes);
@@ -253,6 +256,11 @@ public final class Graph {
 
   void spend(long amount) {
     work += amount;
+  }
+
+  /** The heap that the records take which its questions have brought. */
+  public long fetchedBytes() {
+    return fetchedBytes;
   }
 
   public int size() {

@@ -19,7 +19,7 @@ public final class Reply {
   /** The nodes of which some slice lacks a piece. The asker knows whether they matter. */
   public final IntSet lacking = new IntArraySet(0);
 
-  /** The limit has left out records with this clock or later ones. */
+  /** The limit, or the room, has left out records with this clock or later ones. */
   public long cutAt = Long.MAX_VALUE;
 
   /** The slices that the archives have searched. */
@@ -30,6 +30,17 @@ public final class Reply {
 
   /** What {@link Walk#TO_FIRST_IN_SLICE} led to, by where it began. */
   public final Long2LongMap firstInSlice = new Long2LongOpenHashMap(0);
+
+  /** Only the monitor that answers uses it. */
+  public final AnswerRoom room;
+
+  public Reply() {
+    this(new AnswerRoom(Long.MAX_VALUE));
+  }
+
+  public Reply(AnswerRoom room) {
+    this.room = room;
+  }
 
   public void write(ByteWriter out, VertexWriter vertices) {
     Messages.writeNodes(out, lacking);

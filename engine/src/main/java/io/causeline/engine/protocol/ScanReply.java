@@ -9,6 +9,9 @@ import java.util.TreeMap;
 
 /** What one monitor, or all of them, have found for a {@link Scan}. */
 public final class ScanReply {
+  /** The records of one page take no more heap than this. */
+  private static final long PAGE_BYTES_MAX = 2 << 20;
+
   public final NavigableMap<Scan.Place, Vertex> found = new TreeMap<>();
 
   /** The slices that were read. */
@@ -31,6 +34,10 @@ public final class ScanReply {
 
   /** A time of which a node has not recorded everything. */
   public record Lost(int node, long from, long to, String reason) {}
+
+  public static boolean fitsPage(Scan scan, int records, long heapBytes) {
+    return records <= scan.limit() && (records == 1 || heapBytes <= PAGE_BYTES_MAX);
+  }
 
   public void write(ByteWriter out) {
     VertexWriter vertices = new VertexWriter();

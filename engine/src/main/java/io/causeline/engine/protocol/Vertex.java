@@ -64,6 +64,11 @@ public final class Vertex {
     values = encoded;
   }
 
+  /** About what it takes, with its places in a reply and a graph. */
+  public int heapBytes() {
+    return 128 + values.length;
+  }
+
   public RecordKind kind() {
     return type.kind;
   }

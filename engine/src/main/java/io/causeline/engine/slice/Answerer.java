@@ -57,8 +57,12 @@ final class Answerer {
     }
 
     void offer(Records records, int position) {
-      if (seen.add(position)) {
+      if (reply.room.isFull() && !seen.contains(position)) {
+        reply.partial = true;
+        reply.cutAt = Math.min(reply.cutAt, records.clock(position));
+      } else if (seen.add(position)) {
         Vertex record = records.vertex(position, values);
+        reply.room.add(record);
         reply.records.add(record);
         open.add(record);
       }
@@ -82,6 +86,7 @@ final class Answerer {
       }
       while (!open.isEmpty()
           && seen.size() < question.limit()
+          && reply.room.hasSpare()
           && open.element().clock >= question.from()) {
         Vertex record = open.remove();
         if (walk.followsCause(record.causeIndex)) {
@@ -115,7 +120,7 @@ final class Answerer {
           offerFollowers(index, subjects[at]);
         }
       }
-      while (!open.isEmpty() && seen.size() < question.limit()) {
+      while (!open.isEmpty() && seen.size() < question.limit() && reply.room.hasSpare()) {
         Vertex record = open.remove();
         offerFollowers(index, record.id);
         record.followedIn = slice.number();

@@ -3,6 +3,7 @@ package io.causeline.engine.slice;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.SpareTime;
 import io.causeline.engine.pieces.PieceSource;
+import io.causeline.engine.protocol.AnswerRoom;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeldRecords {
   private static final int QUESTIONS_A_TURN = 4;
   private static final long DECODED_BYTES_MAX = 8 << 20;
+  private static final long ANSWER_BYTES_MAX = 4 << 20;
 
   private final Copies copies;
 
@@ -38,8 +40,9 @@ public final class HeldRecords {
   public record Inquiry(Question question, @Nullable Holdings searched) {}
 
   public List<Reply> answer(List<Inquiry> inquiries) {
+    var room = new AnswerRoom(ANSWER_BYTES_MAX);
     List<Asked> all =
-        inquiries.stream().map(it -> new Asked(it.question, it.searched, new Reply())).toList();
+        inquiries.stream().map(it -> new Asked(it.question, it.searched, new Reply(room))).toList();
     LogAnswerer log = new LogAnswerer(copies);
     // The archive's catalogs make other questions cheap. A record itself is found in the log.
     askArchive(all.stream().filter(it -> it.searched() == null && !isPast(it)).toList());

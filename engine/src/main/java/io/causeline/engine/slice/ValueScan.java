@@ -11,6 +11,7 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.ScanReply;
 import io.causeline.engine.protocol.Span;
+import io.causeline.engine.protocol.Vertex;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.ByteWriter;
@@ -39,6 +40,8 @@ final class ValueScan {
   private final Decoder decoder = new Decoder(types);
   private final Records records = new Records(types);
   private final ByteWriter values = new ByteWriter();
+
+  private long foundBytes;
 
   /** By node and reason, the place of its earliest loss among the reply's. */
   private final Map<List<Object>, Integer> earliestLosses = new HashMap<>();
@@ -128,7 +131,7 @@ final class ValueScan {
     if (slice <= scan.slices().first()) {
       reply.latestEarlier = Math.max(reply.latestEarlier, latestEarlier);
     }
-    if (reply.found.size() > scan.limit()) {
+    if (!ScanReply.fitsPage(scan, reply.found.size(), foundBytes)) {
       reply.stoppedAt = reply.found.firstKey().slice();
     }
   }
@@ -166,14 +169,22 @@ final class ValueScan {
     return records.idCode(position) == code && scan.counts(type, 0);
   }
 
-  /** One more than the limit shows that there is another page. */
+  /** One more than a page holds shows that there is another page. */
   private void add(Scan.Place place, int position) {
-    if (place.compareTo(scan.before()) < 0) {
-      reply.found.put(place, records.vertex(position, values));
-      if (reply.found.size() > scan.limit() + 1) {
-        reply.found.pollFirstEntry();
-      }
+    if (place.compareTo(scan.before()) >= 0 || reply.found.containsKey(place)) {
+      return;
     }
+    Vertex record = records.vertex(position, values);
+    reply.found.put(place, record);
+    foundBytes += record.heapBytes();
+    while (!ScanReply.fitsPage(scan, reply.found.size() - 1, foundBytes - bytesOfOldest())) {
+      foundBytes -= bytesOfOldest();
+      reply.found.pollFirstEntry();
+    }
+  }
+
+  private int bytesOfOldest() {
+    return reply.found.firstEntry().getValue().heapBytes();
   }
 
   private void noteLosses(BatchHeader header) {

@@ -33,11 +33,17 @@ final class Linking {
   /** After so many rounds of questions, what has not come counts as lost. */
   private static final int ROUNDS_MAX = 400;
 
+  /** Nor is anything more asked once the records take so much heap. */
+  private static final long FETCHED_BYTES_MAX = 16 << 20;
+
+  private static final int RECEIVES_MAX = 2 * ChainBuilder.EVENTS_MAX;
+
   private final Asker asker;
   private final Graph graph;
   private final Flow flow;
   private int rounds;
   private boolean lacksEffects;
+  private boolean isCutShort;
 
   /**
    * All slices up to {@code lastSlice} are taken for old, so that no directory of them is needed.
@@ -129,12 +135,19 @@ final class Linking {
     return lacksEffects;
   }
 
-  private static List<Vertex> receives(List<Vertex> records) {
-    return records.stream()
-        .filter(it -> it.receivesMessage() && it.type.isShown() && !it.type.isTentative())
-        .sorted(Vertex.BY_CLOCK)
-        .limit(2L * ChainBuilder.EVENTS_MAX)
-        .toList();
+  /** Whether some records that exist were left out, for want of room. */
+  boolean isCutShort() {
+    return isCutShort;
+  }
+
+  private List<Vertex> receives(List<Vertex> records) {
+    List<Vertex> all =
+        records.stream()
+            .filter(it -> it.receivesMessage() && it.type.isShown() && !it.type.isTentative())
+            .sorted(Vertex.BY_CLOCK)
+            .toList();
+    isCutShort |= all.size() > RECEIVES_MAX;
+    return all.subList(0, Math.min(all.size(), RECEIVES_MAX));
   }
 
   private List<Vertex> find(List<Long> records) {
@@ -175,10 +188,13 @@ final class Linking {
       if (rounds > 2 * ROUNDS_MAX) {
         throw new IllegalStateException("a story waits, and has no question");
       }
-      boolean asks = rounds++ < ROUNDS_MAX;
+      boolean hasRoom = graph.fetchedBytes() < FETCHED_BYTES_MAX;
+      boolean asks = rounds++ < ROUNDS_MAX && hasRoom;
       if (asks) {
         asker.answer(graph.open());
       }
+      isCutShort |=
+          !hasRoom || graph.open().stream().anyMatch(it -> it.reply.cutAt != Long.MAX_VALUE);
       graph.answered(asks);
     }
   }

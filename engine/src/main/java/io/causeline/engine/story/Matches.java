@@ -1,5 +1,6 @@
 package io.causeline.engine.story;
 
+import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Scan;
 import io.causeline.engine.protocol.ScanReply;
 import io.causeline.engine.protocol.Span;
@@ -7,6 +8,8 @@ import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.StoryQuery.Page;
 import io.causeline.wire.Slices;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,10 +33,13 @@ final class Matches {
   private final Scan scan;
   private final Missing missing;
   private final NavigableMap<Scan.Place, Vertex> found = new TreeMap<>();
+  private final Plan plan;
+  private final Map<Scan.Place, Long> weights = new HashMap<>();
   private long firstKept = Long.MAX_VALUE;
   private boolean hasMore;
 
-  Matches(Asker asker, Scan scan, Missing missing) {
+  Matches(Asker asker, Scan scan, Missing missing, Plan plan) {
+    this.plan = plan;
     this.asker = asker;
     this.scan = scan;
     this.missing = missing;
@@ -72,11 +78,32 @@ final class Matches {
     firstKept = Math.min(firstKept, reply.firstKept);
     missing.add(due(slices, reply), reply);
     found.putAll(reply.found);
-    hasMore = found.size() > scan.limit();
-    while (found.size() > scan.limit()) {
-      found.pollFirstEntry();
-    }
+    cutToPage();
     return reply;
+  }
+
+  /** Keeps the latest records that fit a page, of which there is at least one. */
+  private void cutToPage() {
+    int records = 0;
+    long bytes = 0;
+    long triggers = 0;
+    for (var entry : found.descendingMap().entrySet()) {
+      Vertex record = entry.getValue();
+      records++;
+      bytes += record.heapBytes();
+      triggers += weights.computeIfAbsent(entry.getKey(), unused -> Trigger.weightOf(record, plan));
+      if (!ScanReply.fitsPage(scan, records, bytes)
+          || (records > 1 && triggers > Verdicts.TRIGGERS_OF_PAGE)) {
+        hasMore = true;
+        found.headMap(entry.getKey(), true).clear();
+        return;
+      }
+    }
+  }
+
+  /** Whether the page has fewer events than were asked for, although there are more. */
+  boolean endsEarly() {
+    return hasMore && found.size() < scan.limit();
   }
 
   /** The slices that should have been read. */

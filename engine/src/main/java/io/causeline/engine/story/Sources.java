@@ -23,7 +23,7 @@ public interface Sources {
   Stream<Report> stored(
       boolean suspects, @Nullable String rule, @Nullable String key, long from, long to);
 
-  /** At least the gaps that overlap a time. */
+  /** At least the gaps that overlap a time. Together they may not fit the heap. */
   Stream<Gap> gaps(long from, long to);
 
   /** A partition's {@code checkedThrough}. It waits a little for that to reach {@code wanted}. */

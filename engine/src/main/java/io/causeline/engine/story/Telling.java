@@ -107,7 +107,7 @@ public final class Telling {
   public Story tell(Sources sources) {
     Asker asker = new Asker(sources);
     Missing missing = new Missing(roster);
-    Matches found = new Matches(asker, scan, missing);
+    Matches found = new Matches(asker, scan, missing, plan);
     Verdicts verdicts = new Verdicts(plan, roster, asker, sources);
     found.find(sources::searchedBackTo, verdicts::expect);
     sources.searchedBackTo(from);
@@ -127,7 +127,13 @@ public final class Telling {
     verdicts.expect(matches);
     ChainBuilder chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
     Focus focus = matches.isEmpty() ? null : focus(chain, linking, notes);
-    if (focus == null && chain.lacksEvents()) {
+    if (found.endsEarly()) {
+      notes.add("This page ends early, since its events are large.");
+    }
+    if (linking.isCutShort()) {
+      notes.add(
+          "Some causes or receives are left out, since they are too many or too large. A smaller page has more of them.");
+    } else if (focus == null && chain.lacksEvents()) {
       notes.add("Some causes are lost, or no longer kept.");
     }
     List<Event> events = focus == null ? chain.events() : focus.events();
@@ -143,7 +149,7 @@ public final class Telling {
         focus == null ? chain.links() : focus.links(),
         matches.stream().map(it -> ChainBuilder.idOf(it.id, 0)).filter(shown::contains).toList(),
         focus == null ? null : focus.event(),
-        verdicts.all().stream().filter(it -> shown.contains(it.trigger())).toList(),
+        verdicts.of(matches).stream().filter(it -> shown.contains(it.trigger())).toList(),
         missing.between(begins, to, sources),
         notes,
         matches.isEmpty() && !caveats.hashed().isEmpty(),

@@ -20,13 +20,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An event that fits the last pattern of a clause's {@code when}. */
 final class Trigger {
+  private static final int BYTES_LIKE_A_TRIGGER = 512;
+
   final Vertex record;
   final Check check;
 
@@ -35,6 +36,9 @@ final class Trigger {
 
   private final Route route;
   private final @Nullable Object[] bindings;
+
+  /** The first of a pattern's triggers looks up the reports that name the event as a match. */
+  private boolean isFirst;
 
   private Trigger(
       Vertex record, Check check, Route route, @Nullable Object[] bindings, boolean isSure) {
@@ -45,24 +49,38 @@ final class Trigger {
     this.isSure = isSure;
   }
 
-  static List<Trigger> of(Vertex record, Plan plan) {
-    List<Trigger> triggers = new ArrayList<>();
+  /** Gives a record's triggers one pattern at a time, since each may have one for each element. */
+  static void forEachPattern(Vertex record, Plan plan, Consumer<List<Trigger>> action) {
+    @Nullable Object[] read = record.values();
     for (Route route : plan.routes(record.type)) {
       Check check = route.slot.check;
       if (route.slot.part == Slot.Part.TRIGGER
           && check != null
           && record.clock >= check.installed.installedAt()) {
+        List<Trigger> triggers = new ArrayList<>();
         Set<List<@Nullable Object>> seen = new HashSet<>();
-        for (@Nullable Object[] values : route.ways(record.values())) {
+        for (@Nullable Object[] values : route.ways(read)) {
           @Nullable Object[] bindings = Route.unbound(route.slot.variables);
           Answer fits = route.bind(values, bindings);
           if (fits != Answer.NO && seen.add(Arrays.asList(bindings))) {
-            triggers.add(new Trigger(record, check, route, bindings, fits == Answer.YES));
+            Trigger trigger = new Trigger(record, check, route, bindings, fits == Answer.YES);
+            trigger.isFirst = triggers.isEmpty();
+            triggers.add(trigger);
           }
         }
+        action.accept(triggers);
       }
     }
-    return triggers;
+  }
+
+  /** How many triggers a record is. Reading a large one counts too, even if nothing in it fits. */
+  static long weightOf(Vertex record, Plan plan) {
+    long[] weight = {0};
+    forEachPattern(
+        record,
+        plan,
+        own -> weight[0] += Math.max(own.size(), record.heapBytes() / BYTES_LIKE_A_TRIGGER));
+    return weight[0];
   }
 
   String event() {
@@ -71,6 +89,11 @@ final class Trigger {
 
   FiledTrigger filed() {
     return new FiledTrigger(route.keyHash(bindings), route.slot.name, record.id, record.clock);
+  }
+
+  /** Equal for the triggers that are {@link #filed} alike. */
+  long code() {
+    return Keys.combine(Keys.combine(route.slot.code, record.id), route.keyHash(bindings));
   }
 
   int partition() {
@@ -85,7 +108,8 @@ final class Trigger {
     Set<@Nullable String> keys = new HashSet<>();
     keys.add(reportKey(route, bindings));
     for (Route other : plan.routes(record.type)) {
-      if (check.relation == Relation.CONCURRENT_WITH
+      if (isFirst
+          && check.relation == Relation.CONCURRENT_WITH
           && check.equals(other.slot.check)
           && other.slot.part == Slot.Part.TARGET) {
         for (@Nullable Object[] values : other.ways(record.values())) {
@@ -125,26 +149,20 @@ final class Trigger {
     return isSure && gap.checkedLate().getOrDefault(partition(), 1L) == 0;
   }
 
-  boolean liesUnder(Gap gap, NodesById roster) {
+  boolean liesUnder(Gap gap, GapKeys keys, NodesById roster) {
     return gap.rules().contains(check.rule.name())
         && !gap.beforeJoining()
         && Times.micros(gap.from()) <= record.clock
         && (gap.to() == null || record.clock <= Times.micros(gap.to()))
         && (gap.nodes() == null || gap.nodes().contains(roster.nameOf(record.node())))
-        && (gap.keys() == null || gap.keys().stream().anyMatch(this::mayHave))
+        && keys.mayInclude(this::valueOf)
         && (!route.hasKey(bindings)
             || gap.keyRanges() == null
             || gap.keyRanges().contains(partition()));
   }
 
-  private boolean mayHave(Map<String, Object> key) {
-    return key.entrySet().stream()
-        .allMatch(
-            entry -> {
-              int variable = check.rule.variables().indexOf(entry.getKey());
-              return variable < 0
-                  || bindings[variable] == Route.UNBOUND
-                  || Objects.equals(bindings[variable], Values.normalize(entry.getValue()));
-            });
+  private @Nullable Object valueOf(String name) {
+    int variable = check.rule.variables().indexOf(name);
+    return variable < 0 ? Route.UNBOUND : bindings[variable];
   }
 }

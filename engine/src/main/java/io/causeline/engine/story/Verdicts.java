@@ -3,15 +3,18 @@ package io.causeline.engine.story;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
-import io.causeline.engine.protocol.FiledTrigger;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,15 +29,27 @@ final class Verdicts {
   /** A report may be settled a little before its trigger's time, by the clocks' error. */
   private static final long EARLY_MICROS = 2 * Timing.CLOCK_ERROR_MAX;
 
+  /** A page ends before its events are more triggers than this. Each takes reads of the ledger. */
+  static final int TRIGGERS_OF_PAGE = 50_000;
+
+  private static final int TRIGGERS_AT_ONCE = 5_000;
+
   private final Sources sources;
   private final NodesById roster;
   private final Plan plan;
   private final Asker asker;
-  private final Set<FiledTrigger> asked = new HashSet<>();
-  private List<Trigger> triggers = List.of();
 
-  /** For the triggers that their keys' owners no longer keep, a time by which they were decided. */
-  private final Map<FiledTrigger, Long> decidedBy = new HashMap<>();
+  /** The records whose triggers' owners have been asked. */
+  private final LongSet expected = new LongOpenHashSet();
+
+  /**
+   * By {@link Trigger#code}: a time by which it was decided, or 0 if its key's owner still keeps
+   * it.
+   */
+  private final Long2LongMap decidedBy = new Long2LongOpenHashMap();
+
+  /** The batch at hand. */
+  private final List<Trigger> triggers = new ArrayList<>();
 
   /** Reports are listed by each of their values, and by their rule. */
   private record Listing(@Nullable String rule, @Nullable String key) {
@@ -54,46 +69,76 @@ final class Verdicts {
    * Takes the matches so far, and asks their keys' owners, so that the ledger catches up meanwhile.
    */
   void expect(Collection<Vertex> matches) {
-    triggers =
-        matches.stream()
-            .filter(match -> !match.type.isTentative())
-            .flatMap(match -> Trigger.of(match, plan).stream())
-            .toList();
-    List<FiledTrigger> byKey =
+    forEachBatch(
+        matches.stream().filter(it -> !it.type.isUndecided() && expected.add(it.id)).toList(),
+        () -> {
+          // Only a single event can be more than a page.
+          if (decidedBy.size() < TRIGGERS_OF_PAGE) {
+            askOwners();
+          }
+        });
+  }
+
+  private void forEachBatch(List<Vertex> records, Runnable action) {
+    for (Vertex record : records) {
+      Trigger.forEachPattern(
+          record,
+          plan,
+          more -> {
+            triggers.addAll(more);
+            if (triggers.size() >= TRIGGERS_AT_ONCE) {
+              action.run();
+              triggers.clear();
+            }
+          });
+    }
+    action.run();
+    triggers.clear();
+  }
+
+  private void askOwners() {
+    List<Trigger> byKey =
         triggers.stream()
-            .filter(it -> it.isSure && !it.record.type.isUndecided())
-            .map(Trigger::filed)
-            .filter(asked::add)
-            .sorted(Comparator.comparingLong(FiledTrigger::key))
+            .filter(
+                it ->
+                    it.isSure && !it.record.type.isUndecided() && !decidedBy.containsKey(it.code()))
+            .sorted(Comparator.comparingLong(it -> it.filed().key()))
             .toList();
-    long[] times = asker.decidedBy(byKey);
+    long[] times = asker.decidedBy(byKey.stream().map(Trigger::filed).toList());
     for (int at = 0; at < times.length; at++) {
-      if (times[at] != 0) {
-        decidedBy.put(byKey.get(at), times[at]);
-      }
+      decidedBy.put(byKey.get(at).code(), times[at]);
     }
   }
 
+  /** The verdicts on some records, which are given by clock. */
+  List<Verdict> of(List<Vertex> matches) {
+    Set<Verdict> each = new LinkedHashSet<>();
+    forEachBatch(
+        matches,
+        () -> {
+          askOwners();
+          addVerdicts(each);
+          triggers.forEach(it -> decidedBy.remove(it.code()));
+        });
+    // An event triggers once for each element of a collection, and holds only if they all do.
+    Set<List<Object>> notHeld =
+        each.stream().filter(it -> !holds(it)).map(Verdicts::subject).collect(Collectors.toSet());
+    return each.stream().filter(it -> !holds(it) || !notHeld.contains(subject(it))).toList();
+  }
+
   /** The order of the reads matters: what is stored later only adds to what was stored before. */
-  List<Verdict> all() {
+  private void addVerdicts(Set<Verdict> into) {
     Set<Trigger> decided = triggers.stream().filter(this::isDecided).collect(Collectors.toSet());
     Map<Trigger, Verdict> stored = new HashMap<>();
     addStored(Outcome.SUSPECT, stored);
     addGaps(stored);
     addStored(Outcome.VIOLATED, stored);
-    List<Verdict> each =
-        triggers.stream()
-            .map(
-                it ->
-                    stored.containsKey(it)
-                        ? stored.get(it)
-                        : verdict(it, byItself(it, decided.contains(it)), null))
-            .distinct()
-            .toList();
-    // An event triggers once for each element of a collection, and holds only if they all do.
-    Set<List<Object>> notHeld =
-        each.stream().filter(it -> !holds(it)).map(Verdicts::subject).collect(Collectors.toSet());
-    return each.stream().filter(it -> !holds(it) || !notHeld.contains(subject(it))).toList();
+    for (Trigger it : triggers) {
+      into.add(
+          stored.containsKey(it)
+              ? stored.get(it)
+              : verdict(it, byItself(it, decided.contains(it)), null));
+    }
   }
 
   private static boolean holds(Verdict verdict) {
@@ -116,8 +161,8 @@ final class Verdicts {
    * which is then seldom written.
    */
   private boolean wasDecidedWhileNodesRan(Trigger trigger) {
-    Long time = decidedBy.get(trigger.filed());
-    return time != null
+    long time = decidedBy.get(trigger.code());
+    return time != 0
         && time + EARLY_MICROS < trigger.record.clock + trigger.check.clause.reachMicros()
         && !roster.anyRanBetween(
             sources.checkedThrough(trigger.partition(), 0) - Timing.NODE_SILENT, time);
@@ -125,8 +170,8 @@ final class Verdicts {
 
   /** It waits until the ledger has what that owner had found by then. */
   private boolean isDoneAtItsOwner(Trigger trigger) {
-    Long time = decidedBy.get(trigger.filed());
-    return time != null && sources.checkedThrough(trigger.partition(), time) >= time;
+    long time = decidedBy.get(trigger.code());
+    return time != 0 && sources.checkedThrough(trigger.partition(), time) >= time;
   }
 
   private void addStored(Outcome outcome, Map<Trigger, Verdict> into) {
@@ -160,12 +205,14 @@ final class Verdicts {
       sources
           .gaps(triggers.get(0).record.clock, triggers.get(triggers.size() - 1).record.clock)
           .forEach(
-              gap ->
-                  triggers.stream()
-                      .filter(it -> !into.containsKey(it) && it.liesUnder(gap, roster))
-                      // A late pass may say that it is done while a key still waits for its chain.
-                      .filter(it -> !(it.wasCheckedLateUnder(gap) && isDoneAtItsOwner(it)))
-                      .forEach(it -> into.put(it, verdict(it, Outcome.UNCHECKED, gap.id()))));
+              gap -> {
+                var keys = new GapKeys(gap.keys());
+                triggers.stream()
+                    .filter(it -> !into.containsKey(it) && it.liesUnder(gap, keys, roster))
+                    // A late pass may say that it is done while a key still waits for its chain.
+                    .filter(it -> !(it.wasCheckedLateUnder(gap) && isDoneAtItsOwner(it)))
+                    .forEach(it -> into.put(it, verdict(it, Outcome.UNCHECKED, gap.id())));
+              });
     }
   }
 

@@ -82,7 +82,7 @@ final class ClusterSources implements Sources {
 
   @Override
   public Stream<Gap> gaps(long from, long to) {
-    return gaps.overlapping(from, to, ledger()).stream();
+    return gaps.overlapping(from, to, ledger());
   }
 
   @Override

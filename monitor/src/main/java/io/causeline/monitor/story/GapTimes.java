@@ -6,6 +6,7 @@ import io.causeline.report.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,16 @@ final class GapTimes {
 
   private final List<Page> pages = new ArrayList<>();
 
-  synchronized List<Gap> overlapping(long from, long to, StoredFindings ledger) {
-    List<Gap> found = new ArrayList<>();
+  /** Each is passed on as it is read, since a few minutes' gaps can list millions of keys. */
+  Stream<Gap> overlapping(long from, long to, StoredFindings ledger) {
+    return Stream.of(ledger).mapMulti((stored, found) -> find(from, to, stored, found));
+  }
+
+  private synchronized void find(long from, long to, StoredFindings ledger, Consumer<Gap> found) {
     Consumer<Gap> offer =
         gap -> {
           if (Times.micros(gap.from()) <= to && endOf(gap) >= from) {
-            found.add(gap.withSuspects(List.of()));
+            found.accept(gap);
           }
         };
     for (Page page : pages) {
@@ -39,7 +44,6 @@ final class GapTimes {
         known = page.through) {
       pages.add(page);
     }
-    return found;
   }
 
   /** Null if no gap's latest change is in this part of the list. */
