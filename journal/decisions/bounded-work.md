@@ -2,7 +2,8 @@
 
 **The problem.** The budgets counted records, events and keys. A collection makes each of those up to a thousand times as large, and a sequence multiplies that.
 A monitor's successor takes the same slice or key, so one input stopped monitor after monitor:
-[in linking](../bugs/overload/collections-crowd-a-slice.md) and [in judging](../bugs/overload/one-trigger-stalls-a-monitor.md).
+[in linking](../bugs/overload/collections-crowd-a-slice.md), [in judging](../bugs/overload/one-trigger-stalls-a-monitor.md) and
+[in stories](../bugs/overload/story-of-large-events.md).
 
 **The choice.** Count bytes and elements inside the loops, and give up only what is over its budget.
 
@@ -15,6 +16,10 @@ A monitor's successor takes the same slice or key, so one input stopped monitor 
 
 A test that spends 16 million units took 2.6 s on shared cores. That lets two collections of 1,000 elements be compared, which takes 4 million, and keeps a turn
 well under the 5 s after which the leader acts.
+
+`AtTheLimitsTest` draws rules and messages at the documented limits, and measures what each slice allocates. It showed that a count of steps is not enough. A sequence of
+three collections kept within its budgets, and took 29 s and 29 GB of garbage. Sets of values were hashed as lists, so pairs of small numbers collided. With `ValueSet` it takes 5.5 s.
+The test's first ceiling, 4 GB, was a guess, which two other cases exceeded at 4.2 and 5.7 GB. It is now worked out from the budget of a turn.
 
 **What lost.** These were weighed, and not built.
 

@@ -5,7 +5,6 @@ import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Slot;
 import io.causeline.engine.state.Row;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,7 +96,7 @@ final class Beginnings {
   Collection<Group> groups() {
     Collection<Group> groups = List.of(new Group(trigger.bindings));
     for (Slot slot : trigger.check.earlier) {
-      Map<List<@Nullable Object>, Group> next = new LinkedHashMap<>();
+      Map<ValueSet, Group> next = new LinkedHashMap<>();
       for (int use = row.useCount - 1; use >= 0 && !isOverBudget(); use--) {
         if (row.slot(use) == slot.id && mayPrecede(row.clock(row.cellOf(use)), trigger.cell)) {
           add(row.cellOf(use), slot, groups, next);
@@ -108,8 +107,7 @@ final class Beginnings {
     return groups;
   }
 
-  private void add(
-      int cell, Slot slot, Collection<Group> groups, Map<List<@Nullable Object>, Group> next) {
+  private void add(int cell, Slot slot, Collection<Group> groups, Map<ValueSet, Group> next) {
     for (Group group : groups) {
       work++;
       Group after = group.links.isEmpty() ? null : group;
@@ -122,7 +120,8 @@ final class Beginnings {
               // One link for each event is within the limit of those.
               key.budget.requireRoomFor(++links - work);
               key.budget.spend(WORK_PER_LINK);
-              Group own = next.computeIfAbsent(Arrays.asList(more), unused -> new Group(more));
+              Group own =
+                  next.computeIfAbsent(new ValueSet(more, more.length), unused -> new Group(more));
               own.links.add(new Link(cell, slot, matches, after));
               own.earliest = Math.min(own.earliest, row.clock(cell));
             });

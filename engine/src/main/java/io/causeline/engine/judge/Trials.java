@@ -27,16 +27,16 @@ final class Trials {
   private final Row row;
   private final Orders orders;
   private final List<Trial> found = new ArrayList<>();
-  private Set<List<@Nullable Object>> seen = new HashSet<>();
+  private Set<ValueSet> seen = new HashSet<>();
 
   /** Values that may be a trigger's. They leave no doubt once another way shows that they are. */
-  private final Map<List<@Nullable Object>, Doubt> unsure = new LinkedHashMap<>();
+  private final Map<ValueSet, Doubt> unsure = new LinkedHashMap<>();
 
   /** Those of them whose events were all seen, so that only their order is unknown. */
-  private final Map<List<@Nullable Object>, Trial> unordered = new LinkedHashMap<>();
+  private final Map<ValueSet, Trial> unordered = new LinkedHashMap<>();
 
   /** Values whose events are surely not in order. */
-  private final Map<List<@Nullable Object>, Trial> refuted = new LinkedHashMap<>();
+  private final Map<ValueSet, Trial> refuted = new LinkedHashMap<>();
 
   /** Why there may be more values than were found. */
   @Nullable Doubt doubt;
@@ -145,8 +145,7 @@ final class Trials {
       if (matches == Answer.NO) {
         continue;
       }
-      List<@Nullable Object> values =
-          Arrays.asList(all).subList(0, bare.check.rule.whenVariableCount());
+      var values = new ValueSet(all, bare.check.rule.whenVariableCount());
       if (seen.contains(values)) {
         continue;
       }
