@@ -169,7 +169,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
-    LostMachine.firstUnpaid(twists, ruleSet, agents, recording, claims.gaps(), verdicts)
+    LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts)
         .ifPresent(faults::add);
     claims.gaps().stream()
         .filter(
