@@ -331,3 +331,55 @@ tests:
       - eval_time: 7m
         expr: count(ALERTS{alertname="CauselineNoAgent", alertstate="firing"})
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: a healthy cluster with the same instances and rules hides nothing of another
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{job="live", instance="a"}', values: "1x20"}
+      - {series: 'causeline_rule_info{job="live", instance="a", rule="paid", set="docks", shadow="false"}', values: "1x20"}
+      - {series: 'causeline_reported_total{job="live", instance="a", rule="paid", assumes="nothing"}', values: "_x13 1x7"}
+      - {series: 'causeline_nodes{job="live", instance="a", state="live"}', values: "0x20"}
+      - {series: 'causeline_checked_lag_seconds{job="live", instance="a"}', values: "7x20"}
+      - {series: 'causeline_monitors{job="live", instance="a"}', values: "5x20"}
+      - {series: 'causeline_monitors_up{job="live", instance="a"}', values: "4x20"}
+      - {series: 'causeline_oldest_open_match_seconds{job="live", instance="a", rule="paid"}', values: "4000x20"}
+      - {series: 'causeline_ready{job="trial", instance="a"}', values: "0x20"}
+      - {series: 'causeline_ready{job="trial", instance="b"}', values: "1x20"}
+      - {series: 'causeline_rule_info{job="trial", instance="b", rule="paid", set="new", shadow="true"}', values: "1x20"}
+      - {series: 'causeline_reported_total{job="trial", instance="b", rule="paid", assumes="nothing"}', values: "9x20"}
+      - {series: 'causeline_triggers_total{job="trial", instance="b", rule="paid"}', values: "9x20"}
+      - {series: 'causeline_nodes{job="trial", instance="b", state="live"}', values: "1x20"}
+      - {series: 'causeline_checked_lag_seconds{job="trial", instance="b"}', values: "1x20"}
+      - {series: 'causeline_monitor_work_lag_seconds{job="trial", instance="b"}', values: "1x20"}
+      - {series: 'causeline_monitors{job="trial", instance="b"}', values: "5x20"}
+      - {series: 'causeline_monitors_up{job="trial", instance="b"}', values: "5x20"}
+      - {series: 'causeline_oldest_open_match_seconds{job="trial", instance="b", rule="paid"}', values: "1x20"}
+    promql_expr_test:
+      - eval_time: 15m
+        expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{job="live", alertname="CauselineViolation"}', value: 1}
+          - {labels: '{job="live", alertname="CauselineNoAgent"}', value: 1}
+          - {labels: '{job="live", alertname="CauselineNoRules"}', value: 1}
+          - {labels: '{job="live", alertname="CauselineNotChecking"}', value: 1}
+          - {labels: '{job="live", alertname="CauselineMonitorDown"}', value: 1}
+          - {labels: '{job="live", alertname="CauselineOldOpenMatch"}', value: 1}
+
+  - name: a dead cluster pages while it is scraped, and for a day after its targets are gone
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{job="trial", instance="a"}', values: "1x1500"}
+      - {series: 'causeline_ready{job="dead", instance="a"}', values: "1x3 stale"}
+      - {series: 'up{job="dead", instance="a"}', values: "1x3 0x1500"}
+      - {series: 'causeline_ready{job="deleted", instance="a"}', values: "1x3 stale"}
+      - {series: 'up{job="database", instance="d"}', values: "0x1500"}
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count by (job) (ALERTS{alertname="CauselineNotChecking", alertstate="firing"})
+        exp_samples:
+          - {labels: '{job="dead"}', value: 1}
+          - {labels: '{job="deleted"}', value: 1}
+      - eval_time: 1460m
+        expr: count by (job) (ALERTS{alertname="CauselineNotChecking", alertstate="firing"})
+        exp_samples:
+          - {labels: '{job="dead"}', value: 1}

@@ -1,68 +1,76 @@
 # Every monitor shows the cluster's counts, so these rules take the largest and never a sum.
+# Each cluster is one job, and every rule keeps the jobs apart.
 groups:
   - name: causeline
     rules:
       # A monitor that is cut off or removed shows the cluster as it last knew it. Alerts on the
       # cluster's state leave it out, as long as there is a better one to ask.
       - record: causeline:out_of_touch
-        expr: causeline_ready == 0 and on () causeline_ready == 1
+        expr: causeline_ready == 0 and on (job) causeline_ready == 1
+
+      # The jobs that are clusters. One whose monitors are all dead shows none of their metrics, so
+      # it is remembered for as long as it has targets, and at least for a day.
+      - record: causeline:cluster
+        expr: |
+          group by (job) (last_over_time(causeline_ready[1d]))
+            or (group by (job) (last_over_time(causeline:cluster[1d])) and on (job) up)
 
       # Alerts on a rule are joined with this, which adds its labels and leaves out shadow rules.
       # Add your own labels' names. The second line is for a monitor that states no labels.
       - record: causeline:alerting_rule
         expr: |
-          (group by (rule, set, team, severity, runbook) (causeline_rule_info unless on (instance) causeline:out_of_touch)
-            or on (rule) group by (rule) ({__name__=~"causeline_.+", rule!=""}))
-            unless on (rule) (causeline_rule_info{shadow="true"} unless on (instance) causeline:out_of_touch)
+          (group by (job, rule, set, team, severity, runbook) (causeline_rule_info unless on (job, instance) causeline:out_of_touch)
+            or on (job, rule) group by (job, rule) ({__name__=~"causeline_.+", rule!=""}))
+            unless on (job, rule) (causeline_rule_info{shadow="true"} unless on (job, instance) causeline:out_of_touch)
 
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       - alert: CauselineViolation
         expr: |
-          (max by (rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
-            or max by (rule) (causeline_reported_total{assumes="nothing"})
-              > (max by (rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="nothing"})))
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
+            or max by (job, rule) (causeline_reported_total{assumes="nothing"})
+              > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="nothing"})))
+            * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: '{{ or $labels.severity "page" }}'}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken. See: causeline reports --rule {{ $labels.rule }}"
 
       - alert: CauselineAssumedViolation
         expr: |
-          (max by (rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
-            or max by (rule) (causeline_reported_total{assumes="something"})
-              > (max by (rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (rule) (causeline_reported_total{assumes="something"})))
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
+            or max by (job, rule) (causeline_reported_total{assumes="something"})
+              > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="something"})))
+            * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} was broken, if the report's assumptions are true. See: causeline reports --rule {{ $labels.rule }}"
 
       - alert: CauselineSuspect
         expr: |
-          (max by (rule) (increase(causeline_suspects_total[5m])) > 0
-            or max by (rule) (causeline_suspects_total)
-              > (max by (rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (rule) (causeline_suspects_total)))
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (increase(causeline_suspects_total[5m])) > 0
+            or max by (job, rule) (causeline_suspects_total)
+              > (max by (job, rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (job, rule) (causeline_suspects_total)))
+            * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
 
       # In the next three cases checkedThrough stays current, and no gap need be open.
       - alert: CauselineNoAgent
-        expr: max(causeline_nodes{state="live"} unless on (instance) causeline:out_of_touch) == 0
+        expr: max by (job) (causeline_nodes{state="live"} unless on (job, instance) causeline:out_of_touch) == 0
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "No application is connected, so nothing is checked. See the agent's standard error."
 
       - alert: CauselineSwitchedOff
-        expr: max(causeline_switches_off unless on (instance) causeline:out_of_touch) > 0
+        expr: max by (job) (causeline_switches_off unless on (job, instance) causeline:out_of_touch) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "A rule, a node or the fleet is switched off. See: causeline status"
 
       - alert: CauselineNoRules
-        expr: max(causeline_ready) == 1 unless on () (causeline_triggers_total unless on (instance) causeline:out_of_touch)
+        expr: max by (job) (causeline_ready) == 1 unless on (job) (causeline_triggers_total unless on (job, instance) causeline:out_of_touch)
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -71,11 +79,11 @@ groups:
       # Widen the hour for a rule whose trigger is rare.
       - alert: CauselineRuleIdle
         expr: |
-          ((max by (rule) (causeline_rule_triggered unless on (instance) causeline:out_of_touch) == 0
-            or (max by (rule) (changes(causeline_triggers_total[1h]) unless on (instance) causeline:out_of_touch) == 0
-              and on (rule) causeline_triggers_total and on (rule) causeline_triggers_total offset 1h))
-            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch))
-            * on (rule) group_right () causeline:alerting_rule
+          ((max by (job, rule) (causeline_rule_triggered unless on (job, instance) causeline:out_of_touch) == 0
+            or (max by (job, rule) (changes(causeline_triggers_total[1h]) unless on (job, instance) causeline:out_of_touch) == 0
+              and on (job, rule) causeline_triggers_total and on (job, rule) causeline_triggers_total offset 1h))
+            unless on (job, rule) (causeline_rule_says_never == 1 unless on (job, instance) causeline:out_of_touch))
+            * on (job, rule) group_right () causeline:alerting_rule
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -83,18 +91,18 @@ groups:
 
       - alert: CauselinePatternNeverMatched
         expr: |
-          (max by (rule) (causeline_rule_unmatched_patterns unless on (instance) causeline:out_of_touch) > 0
-            and on (rule) (causeline_verdicts_total{verdict="violated"} > 0 unless on (instance) causeline:out_of_touch)
-            unless on (rule) (causeline_rule_says_never == 1 unless on (instance) causeline:out_of_touch))
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (causeline_rule_unmatched_patterns unless on (job, instance) causeline:out_of_touch) > 0
+            and on (job, rule) (causeline_verdicts_total{verdict="violated"} > 0 unless on (job, instance) causeline:out_of_touch)
+            unless on (job, rule) (causeline_rule_says_never == 1 unless on (job, instance) causeline:out_of_touch))
+            * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} is reported, but a pattern of it has never matched. Is it misspelt? See: causeline status"
 
       - alert: CauselineOldOpenMatch
         expr: |
-          (min by (rule) (causeline_oldest_open_match_seconds unless on (instance) causeline:out_of_touch) > 3600)
-            * on (rule) group_right () causeline:alerting_rule
+          (min by (job, rule) (causeline_oldest_open_match_seconds unless on (job, instance) causeline:out_of_touch) > 3600)
+            * on (job, rule) group_right () causeline:alerting_rule
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -103,8 +111,9 @@ groups:
       # Monitors that check nothing still hold the lag under 10 s, with gaps.
       - alert: CauselineNotChecking
         expr: >
-          (min(causeline_checked_lag_seconds unless on (instance) causeline:out_of_touch) > 4
-          unless max(causeline_monitor_work_lag_seconds) < 3) or absent(causeline_ready == 1)
+          (min by (job) (causeline_checked_lag_seconds unless on (job, instance) causeline:out_of_touch) > 4
+          unless max by (job) (causeline_monitor_work_lag_seconds) < 3)
+          or (causeline:cluster unless on (job) causeline_ready == 1) or absent(causeline:cluster)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -112,13 +121,13 @@ groups:
 
       # What is skipped need not show as an open gap, or among the unchecked triggers.
       - alert: CauselineOverloaded
-        expr: max(increase(causeline_monitor_skips_total[5m])) > 0
+        expr: max by (job) (increase(causeline_monitor_skips_total[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "The monitors are giving up checking to keep pace. See: causeline gaps"
 
       - alert: CauselineOpenGap
-        expr: max(causeline_open_gaps unless on (instance) causeline:out_of_touch) > 0
+        expr: max by (job) (causeline_open_gaps unless on (job, instance) causeline:out_of_touch) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -126,16 +135,16 @@ groups:
 
       - alert: CauselineManyUnchecked
         expr: |
-          (max by (rule) (rate(causeline_verdicts_total{verdict="unchecked"}[5m]))
-            / max by (rule) (rate(causeline_triggers_total[5m])) > 0.01)
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (rate(causeline_verdicts_total{verdict="unchecked"}[5m]))
+            / max by (job, rule) (rate(causeline_triggers_total[5m])) > 0.01)
+            * on (job, rule) group_right () causeline:alerting_rule
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Over 1% of the triggers of {{ $labels.rule }} are unchecked. See: causeline gaps"
 
       - alert: CauselineMonitorDown
-        expr: max(causeline_monitors_up unless on (instance) causeline:out_of_touch) < max(causeline_monitors unless on (instance) causeline:out_of_touch)
+        expr: max by (job) (causeline_monitors_up unless on (job, instance) causeline:out_of_touch) < max by (job) (causeline_monitors unless on (job, instance) causeline:out_of_touch)
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -143,21 +152,21 @@ groups:
 
       - alert: CauselineRuleError
         expr: |
-          (max by (rule) (causeline_rule_errors unless on (instance) causeline:out_of_touch) > 0)
-            * on (rule) group_right () causeline:alerting_rule
+          (max by (job, rule) (causeline_rule_errors unless on (job, instance) causeline:out_of_touch) > 0)
+            * on (job, rule) group_right () causeline:alerting_rule
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} does not fit the running application. See: causeline status"
 
       - alert: CauselineWebhookStuck
-        expr: max(causeline_webhook_failing) > 0
+        expr: max by (job) (causeline_webhook_failing) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A webhook is not accepting its calls. See the leader's log."
 
       - alert: CauselineWebhookGaveUp
-        expr: max(increase(causeline_webhook_given_up_total[1h])) > 0
+        expr: max by (job) (increase(causeline_webhook_given_up_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: "A webhook missed a report or gap. It was deleted first, or refused for good; the leader's log has a refused one's id."
@@ -176,14 +185,14 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days."
 
       - alert: CauselineAgentCertificateExpiring
-        expr: min(causeline_monitor_agent_certificate_seconds_left) < 14 * 86400
+        expr: min by (job) (causeline_monitor_agent_certificate_seconds_left) < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: "A connected agent's certificate expires within 14 days."
 
       # The median ignores one machine whose own clock is wrong.
       - alert: CauselineClockAdrift
-        expr: abs(quantile(0.5, causeline_wall_clock_distance_seconds)) > 5
+        expr: abs(quantile by (job) (0.5, causeline_wall_clock_distance_seconds)) > 5
         for: 2m
         labels: {severity: warning}
         annotations:
