@@ -169,8 +169,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
-    LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts)
-        .ifPresent(faults::add);
+    LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
     claims.gaps().stream()
         .filter(
             gap -> isNeedless(gap, ruleSet) || agents.container.isNeedless(gap, ruleSet, twists))
