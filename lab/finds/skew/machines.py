@@ -1,4 +1,4 @@
-"""Five monitors, each with clocks of its own, and JVMs that run harness/apps/fleet."""
+"""Monitors, each with clocks of its own, and JVMs that run harness/apps/fleet."""
 
 import time
 
@@ -12,9 +12,10 @@ from harness.setups.faults import FaultyCluster
 class Machines(FaultyCluster):
     receives = fleet.FleetRun.receives
 
-    def __init__(self, rules, wall_ahead=0):
+    def __init__(self, rules, wall_ahead=0, size=5):
         super().__init__(heap="256m -XX:TieredStopAtLevel=1")
         self.rules, self.wall_ahead = rules, wall_ahead
+        self.members = list(range(size))
 
     def set_up(self):
         self.clocks = {it: Clocks(self.work, f"monitor-{it}") for it in self.members}
