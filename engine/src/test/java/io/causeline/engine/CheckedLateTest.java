@@ -13,6 +13,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +78,23 @@ class CheckedLateTest {
         .filteredOn(gap -> gap.keys() != null)
         .map(gap -> gap.checkedLate().get(PARTITION))
         .containsExactlyInAnyOrder(0L, null);
+  }
+
+  @Test
+  void aTriggerWithAnUnreadableKeyIsLeftInEveryKeyRange() throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release(pallet: p)"
+                + " must be preceded by any sends Ack(shipment: p) within 1s }");
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.skip(ofSeconds(2));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.counts("r").unchecked()).isOne();
+    assertThat(scene.gaps().get(0).checkedLate().values())
+        .hasSize(Keys.PARTITIONS)
+        .containsOnly(1L);
   }
 
   private static void breaksTheRule(Entity dock) {

@@ -50,7 +50,7 @@ class OldCheckpointsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.5.0"})
+  @ValueSource(strings = {"0.3.0", "0.5.0", "0.6.0"})
   void eventsWitnessesAndOpenMatchesAreKept(String release) throws IOException {
     upgradeFrom(release);
     releaseAll();

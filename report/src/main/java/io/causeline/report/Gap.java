@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +74,42 @@ public record Gap(
     return incident == null ? id : incident;
   }
 
-  /** Merges two statements of one gap. It only widens, except that an open gap may close. */
+  /**
+   * Merges two statements of one gap. It only widens, except that an open gap may close. What a
+   * statement says of late checking counts only if that statement spans the merged gap.
+   */
   public Gap mergedWith(Gap later) {
+    Gap merged = widenedBy(later);
+    if (merged.checkedLate.isEmpty()) {
+      return merged;
+    }
+    Map<Integer, Long> checked = new HashMap<>();
+    if (spans(merged)
+        && (keys == null || (merged.keys != null && merged.keys.size() == keys.size()))) {
+      checked.putAll(checkedLate);
+    }
+    if (later.spans(merged)) {
+      checked.putAll(later.checkedLate);
+    } else {
+      // A part of the gap has more triggers left than was said of all of it.
+      checked
+          .entrySet()
+          .removeIf(it -> later.checkedLate.getOrDefault(it.getKey(), 0L) > it.getValue());
+    }
+    return merged.withCheckedLate(checked);
+  }
+
+  /** Whether it has all the time, rules and nodes of a gap that it was merged into. */
+  private boolean spans(Gap merged) {
+    return from.equals(merged.from)
+        && Objects.equals(to, merged.to)
+        && new HashSet<>(rules).containsAll(merged.rules)
+        && (nodes == null || (merged.nodes != null && nodes.containsAll(merged.nodes)))
+        && beforeJoining == merged.beforeJoining;
+  }
+
+  /** As {@link #mergedWith}, but it keeps all that either says of late checking. */
+  public Gap widenedBy(Gap later) {
     Map<String, Report> allSuspects = new LinkedHashMap<>();
     suspects.forEach(suspect -> allSuspects.put(suspect.id(), suspect));
     later.suspects.forEach(suspect -> allSuspects.putIfAbsent(suspect.id(), suspect));
@@ -160,7 +196,10 @@ public record Gap(
   }
 
   public Gap checkedLateIn(int keyRange, long stillUnchecked) {
-    var checked = Map.of(keyRange, stillUnchecked);
+    return withCheckedLate(Map.of(keyRange, stillUnchecked));
+  }
+
+  public Gap withCheckedLate(Map<Integer, Long> checked) {
     return new Gap(
         id,
         rules,

@@ -326,6 +326,16 @@ public final class GapBook {
     return new Stated(taken, gaps.takeLateCheckers());
   }
 
+  /** The id of the open gap of a node that is silent. */
+  public static String idOfSilence(NodeState node) {
+    return NodeGaps.silenceId(node.id(), node.since());
+  }
+
+  /** The start that this monitor has stated of a gap that is open, or {@code Long.MAX_VALUE}. */
+  public long startOfOpen(String id) {
+    return passed.startOfOpen(id);
+  }
+
   private long earliestUnsettled(long checkedThrough) {
     long reach =
         plan.edition().rules().stream().mapToLong(it -> it.rule().reachMicros()).max().orElse(0);

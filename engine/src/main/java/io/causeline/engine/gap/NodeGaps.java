@@ -101,7 +101,7 @@ final class NodeGaps {
   /**
    * The ledger lists the open gaps with such ids, so a monitor that starts later can close them.
    */
-  private static String silenceId(int node, long since) {
+  static String silenceId(int node, long since) {
     return SILENCE + node + "-" + since;
   }
 

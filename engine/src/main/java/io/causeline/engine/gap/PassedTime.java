@@ -3,8 +3,10 @@ package io.causeline.engine.gap;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassedTime {
   private final Set<String> nodesWithNews = new HashSet<>();
-  private final Set<String> statedOpen = new HashSet<>();
+
+  /** By id, the earliest start that was stated of each gap that is still open. */
+  private final Map<String, Long> statedOpen = new HashMap<>();
 
   /** The node's gaps of this turn may reach back to any time. */
   void hasNewsOf(String node) {
@@ -28,11 +32,19 @@ final class PassedTime {
    * @param openLosses the gaps that the ledger has as open
    */
   @Nullable Gap cut(Gap gap, long earliest, Set<String> openLosses) {
-    Instant to = gap.to();
-    boolean closes = to != null && (statedOpen.remove(gap.id()) || openLosses.contains(gap.id()));
-    if (to == null) {
-      statedOpen.add(gap.id());
+    Long statedFrom = gap.to() == null ? null : statedOpen.remove(gap.id());
+    Gap rest = cut(gap, earliest, statedFrom != null || openLosses.contains(gap.id()));
+    if (rest != null && rest.to() == null) {
+      statedOpen.merge(rest.id(), Times.micros(rest.from()), Math::min);
+    } else if (rest != null && statedFrom != null && statedFrom < Times.micros(rest.from())) {
+      // This start is no news, and a late pass must answer for all the time since.
+      return rest.startingAt(Times.instant(statedFrom));
     }
+    return rest;
+  }
+
+  private @Nullable Gap cut(Gap gap, long earliest, boolean closes) {
+    Instant to = gap.to();
     List<String> nodes = gap.nodes();
     if (nodes == null
         || gap.keys() != null
@@ -44,6 +56,10 @@ final class PassedTime {
       return gap.startingAt(Times.instant(earliest));
     }
     return closes ? gap.startingAt(to) : null;
+  }
+
+  long startOfOpen(String id) {
+    return statedOpen.getOrDefault(id, Long.MAX_VALUE);
   }
 
   void endTurn() {

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Unchecked;
+import io.causeline.engine.gap.UncheckedTimes;
 import io.causeline.engine.gap.Unjudged;
 import io.causeline.report.Report;
 import io.causeline.report.ViolatedTrigger;
@@ -16,8 +17,13 @@ public final class Output {
   public final List<String> cleared = new ArrayList<>();
   public final Counts counts = new Counts();
 
+  /** All that its pass has ever left unchecked. */
+  public final UncheckedTimes left = new UncheckedTimes();
+
   /** Joins a stretch to an earlier one for the same rules and cause. */
   public void addUnjudged(Unjudged stretch) {
+    // A stretch that names its rule has forgotten triggers. The others are losses of the pass.
+    stretch.rules().forEach(rule -> left.add(rule, stretch.from(), stretch.to(), 1));
     for (int at = 0; at < unjudged.size(); at++) {
       Unjudged known = unjudged.get(at);
       if (known.cause().equals(stretch.cause()) && known.rules().equals(stretch.rules())) {

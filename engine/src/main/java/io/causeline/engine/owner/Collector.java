@@ -1,7 +1,6 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.gap.GapBook;
-import io.causeline.engine.gap.Unchecked;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.Output;
@@ -19,7 +18,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Takes from the passes what a turn has given: reports, gaps, counts, progress and questions. */
 final class Collector {
@@ -28,6 +28,7 @@ final class Collector {
   private final Tally tally;
   private final Questions questions;
   private final LateChecking lateChecking;
+  private final LateProof lateProof;
   private final Jobs jobs;
 
   /**
@@ -35,9 +36,7 @@ final class Collector {
    */
   private long told;
 
-  /** Gaps that were checked late. The partitions' statements of one gap leave together. */
-  private final List<Gap> checkedLate = new ArrayList<>();
-
+  /** The partitions say together which gaps they have checked late, and not too often. */
   private long checkedLateStatedAt;
 
   Collector(
@@ -46,12 +45,14 @@ final class Collector {
       Tally tally,
       Questions questions,
       LateChecking lateChecking,
+      LateProof lateProof,
       Jobs jobs) {
     this.plan = plan;
     this.gaps = gaps;
     this.tally = tally;
     this.questions = questions;
     this.lateChecking = lateChecking;
+    this.lateProof = lateProof;
     this.jobs = jobs;
   }
 
@@ -102,7 +103,6 @@ final class Collector {
     List<Gap> newGaps = takeGaps(all, situation);
     for (Partition partition : collected) {
       lateChecking.review(partition, all, situation.rosterTime());
-      partition.checkedGaps.moveDueTo(checkedLate, partition.pass);
     }
     return new Findings(
         reports,
@@ -132,14 +132,28 @@ final class Collector {
   private List<Gap> withCheckedLate(List<Gap> newGaps, List<Partition> all, Situation situation) {
     Map<String, Gap> byId = new LinkedHashMap<>();
     newGaps.forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
-    if (checkedLate.isEmpty()
-        || situation.now() - checkedLateStatedAt >= Timing.RETRY
-        || all.stream().allMatch(partition -> partition.latePass == null)) {
-      checkedLate.forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
-      checkedLate.clear();
-      checkedLateStatedAt = situation.now();
+    boolean isTime =
+        all.stream().allMatch(partition -> partition.checkedGaps.isEmpty())
+            || situation.now() - checkedLateStatedAt >= Timing.RETRY
+            || all.stream().allMatch(partition -> partition.latePass == null);
+    checkedLateStatedAt = isTime ? situation.now() : checkedLateStatedAt;
+    for (Partition partition : all) {
+      // A gap can gain an unchecked trigger without growing, so its number is said again.
+      Stream<Gap> restated = newGaps.stream().filter(partition.checkedGaps::isDone);
+      List<Gap> due = isTime ? partition.checkedGaps.takeDue(partition.pass) : List.of();
+      Stream.concat(restated, due.stream()).forEach(gap -> addCheckedLate(gap, partition, byId));
     }
     return List.copyOf(byId.values());
+  }
+
+  private void addCheckedLate(Gap gap, Partition partition, Map<String, Gap> byId) {
+    OptionalLong left = lateProof.leftUnder(gap, partition);
+    left.ifPresent(
+        count -> byId.merge(gap.id(), gap.checkedLateIn(partition.number, count), Gap::mergedWith));
+    if (left.orElse(1) > 0) {
+      // The next late pass may leave fewer.
+      partition.copies().forEach(copy -> copy.gaps.keep(gap));
+    }
   }
 
   private void collect(
@@ -158,12 +172,7 @@ final class Collector {
     long covered = covered(partition);
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
-    Predicate<Unchecked> isCovered =
-        trigger -> gaps.isCovered(trigger, covered, situation.openSince());
-    if (!pass.scope.isLate && !partition.checkedGaps.isEmpty()) {
-      output.unchecked.stream().filter(isCovered).forEach(partition.checkedGaps::noteLeft);
-    }
-    output.unchecked.removeIf(isCovered);
+    output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     output.unchecked.removeIf(trigger -> pass.scope.isLate && trigger.doubt() == Doubt.REMOVED);
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));

@@ -58,6 +58,7 @@ public final class KeyOwner {
   private final NodesById roster = new NodesById();
   private final Directory directory = new Directory();
   private final GapBook gaps = new GapBook(plan, roster);
+  private final LateProof lateProof = new LateProof(plan, gaps);
   private final Tally tally = new Tally(plan);
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
@@ -99,7 +100,7 @@ public final class KeyOwner {
     limits = new ClauseAllowances(config);
     pacing = new Pacing(config, plan, limits, questions, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
-    lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
+    lateChecking = new LateChecking(config, roster, passes, room, pacing, keptCells);
     lateStep = new LateStep(config, toKeys);
     supply = new Supply(Request.Purpose.CHECKING, config, null);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config, keptCells);
@@ -109,7 +110,7 @@ public final class KeyOwner {
     Supplier<Visit> visits = () -> new Visit(plan, types, graphs, limits);
     jobs = new Jobs(config, visits, limits.busyMicros);
     clauseSweep = new ClauseSweep(plan, jobs, limits);
-    collector = new Collector(plan, gaps, tally, questions, lateChecking, jobs);
+    collector = new Collector(plan, gaps, tally, questions, lateChecking, lateProof, jobs);
   }
 
   /** Queues a message for the next turn. Any thread may call it. */
@@ -344,6 +345,7 @@ public final class KeyOwner {
       if (next != null) {
         pacing.skips.took(1.0 / all.size(), situation.rosterTime());
         lateChecking.beforeTaking(partition, next);
+        partition.pass.scope.output.left.addKeyless(next.outline, plan);
         if (!next.noted) {
           next.noted = true;
           gaps.add(next.outline);
@@ -363,6 +365,9 @@ public final class KeyOwner {
                 && lateStep.isNearItsSearches(late)
                 && lateStep.mayTake(late.nextSlice, situation.now());
         Delivery again = itsTurn ? next(late, lateSupply, situation) : null;
+        if (again != null) {
+          late.scope.output.left.addKeyless(again.outline, plan);
+        }
         if (again != null && !again.noted) {
           again.noted = true;
           lateStep.takes(again.bytes());
@@ -484,7 +489,7 @@ public final class KeyOwner {
   }
 
   public StoredGaps storedGaps() {
-    return new StoredGaps(partitions.values(), plan);
+    return new StoredGaps(partitions.values(), lateProof);
   }
 
   /** Those that it is checking late, or has yet to. */

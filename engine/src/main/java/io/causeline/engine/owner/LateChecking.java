@@ -5,7 +5,6 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.NodesById;
-import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Chunks;
@@ -32,7 +31,6 @@ final class LateChecking {
   private static final int LARGE_BYTES = 2 << 20;
 
   private final EngineConfig config;
-  private final Plan plan;
   private final NodesById roster;
   private final Passes passes;
   private final LateRoom room;
@@ -46,7 +44,6 @@ final class LateChecking {
 
   LateChecking(
       EngineConfig config,
-      Plan plan,
       NodesById roster,
       Passes passes,
       LateRoom room,
@@ -55,7 +52,6 @@ final class LateChecking {
     this.pacing = pacing;
     this.cells = cells;
     this.config = config;
-    this.plan = plan;
     this.roster = roster;
     this.passes = passes;
     this.room = room;
@@ -224,12 +220,8 @@ final class LateChecking {
         copy.gaveWay |= pacing.mayGiveWay();
         copy.lastLackAt = Math.max(copy.lastLackAt, pass.moment.frontier());
       }
-      if (copy == null || !copy.isDue()) {
-        partition.leftUnchecked.add(trigger);
-      }
-      if (pass.scope.isLate) {
-        partition.leftByLatePass.add(trigger);
-      }
+      pass.scope.output.left.add(trigger.rule(), trigger.clock(), trigger.clock(), 1);
+      partition.latePassLeftSome |= pass.scope.isLate;
     }
     return copy == null ? 0 : copy.slice;
   }
@@ -347,7 +339,7 @@ final class LateChecking {
     late.scope.isLate = true;
     late.rows.arena().takesOnlySpareMemory = true;
     copy.aHoleHasClosed = false;
-    partition.leftByLatePass.clear();
+    partition.latePassLeftSome = false;
     partition.latePass = late;
     return late;
   }
@@ -372,7 +364,7 @@ final class LateChecking {
             Slices.firstMicro(late.nextSlice) - 1,
             loss -> copy.holes.containsKey(loss.node()))
         && late.waitingKeys() == 0
-        && partition.leftByLatePass.isEmpty()) {
+        && !partition.latePassLeftSome) {
       Copy further = passes.copyOf(late);
       partition.copy = further == null ? copy : further.absorb(copy);
     }
@@ -403,8 +395,7 @@ final class LateChecking {
     late.rows.arena().takesOnlySpareMemory = false;
     partition.pass = late;
     partition.latePass = null;
-    partition.checkedGaps.add(
-        copy.gaps.checked(partition, plan.edition(), partition.leftByLatePass), partition.covered);
+    partition.checkedGaps.add(copy.gaps.closed(), partition.covered);
     copy.skipped = false;
     copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);

@@ -13,8 +13,8 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 
 /**
- * Rewrites a checkpoint of releases 0.2.0 to 0.5.0 as {@link Passes#checkpoint} would write it, so
- * that an upgrade keeps open matches and the events that clauses look back to.
+ * Rewrites a checkpoint of releases 0.2.0 to 0.5.0 as release 0.6.0 would write it, so that an
+ * upgrade keeps open matches and the events that clauses look back to.
  *
  * <p>A {@link Copy} is left out, so a gap that still awaited late checking stays unchecked.
  */
@@ -52,7 +52,7 @@ final class OldCheckpoints {
 
   private Pages convert(long checkedThrough) {
     // The partition, the mark that it follows, its own mark, and the rules' version.
-    out.varint(Snapshots.FORMAT_VERSION).varint(in.count());
+    out.varint(Snapshots.FORMAT_OF_0_6_0).varint(in.count());
     out.int64(in.int64()).int64(in.int64()).varint(in.count());
     long nextSlice = in.varint();
     out.varint(nextSlice).varint(in.varint()).int8(in.int8());

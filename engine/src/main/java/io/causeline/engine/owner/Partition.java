@@ -27,11 +27,8 @@ final class Partition {
   Pass pass;
   @Nullable Pass latePass;
 
-  /** The triggers that no late pass will come back to. */
-  final UncheckedTimes leftUnchecked = new UncheckedTimes();
-
-  /** Those that the present late pass has left unchecked. */
-  final UncheckedTimes leftByLatePass = new UncheckedTimes();
+  /** Whether the present late pass has left any trigger unchecked. */
+  boolean latePassLeftSome;
 
   final CheckedGaps checkedGaps = new CheckedGaps();
 

@@ -21,8 +21,11 @@ import java.util.function.BiConsumer;
 
 /** A pass as bytes, for another monitor, for this one after a restart, or for late checking. */
 final class Snapshots {
-  /** A change of the layout needs the same in {@link OldCheckpoints}. */
-  static final int FORMAT_VERSION = 14;
+  /** Each earlier format must still be read, here or by {@link OldCheckpoints}. */
+  static final int FORMAT_VERSION = 15;
+
+  /** It lacks the times of the unchecked triggers. */
+  static final int FORMAT_OF_0_6_0 = 14;
 
   private final Plan plan;
   private final RecordTypes types;
@@ -39,6 +42,7 @@ final class Snapshots {
    * @param follows the mark of the snapshot whose changes it holds, or 0 if it is whole
    */
   private record Head(
+      int format,
       long follows,
       long mark,
       int rulesVersion,
@@ -81,6 +85,7 @@ final class Snapshots {
     pass.scope.suspects.write(out);
     pass.scope.heldBack.write(out);
     pass.scope.keptSuspects.write(out);
+    pass.scope.output.left.write(out, plan);
     return out;
   }
 
@@ -104,7 +109,8 @@ final class Snapshots {
     Head last = heads.get(heads.size() - 1);
     Pass pass = maker.make(last.coverage, last.nextSlice, last.judgedThrough);
     Long2ObjectMap<long[]> lost = new Long2ObjectOpenHashMap<>();
-    for (ByteReader in : readers) {
+    for (int at = 0; at < readers.size(); at++) {
+      ByteReader in = readers.get(at);
       Renumbering renumbering = Renumbering.read(in, types.newReader(), plan);
       pass.scope.output.counts.read(in, plan);
       in.count(); // The length of the rows, which say themselves where they end.
@@ -114,6 +120,12 @@ final class Snapshots {
       pass.scope.suspects.read(in);
       pass.scope.heldBack.read(in);
       pass.scope.keptSuspects.read(in);
+      if (heads.get(at).format == FORMAT_OF_0_6_0) {
+        pass.scope.output.left.beginAfter(
+            Slices.firstMicro(last.nextSlice) + last.coverage.clocks.skewSince(last.judgedThrough));
+      } else {
+        pass.scope.output.left.read(in);
+      }
     }
     if (!lost.isEmpty()) {
       lost.values().stream().flatMapToLong(Arrays::stream).forEach(use -> countLost(pass, use));
@@ -131,11 +143,13 @@ final class Snapshots {
   }
 
   private static Head readHead(ByteReader in, int partition) {
-    if (in.count() != FORMAT_VERSION || in.count() != partition) {
+    int format = in.count();
+    if ((format != FORMAT_VERSION && format != FORMAT_OF_0_6_0) || in.count() != partition) {
       throw new WireException(
           "this is no checkpoint of partition " + partition + " in format " + FORMAT_VERSION);
     }
     return new Head(
+        format,
         in.int64(),
         in.int64(),
         in.count(),

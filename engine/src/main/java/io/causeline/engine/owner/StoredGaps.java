@@ -1,21 +1,20 @@
 package io.causeline.engine.owner;
 
-import io.causeline.engine.judge.Counts;
-import io.causeline.engine.plan.Plan;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * Says which gaps of others have been checked after all: the leader's, and those that a partition's
- * last owner stated after its last checkpoint. The host reads them from the ledger's feed.
+ * Says which gaps, as the ledger holds them, have been checked after all. They are the leader's,
+ * those that a partition's last owner stated after its last checkpoint, and those that other
+ * monitors have widened. The host reads them from the ledger's feed.
  */
 public final class StoredGaps {
   /** The reasons that the leader gives. */
@@ -35,11 +34,11 @@ public final class StoredGaps {
           Cause.FLOOD);
 
   private final Collection<Partition> partitions;
-  private final Plan plan;
+  private final LateProof proof;
 
-  StoredGaps(Collection<Partition> partitions, Plan plan) {
+  StoredGaps(Collection<Partition> partitions, LateProof proof) {
     this.partitions = partitions;
-    this.plan = plan;
+    this.proof = proof;
   }
 
   /** The place in the feed up to which its partitions have said all that they can. */
@@ -52,6 +51,11 @@ public final class StoredGaps {
     partitions.forEach(each -> each.gapPosition = Math.max(each.gapPosition, position));
   }
 
+  /** Whether a late pass is owed, or has yet to say that it is done. */
+  public boolean awaitLateCheck() {
+    return partitions.stream().anyMatch(Partition::isCheckingLate);
+  }
+
   /** Whether all keys have been judged through this time, and no late pass is owed. */
   public boolean areCheckedThrough(long time) {
     return partitions.stream()
@@ -62,36 +66,39 @@ public final class StoredGaps {
   public List<Gap> checked(List<Gap> stored) {
     Map<String, Gap> byId = new LinkedHashMap<>();
     for (Partition partition : partitions) {
-      var own = new LackGaps();
-      stored.stream().filter(gap -> mayHaveChecked(partition, gap)).forEach(own::keep);
-      own.checked(partition, plan.edition(), partition.leftUnchecked)
-          .forEach(gap -> byId.merge(gap.id(), gap, Gap::mergedWith));
+      for (Gap gap : stored) {
+        leftUnder(gap, partition)
+            .ifPresent(
+                left ->
+                    byId.merge(
+                        gap.id(),
+                        LackGaps.bare(gap).checkedLateIn(partition.number, left),
+                        Gap::mergedWith));
+      }
     }
     return List.copyOf(byId.values());
   }
 
-  private static boolean mayHaveChecked(Partition partition, Gap gap) {
-    Instant end = gap.to();
+  /** Empty if the partition has nothing new to say of the gap. */
+  private OptionalLong leftUnder(Gap gap, Partition partition) {
     List<Integer> ranges = gap.keyRanges();
-    if (end == null
-        || Times.micros(end) >= partition.pass.judgedThrough()
-        || (ranges != null && !ranges.contains(partition.number))
+    long from = Times.micros(gap.from());
+    if ((ranges != null && !ranges.contains(partition.number))
         || gap.checkedLate().containsKey(partition.number)) {
-      return false;
-    } else if (gap.cause() == Cause.BEHIND) {
-      return true;
-    } else if (Times.micros(gap.from()) > partition.adoptedAt) {
-      return false;
+      return OptionalLong.empty();
+    } else if (gap.cause() == Cause.BEHIND || partition.checkedGaps.isDone(gap)) {
+      return proof.leftUnder(gap, partition);
+    } else if (from > partition.adoptedAt) {
+      return OptionalLong.empty();
+    } else if (gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT) {
+      return proof.leftUnder(gap, partition);
+    } else if (!PASSING.contains(gap.cause())
+        || partition.copies().stream().anyMatch(copy -> !copy.awaited.isEmpty())) {
+      // The second look at these triggers comes only with the silent node's records.
+      return OptionalLong.empty();
     }
-    return PASSING.contains(gap.cause())
-        ? knowsWhatIsLeft(partition, gap)
-        : gap.cause() == Cause.SKIPPED || gap.cause() == Cause.NODE_SILENT;
-  }
-
-  /** Of the triggers from before its checkpoint, it knows only how many are unchecked in all. */
-  private static boolean knowsWhatIsLeft(Partition partition, Gap gap) {
-    Counts counts = partition.pass.scope.output.counts;
-    return Times.micros(gap.from()) > partition.restoredThrough
-        || gap.rules().stream().allMatch(rule -> counts.of(rule, Counts.Kind.UNCHECKED) == 0);
+    OptionalLong left = proof.leftUnder(gap, partition);
+    // What its checkpoint had as unchecked has had no second look here.
+    return from > partition.restoredThrough || left.orElse(1) == 0 ? left : OptionalLong.empty();
   }
 }

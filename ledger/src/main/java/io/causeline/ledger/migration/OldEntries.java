@@ -27,6 +27,11 @@ public final class OldEntries {
     return entry.format() >= 6;
   }
 
+  /** Whether a gap's {@code checkedLate} is kept only while it is true of the whole gap. */
+  public static boolean provesLateChecks(int entryFormat) {
+    return entryFormat >= 7;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

@@ -259,7 +259,7 @@ final class ArchiveReader implements StoredFindings {
       String at = Layout.keysOf(stored.gap().id()) + list;
       keys.addAll(Objects.requireNonNull(reading.get(at, Layout.KeyList.class)).keys());
     }
-    return keys.isEmpty() ? stored.gap() : stored.gap().withKeys(List.copyOf(keys));
+    return keys.isEmpty() ? stored.trusted() : stored.trusted().withKeys(List.copyOf(keys));
   }
 
   private Group wholeGroup(String id, StoredGroup stored) {

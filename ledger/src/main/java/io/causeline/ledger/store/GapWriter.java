@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGap;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
@@ -38,20 +39,32 @@ public final class GapWriter {
   public void add(Gap gap) {
     StoredGap old = writing.get(Layout.gap(gap.id()), StoredGap.class);
     Gap bare = gap.withSuspects(List.of()).withKeys(gap.keys() == null ? null : List.of());
-    Gap merged = old == null ? incidents.add(bare) : old.gap().mergedWith(bare);
+    Gap merged = old == null ? incidents.add(bare) : old.gap().widenedBy(bare);
     List<String> keyLists = new ArrayList<>(old == null ? List.of() : old.keyLists());
-    boolean changed = old == null || !merged.equals(old.gap());
+    boolean gainsKeys = false;
     if (gap.keys() == null || merged.keys() == null) {
       keyLists.forEach(list -> writing.delete(Layout.keysOf(gap.id()) + list));
       keyLists.clear();
     } else if (!gap.keys().isEmpty()) {
-      changed |= addKeys(gap.id(), gap.keys(), keyLists);
+      gainsKeys = addKeys(gap.id(), gap.keys(), keyLists);
     }
-    if (changed) {
+    if (old != null && proves()) {
+      Gap known = gainsKeys ? old.gap().withCheckedLate(Map.of()) : old.trusted();
+      merged = known.mergedWith(bare);
+    }
+    if (old == null || gainsKeys || !merged.equals(asKnown(old))) {
       store(old, merged, keyLists);
     }
     // Only an entry of format 1 holds suspects in their gap.
     gap.suspects().forEach(suspect -> addSuspect(gap.id(), PackedReport.of(suspect)));
+  }
+
+  private boolean proves() {
+    return OldEntries.provesLateChecks(head.entryFormat);
+  }
+
+  private Gap asKnown(StoredGap stored) {
+    return proves() ? stored.trusted() : stored.gap();
   }
 
   void clear(String suspect) {
@@ -100,7 +113,7 @@ public final class GapWriter {
       writing.delete(Layout.suspectsOf(gap) + suspect);
       deleteBody(suspect);
       StoredGap stored = Objects.requireNonNull(writing.get(Layout.gap(gap), StoredGap.class));
-      store(stored, stored.gap(), stored.keyLists());
+      store(stored, asKnown(stored), stored.keyLists());
     }
   }
 
@@ -117,7 +130,8 @@ public final class GapWriter {
       }
       head.openLosses = Collections.unmodifiableSet(open);
     }
-    writing.put(Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists, head.time));
+    writing.put(
+        Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists, head.time, proves()));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
   }
 
@@ -145,7 +159,7 @@ public final class GapWriter {
     gaps.add(gap);
     writing.put(Layout.gapsOf(suspect.id()), gaps);
     writing.mark(Layout.suspectsOf(gap) + suspect.id());
-    store(stored, stored.gap(), stored.keyLists());
+    store(stored, asKnown(stored), stored.keyLists());
     if (!writing.has(Layout.suspect(suspect.id()))) {
       writing.put(Layout.suspect(suspect.id()), suspect);
       indexKeys(suspect).forEach(writing::mark);

@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.ledger.Deletions;
+import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.OverloadGap;
@@ -86,6 +87,9 @@ public final class Head implements Cloneable {
 
   /** The time of the oldest list of marks, if this process has read it. None goes before that. */
   @JsonIgnore long oldestMarksAt = Long.MIN_VALUE;
+
+  /** The format of the entry that is being applied, for {@code OldEntries}. */
+  @JsonIgnore int entryFormat = Format.CURRENT;
 
   Map<String, Meter> meters = Map.of();
   public Map<String, Long> cursors = Map.of();

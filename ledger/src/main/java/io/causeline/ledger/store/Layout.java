@@ -117,8 +117,15 @@ public final class Layout {
    *
    * @param keyLists the digests of the lists of keys that were stated, in order; they may overlap
    * @param changedAt the ledger's time at its latest change; 0 before format 3
+   * @param proved false before format 7, whose {@code checkedLate} could speak for unchecked time
    */
-  public record StoredGap(long sequence, Gap gap, List<String> keyLists, long changedAt) {}
+  public record StoredGap(
+      long sequence, Gap gap, List<String> keyLists, long changedAt, boolean proved) {
+    /** The gap, without a {@code checkedLate} that may be false. */
+    Gap trusted() {
+      return proved ? gap : gap.withCheckedLate(Map.of());
+    }
+  }
 
   /** {@code reason} is the digest under which it may be the {@link LatestIncident}. */
   record StoredIncident(long parts, String reason) {}

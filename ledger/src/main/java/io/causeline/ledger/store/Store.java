@@ -141,8 +141,10 @@ public final class Store implements AutoCloseable {
     } else if (entry.hasStateMachineLogEntry()) {
       byte[] json = entry.getStateMachineLogEntry().getLogData().toByteArray();
       Command.Entry commands = Entries.read(json);
+      state.head.entryFormat = commands.format();
       OverloadGap.follow(Math.max(state.head.time, commands.time()), state, writing);
       commands.batches().forEach(batch -> apply(batch, commands, writing));
+      state.head.entryFormat = Format.CURRENT;
     }
     state.head.applied =
         new Position(state.head.applied.generation(), entry.getTerm(), entry.getIndex());

@@ -1,5 +1,8 @@
 package io.causeline.ledger.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.causeline.ledger.Format;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
@@ -25,6 +28,9 @@ public final class OneStore implements AutoCloseable {
 
   long now = Times.micros(Samples.START);
 
+  /** The format of the next entries. */
+  int format = Format.CURRENT;
+
   public OneStore(Path dir) throws Exception {
     folder = new DataFolder(dir);
     store = new Store(folder.store(), true);
@@ -38,7 +44,8 @@ public final class OneStore implements AutoCloseable {
   /** Gives the refusal, if there is one. */
   public @Nullable String apply(Command command) {
     byte[] batch = Entries.batch(1, ++index, List.of(Codec.write(command)));
-    ByteString entry = ByteString.copyFrom(Entries.entry(++now, 0, List.of(batch)));
+    String json = new String(Entries.entry(++now, 0, List.of(batch)), UTF_8);
+    ByteString entry = ByteString.copyFromUtf8(json.replaceFirst("\\d+", Integer.toString(format)));
     store.apply(
         LogEntryProto.newBuilder()
             .setIndex(index)

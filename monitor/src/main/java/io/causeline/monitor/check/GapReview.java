@@ -6,17 +6,21 @@ import io.causeline.ledger.Ledger;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.View;
 import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the new gaps for {@link StoredGaps} after a takeover or a gap of the leader's. It waits
- * until checking has caught up, so it adds nothing to an overload.
+ * Reads the new gaps for {@link StoredGaps} after a takeover, a late pass or a gap of the leader's.
+ * It waits until checking has caught up, so it adds nothing to an overload.
  */
 final class GapReview {
   private static final int PAGE = 100;
+
+  /** For so long after a review, it still reads the gaps that slower monitors widen. */
+  private static final long FOLLOWS_FOR = 6 * Timing.PROMISE;
 
   private final Ledger ledger;
   private final Executor reader;
@@ -26,6 +30,7 @@ final class GapReview {
   private boolean due;
   private long dueSince;
   private long notBefore;
+  private long followsUntil;
 
   /** {@code reader} may wait for the ledger. */
   GapReview(Ledger ledger, Executor reader) {
@@ -50,7 +55,7 @@ final class GapReview {
    */
   List<Gap> follow(StoredGaps gaps, long partitions, View view, long now) {
     long times = view.flaggedThrough() + view.underOpenGapThrough();
-    if ((partitions & ~held) != 0 || times != leadersTimes) {
+    if ((partitions & ~held) != 0 || times != leadersTimes || gaps.awaitLateCheck()) {
       due = view.gaps() > 0;
       dueSince = now;
       page = null;
@@ -63,7 +68,7 @@ final class GapReview {
     }
     if (now < notBefore) {
       return List.of();
-    } else if (!due) {
+    } else if (!due && now > followsUntil) {
       gaps.moveTo(view.sequence());
       return List.of();
     }
@@ -76,14 +81,28 @@ final class GapReview {
     if (!read.isDone()) {
       return List.of();
     }
-    page = null;
     if (read.isCompletedExceptionally()) {
+      page = null;
       notBefore = now + Timing.RETRY;
       return List.of();
     }
     List<StoredFindings.Change<Gap>> changes = read.join();
-    due = !changes.isEmpty();
+    if (changes.stream().anyMatch(change -> endsUnjudged(change.value(), gaps, now))) {
+      return List.of();
+    }
+    page = null;
+    if (changes.isEmpty()) {
+      followsUntil = due ? now + FOLLOWS_FOR : followsUntil;
+      due = false;
+      notBefore = now + Timing.RETRY;
+    }
     changes.forEach(change -> gaps.moveTo(change.sequence()));
     return gaps.checked(changes.stream().map(StoredFindings.Change::value).toList());
+  }
+
+  /** Whether the gap was closed so lately that this monitor has yet to judge its end. */
+  private static boolean endsUnjudged(Gap gap, StoredGaps gaps, long now) {
+    long end = gap.to() == null ? Long.MAX_VALUE : Times.micros(gap.to());
+    return end < now + 2 * Timing.RETRY && !gaps.areCheckedThrough(end);
   }
 }

@@ -1,0 +1,123 @@
+package io.causeline.engine.gap;
+
+import io.causeline.engine.plan.Plan;
+import io.causeline.engine.plan.Slot;
+import io.causeline.engine.protocol.Announcement;
+import io.causeline.engine.protocol.Outline;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Counts the triggers that one pass has left unchecked, by rule and second, so that each gap can
+ * say how many it has. It goes wherever the pass's rows go: into checkpoints and late passes.
+ */
+public final class UncheckedTimes {
+  private static final long SECOND = 1_000_000;
+  private static final int SECONDS_MAX = 256;
+
+  private static final class OfRule {
+    final NavigableMap<Long, Long> bySecond = new TreeMap<>();
+
+    /** Those that are no longer told apart, and the last second that they may lie in. */
+    long earlier;
+
+    long earlierThrough;
+  }
+
+  private final Map<String, OfRule> byRule = new HashMap<>();
+  private long uncountedThrough;
+
+  /** Each of these triggers may lie anywhere between the two times. */
+  public void add(String rule, long from, long to, long triggers) {
+    for (long second = from / SECOND; second <= to / SECOND; second++) {
+      add(rule, second, triggers);
+    }
+  }
+
+  private void add(String rule, long second, long triggers) {
+    OfRule own = byRule.computeIfAbsent(rule, unused -> new OfRule());
+    own.bySecond.merge(second, triggers, Long::sum);
+    if (own.bySecond.size() > SECONDS_MAX) {
+      Map.Entry<Long, Long> first = own.bySecond.pollFirstEntry();
+      own.earlier += first.getValue();
+      own.earlierThrough = Math.max(own.earlierThrough, first.getKey());
+    }
+  }
+
+  /** Adds a slice's triggers whose keys are unreadable. They could belong to any partition. */
+  public void addKeyless(Outline outline, Plan plan) {
+    for (Announcement word : outline.announcements()) {
+      Slot slot =
+          word.kind() == Announcement.Kind.UNREADABLE_KEY ? plan.named(word.subject()) : null;
+      if (slot != null && slot.part == Slot.Part.TRIGGER && slot.check != null) {
+        add(slot.check.rule.name(), word.from(), word.to(), word.number());
+      }
+    }
+  }
+
+  /** Says that nobody counted the triggers up to this time. */
+  public void beginAfter(long time) {
+    uncountedThrough = time;
+  }
+
+  public boolean hasCountedSince(long time) {
+    return time > uncountedThrough;
+  }
+
+  /** At least as many as lie under the gap, if it {@link #hasCountedSince} the gap's start. */
+  public long under(Gap gap) {
+    Instant end = gap.to();
+    long from = Times.micros(gap.from()) / SECOND;
+    long to = end == null ? Long.MAX_VALUE : Math.max(from, Times.micros(end) / SECOND);
+    long count = 0;
+    for (String rule : gap.rules()) {
+      OfRule own = byRule.get(rule);
+      if (own != null) {
+        count += from <= own.earlierThrough ? own.earlier : 0;
+        count += own.bySecond.subMap(from, true, to, true).values().stream().reduce(0L, Long::sum);
+      }
+    }
+    return count;
+  }
+
+  /** It first forgets the rules that have ended, whose gaps are never called checked. */
+  public void write(ByteWriter out, Plan plan) {
+    if (!byRule.isEmpty()) {
+      byRule
+          .keySet()
+          .retainAll(
+              plan.edition().rules().stream()
+                  .map(it -> it.rule().name())
+                  .collect(Collectors.toSet()));
+    }
+    out.varint(uncountedThrough).varint(byRule.size());
+    byRule.forEach(
+        (rule, own) -> {
+          out.text(rule).varint(own.earlier).varint(own.earlierThrough).varint(own.bySecond.size());
+          own.bySecond.forEach((second, triggers) -> out.varint(second).varint(triggers));
+        });
+  }
+
+  /** Replaces all that it holds. */
+  public void read(ByteReader in) {
+    byRule.clear();
+    uncountedThrough = in.varint();
+    for (int rules = in.count(); rules > 0; rules--) {
+      var own = new OfRule();
+      byRule.put(in.text(), own);
+      own.earlier = in.varint();
+      own.earlierThrough = in.varint();
+      for (int seconds = in.count(); seconds > 0; seconds--) {
+        own.bySecond.put(in.varint(), in.varint());
+      }
+    }
+  }
+}
