@@ -46,6 +46,17 @@ object HeapApp {
     chain("compose")((last, fresh) => fresh.thenCompose[AnyRef] { _ => last.thenApply[AnyRef](_ => bulk()) })
     chain("copy", 200000, "small")((last, _) => last.copy())
     chain("failing") { (last, fresh) => fresh.thenApply[AnyRef](_ => throw Planned).thenCombine[AnyRef, AnyRef](last, (a, _) => a) }
+    for (failsFirst <- List(true, false)) measure(s"combinedFailure_$failsFirst") {
+      val failing = new Stage
+      if (failsFirst) failing.completeExceptionally(Planned)
+      val last = (1 to 20).foldLeft(failing) { (last, _) =>
+        val other = new Stage
+        other.complete("small")
+        last.thenCombine[AnyRef, AnyRef](last.thenCombine[AnyRef, AnyRef](other, (a, _) => a), (a, _) => a)
+      }
+      failing.completeExceptionally(Planned)
+      last
+    }
     chain("cancelled") { (last, fresh) =>
       val never = new Stage().thenApply[AnyRef](_ => (last, fresh))
       never.cancel(false)

@@ -223,7 +223,7 @@ public final class StageHooks {
       if (copy != source) {
         // One that is born complete has passed no other hook.
         Waits.made(copy);
-        JdkFutures.derive(copy, source, null);
+        JdkFutures.derive(copy, source, null, null);
       }
     }
   }

@@ -54,6 +54,11 @@ public final class JdkFutures {
     note(dependent, new Attempt(null, first, second, Thread.currentThread()));
   }
 
+  /** The same for a callback on two sources, which the JDK passes by if either has failed. */
+  static void fireFor(@Nullable ActorState owner, Object dependent, Object first, Object second) {
+    note(dependent, new Attempt(new Basis(null, owner), first, second, Thread.currentThread()));
+  }
+
   /** Lets go of the sources of a future that this thread has fired. */
   public static void fired(Object dependent) {
     if (Outcomes.get(dependent) instanceof Attempt attempt
@@ -86,9 +91,10 @@ public final class JdkFutures {
   }
 
   /** Notes the sources of a new future, if it was complete at once and so was never fired. */
-  public static void derive(Object dependent, Object first, @Nullable Object second) {
+  public static void derive(
+      Object dependent, Object first, @Nullable Object second, @Nullable ActorState owner) {
     if (isUnexplained(dependent)) {
-      Outcomes.noted(dependent).causelineSwap(null, received(first, second));
+      Outcomes.noted(dependent).causelineSwap(null, Folds.shorten(received(first, second), owner));
     }
   }
 

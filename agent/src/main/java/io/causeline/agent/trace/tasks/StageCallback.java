@@ -55,7 +55,12 @@ public abstract class StageCallback {
   public final void fire(Object future) {
     dependent = future;
     if (first != null && !begun) {
-      JdkFutures.fire(future, source(), otherSource());
+      Object other = otherSource();
+      if (other == null) {
+        JdkFutures.fire(future, source(), null);
+      } else {
+        JdkFutures.fireFor(setUp.owner, future, source(), other);
+      }
     }
   }
 
@@ -65,7 +70,7 @@ public abstract class StageCallback {
     if (outcome != null) {
       JdkFutures.lead(future, outcome);
     } else if (first != null && JdkFutures.isDone(future)) {
-      JdkFutures.derive(future, source(), otherSource());
+      JdkFutures.derive(future, source(), otherSource(), setUp.owner);
     }
   }
 
