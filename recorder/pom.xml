@@ -4,6 +4,7 @@
   <parent><groupId>io.causeline</groupId><artifactId>causeline-parent</artifactId><version>0.7.0</version></parent>
   <artifactId>causeline-recorder</artifactId>
   <description>Records a node's events and ships them. Knows no actor runtime.</description>
+  <properties><opens>--add-opens=java.base/java.util=ALL-UNNAMED</opens></properties>
   <dependencies>
     <dependency><groupId>io.causeline</groupId><artifactId>causeline-wire</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.87</version><scope>test</scope></dependency>
@@ -21,12 +22,12 @@
           <!-- As in the agent. -->
           <execution>
             <id>default-test</id>
-            <configuration><argLine>${argLine} --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Ddirect=true</argLine></configuration>
+            <configuration><argLine>${argLine} ${opens} --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Ddirect=true</argLine></configuration>
           </execution>
           <execution>
             <id>without-direct-access</id>
             <goals><goal>test</goal></goals>
-            <configuration><includes><include>ClassBitsTest,DirectTest,FieldsTest,PayloadTest</include></includes><reportNameSuffix>indirect</reportNameSuffix></configuration>
+            <configuration><argLine>${argLine} ${opens}</argLine><includes><include>ClassBitsTest,DirectTest,FieldsTest,PayloadTest</include></includes><reportNameSuffix>indirect</reportNameSuffix></configuration>
           </execution>
         </executions>
       </plugin>

@@ -22,7 +22,7 @@
     <plugins>
       <plugin><groupId>org.antlr</groupId><artifactId>antlr4-maven-plugin</artifactId></plugin>
       <!-- Scala's compilers run once and briefly, so optimising them costs more than it saves. -->
-      <plugin><artifactId>maven-surefire-plugin</artifactId><configuration><argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms256m</argLine></configuration></plugin>
+      <plugin><artifactId>maven-surefire-plugin</artifactId><configuration><argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xms256m --add-opens=java.base/java.util=ALL-UNNAMED</argLine></configuration></plugin>
     </plugins>
   </build>
 </project>

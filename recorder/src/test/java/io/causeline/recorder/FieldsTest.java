@@ -14,13 +14,16 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -165,6 +168,70 @@ class FieldsTest {
       assertThat(read(new Box(all, 9), "all[] after")).containsExactly(UNREADABLE, 9L);
     }
     assertThat(read(new Box(List.of(most, most), 9), "all[][]")).containsExactly(UNREADABLE);
+  }
+
+  @Test
+  void aCollectionThatIsNotKnownToBePlainIsNeverIterated() {
+    List<String> calls = new ArrayList<>();
+    List<Integer> lazy =
+        new AbstractList<>() {
+          @Override
+          public Integer get(int index) {
+            calls.add("get");
+            return 1;
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    for (Object all :
+        List.of(
+            lazy,
+            lazy.subList(0, 1),
+            Collections.unmodifiableList(Collections.synchronizedList(lazy)),
+            new Loading(calls))) {
+      assertThat(read(new Box(all, 9), "all[] after")).containsExactly(UNREADABLE, 9L);
+    }
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
+  void wrappersViewsAndMereSubclassesOfPlainCollectionsAreRead() {
+    Counts counts = new Counts();
+    counts.add(1);
+    Map<Integer, Integer> map = new TreeMap<>(Map.of(1, 1));
+    for (Object all :
+        List.of(
+            counts,
+            counts.subList(0, 1),
+            Arrays.asList(1, 2).subList(0, 1),
+            Collections.unmodifiableList(Collections.synchronizedList(counts)),
+            map.values(),
+            Collections.unmodifiableMap(map).keySet(),
+            Map.of(1, 2).keySet())) {
+      assertElements(all, "all[]", 1L);
+    }
+    assertElements(Collections.unmodifiableMap(map), "all[].key", 1L);
+  }
+
+  @SuppressWarnings("serial")
+  private static class Counts extends ArrayList<Integer> {}
+
+  @SuppressWarnings("serial")
+  private static final class Loading extends Counts {
+    private final List<String> calls;
+
+    Loading(List<String> calls) {
+      this.calls = calls;
+    }
+
+    @Override
+    public Iterator<Integer> iterator() {
+      calls.add("iterator");
+      return super.iterator();
+    }
   }
 
   @Test

@@ -16,14 +16,6 @@ public record Elements(List<@Nullable Object> values) {
   /** A larger collection is unreadable. */
   public static final int COUNT_MAX = 1_000;
 
-  /** Going through one of these would run the application's functions, and need not end. */
-  public static final List<String> LAZY_CLASSES =
-      List.of(
-          "scala.collection.View",
-          "scala.collection.TraversableView",
-          "scala.collection.immutable.LazyList",
-          "scala.collection.immutable.Stream");
-
   private static final int SHOWN_MAX = 10;
 
   /** The part of a path up to its last {@link #EACH}. It is empty if there is none. */

@@ -58,7 +58,11 @@ public final class Weaver implements ClassFileTransformer {
         Object.class.getModule(),
         Set.of(Weaver.class.getModule()),
         Map.of(),
-        Map.of("java.util.concurrent", Set.of(Weaver.class.getModule())),
+        Map.of(
+            "java.util.concurrent",
+            Set.of(Weaver.class.getModule()),
+            "java.util",
+            Set.of(Weaver.class.getModule())),
         Set.of(),
         Map.of());
     // The JVM lets a module read the agent only once a woven class of it has been defined.

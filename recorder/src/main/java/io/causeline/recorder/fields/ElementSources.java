@@ -1,11 +1,9 @@
 package io.causeline.recorder.fields;
 
 import io.causeline.recorder.ClassTable;
-import io.causeline.wire.Elements;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -48,22 +46,32 @@ final class ElementSources {
     if (value instanceof Converted converted) {
       List<@Nullable Object> stored = list(converted.collection, side, limit);
       return stored == null ? null : stored.stream().map(converted.meaning).toList();
-    } else if (side == null && isMap(value)) {
+    } else if (value == null) {
+      return new ArrayList<>();
+    } else if (value.getClass().isArray()) {
+      return listOfArray(value, limit);
+    } else if ((side == null && isMap(value)) || !PlainCollections.includes(value)) {
       return null;
     } else if (value instanceof Map<?, ?> map) {
-      return list(side == Side.KEY ? map.keySet() : map.values(), null, limit);
+      return listOfJava(side == Side.KEY ? map.keySet() : map.values(), limit);
     }
+    return value instanceof Collection<?> collection
+        ? listOfJava(collection, limit)
+        : listOfScala(value, isMap(value) ? side : null, limit);
+  }
+
+  private static List<@Nullable Object> listOfArray(Object array, int limit) {
     List<@Nullable Object> elements = new ArrayList<>();
-    if (value instanceof Collection<?> collection) {
-      for (Iterator<?> all = collection.iterator(); elements.size() < limit && all.hasNext(); ) {
-        elements.add(all.next());
-      }
-    } else if (value != null && value.getClass().isArray()) {
-      for (int at = 0; at < Math.min(limit, Array.getLength(value)); at++) {
-        elements.add(Array.get(value, at));
-      }
-    } else if (value != null) {
-      return listOfScala(value, isMap(value) ? side : null, limit);
+    for (int at = 0; at < Math.min(limit, Array.getLength(array)); at++) {
+      elements.add(Array.get(array, at));
+    }
+    return elements;
+  }
+
+  private static List<@Nullable Object> listOfJava(Collection<?> collection, int limit) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (Iterator<?> all = collection.iterator(); elements.size() < limit && all.hasNext(); ) {
+      elements.add(all.next());
     }
     return elements;
   }
@@ -103,10 +111,10 @@ final class ElementSources {
       return known;
     }
     List<String> names = Supertypes.namesOf(type);
-    boolean isStrict =
+    PathPart iterator =
         names.contains("scala.collection.Iterable")
-            && Collections.disjoint(names, Elements.LAZY_CLASSES);
-    PathPart iterator = isStrict ? PathParts.find(type, "iterator()") : PathPart.ABSENT;
+            ? PathParts.find(type, "iterator()")
+            : PathPart.ABSENT;
     return scalaClasses.put(type, new ScalaClass(iterator, names.contains("scala.collection.Map")));
   }
 }

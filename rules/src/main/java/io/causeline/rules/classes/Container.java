@@ -1,6 +1,5 @@
 package io.causeline.rules.classes;
 
-import io.causeline.wire.Elements;
 import io.github.classgraph.ClassInfo;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +16,14 @@ enum Container {
   UNKNOWN,
   NONE;
 
+  /** Going through one of these would run the application's functions, and need not end. */
+  private static final List<String> LAZY_CLASSES =
+      List.of(
+          "scala.collection.View",
+          "scala.collection.TraversableView",
+          "scala.collection.immutable.LazyList",
+          "scala.collection.immutable.Stream");
+
   static Container of(Type type, ClassIndex classes) {
     ClassInfo known = classes.find(type.name());
     List<String> names =
@@ -26,7 +33,7 @@ enum Container {
             .toList();
     if (Holds.ofPlain(type.name()) != null) {
       return NONE;
-    } else if (!Collections.disjoint(names, Elements.LAZY_CLASSES)) {
+    } else if (!Collections.disjoint(names, LAZY_CLASSES)) {
       return LAZY;
     } else if (isAny(names, Map.class, "scala\\.collection\\..*Map")) {
       return MAP;
