@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * six.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing before a fence can throw.
-public final class ClassBits {
+public final class ClassBits implements LastingClasses.Holder {
   private static final int PROBES = 8;
 
   /** Each has a class word, and then that class's number. */
@@ -58,7 +58,7 @@ public final class ClassBits {
     Class<?> type = instance.getClass();
     Integer known = all.get(type);
     int bits = known != null ? known : all.put(type, workOut.applyAsInt(type));
-    if (word != Direct.NO_WORD) {
+    if (word != Direct.NO_WORD && LastingClasses.includes(type)) {
       add(type, word, bits);
     }
     return bits;
@@ -67,7 +67,10 @@ public final class ClassBits {
   private void add(Class<?> type, int word, int bits) {
     for (int probe = 0; probe < PROBES; probe++) {
       int at = (spread(word) + probe) & (entries.length - 1);
-      if (owners.get(at) == type || owners.compareAndSet(at, null, type)) {
+      if (owners.get(at) == type
+          || (owners.get(at) == null
+              && LastingClasses.mayBeHeld(type, this)
+              && owners.compareAndSet(at, null, type))) {
         entries[at] = (long) word << Integer.SIZE | Integer.toUnsignedLong(bits);
         VarHandle.fullFence();
         // It may have been cleared meanwhile.
@@ -80,8 +83,8 @@ public final class ClassBits {
     }
   }
 
-  /** Lets go of every class. */
-  public void clear() {
+  @Override
+  public void releaseClasses() {
     all.clear();
     for (int at = 0; at < entries.length; at++) {
       Class<?> owner = owners.getAndSet(at, null);

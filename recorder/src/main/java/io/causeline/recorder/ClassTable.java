@@ -2,46 +2,81 @@ package io.causeline.recorder;
 
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache by class, with no lock. Writers copy it, so a race can lose an entry, which is then made
- * again. Unlike a {@link ClassValue}, it leaves nothing behind in the application's classes.
+ * A cache by class, whose readers take no lock. It holds only {@link LastingClasses}, and leaves
+ * its entry for any other with {@linkplain ClassNotes that class}. An entry may be lost at any
+ * time.
  */
-public final class ClassTable<V> {
+public final class ClassTable<V> implements LastingClasses.Holder {
   /** Each class, then its value. Never more than a quarter full. */
   private volatile @Nullable Object[] entries = new Object[2];
+
+  /** The table's name among a class's notes. */
+  private volatile Object name = new Object();
+
+  private int count;
 
   @SuppressWarnings("unchecked")
   @ForceInline
   public @Nullable V get(Class<?> type) {
     Object[] table = entries;
     int at = System.identityHashCode(type) & (table.length - 2);
-    return (V) table[(table[at] == type ? at : slot(table, type)) + 1];
+    return (V) (table[at] == type ? table[at + 1] : find(table, type));
+  }
+
+  @DontInline
+  private @Nullable Object find(@Nullable Object[] table, Class<?> type) {
+    int at = slot(table, type);
+    if (table[at] == type) {
+      return table[at + 1];
+    }
+    return LastingClasses.includes(type) ? null : ClassNotes.of(type).get(name);
   }
 
   public V put(Class<?> type, V value) {
-    Object[] old = entries;
-    int count = 1;
-    for (int at = 0; at < old.length; at += 2) {
-      count += old[at] == null ? 0 : 1;
+    if (LastingClasses.mayBeHeld(type, this)) {
+      hold(type, value);
+    } else {
+      ClassNotes.of(type).put(name, value);
     }
-    Object[] table = new Object[16 * Integer.highestOneBit(count)];
+    return value;
+  }
+
+  private synchronized void hold(Class<?> type, V value) {
+    Object[] table = 8 * (count + 1) > entries.length ? grown() : entries;
+    int at = slot(table, type);
+    count += table[at] == null ? 1 : 0;
+    // A reader that finds the value must find it whole.
+    VarHandle.releaseFence();
+    table[at + 1] = value;
+    table[at] = type;
+    entries = table;
+  }
+
+  private Object[] grown() {
+    Object[] old = entries;
+    Object[] table = new Object[Math.max(16, 2 * old.length)];
     for (int at = 0; at < old.length; at += 2) {
       Object key = old[at];
       if (key != null) {
         System.arraycopy(old, at, table, slot(table, key), 2);
       }
     }
-    int slot = slot(table, type);
-    table[slot] = type;
-    table[slot + 1] = value;
-    entries = table;
-    return value;
+    return table;
   }
 
-  public void clear() {
+  public synchronized void clear() {
     entries = new Object[2];
+    name = new Object();
+    count = 0;
+  }
+
+  @Override
+  public void releaseClasses() {
+    clear();
   }
 
   @DontInline

@@ -34,7 +34,7 @@ class ClassBitsTest {
   }
 
   @Test
-  void aClassStaysLoadedUntilTheTableIsCleared() {
+  void anApplicationsClassStaysLoadedUntilAnotherIsDeployed() {
     int[] answer = {1};
     ClassBits bits = new ClassBits(64, type -> answer[0]);
     WeakReference<Class<?>> type = lookUpInOwnLoader(bits);
@@ -42,7 +42,7 @@ class ClassBitsTest {
     System.gc();
     assertThat(type.refersTo(null)).isFalse();
 
-    bits.clear();
+    LastingClasses.deploy(new ClassLoader() {});
     answer[0] = 2;
     System.gc();
     assertThat(type.refersTo(null)).isTrue();
@@ -50,11 +50,11 @@ class ClassBitsTest {
   }
 
   private static WeakReference<Class<?>> lookUpInOwnLoader(ClassBits bits) {
+    ClassLoader loader = new ClassLoader() {};
+    LastingClasses.deploy(loader);
     Object proxy =
         Proxy.newProxyInstance(
-            new ClassLoader() {},
-            new Class<?>[] {Runnable.class},
-            (self, method, arguments) -> null);
+            loader, new Class<?>[] {Runnable.class}, (self, method, arguments) -> null);
     assertThat(bits.of(proxy)).isEqualTo(1);
     return new WeakReference<>(proxy.getClass());
   }

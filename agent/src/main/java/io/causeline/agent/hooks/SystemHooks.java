@@ -2,7 +2,6 @@ package io.causeline.agent.hooks;
 
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
-import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
@@ -13,6 +12,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.OwnProcess;
 import io.causeline.recorder.Privileged;
 import io.causeline.wire.GateRoll;
@@ -67,6 +67,9 @@ public final class SystemHooks {
           Node.recorder().canPersist();
         }
       }
+      if (!ProbeRunner.isProbing()) {
+        LastingClasses.deploy(loader);
+      }
       Node.recorder().beginConnecting();
       Ticks.start();
     }
@@ -83,7 +86,9 @@ public final class SystemHooks {
         Node.blind(CLASSIC_REMOTING);
       }
       if (CHECKED.add(system.getClass())) {
-        ClassFacts.forgetAll();
+        if (!ProbeRunner.isProbing()) {
+          LastingClasses.deploy(system.getClass().getClassLoader());
+        }
         String version = (String) Reflect.call(system, "settings", "ConfigVersion");
         String refusal = Privileged.get(() -> Build.of(system.getClass(), version)).refusal();
         if (refusal == null) {

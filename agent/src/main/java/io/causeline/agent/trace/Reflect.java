@@ -2,6 +2,7 @@ package io.causeline.agent.trace;
 
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.Direct;
+import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Privileged;
 import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
@@ -22,6 +23,8 @@ public final class Reflect {
 
   /** Most getters, by their class's word and their name. */
   private static final @Nullable Getter[] BY_WORD = new Getter[4096];
+
+  private static final LastingClasses.Holder HOLDER = () -> Arrays.fill(BY_WORD, null);
 
   /** Those of one class that have been called. A race may lose one, which is then found again. */
   private static final class Getters {
@@ -96,10 +99,6 @@ public final class Reflect {
         : learn(target, name, place);
   }
 
-  static void forget() {
-    Arrays.fill(BY_WORD, null);
-  }
-
   @DontInline
   private static @Nullable Object invoke(Method method, Object target) {
     try {
@@ -126,7 +125,7 @@ public final class Reflect {
               type, Direct.classWordToKeep(target), name, method, field, offset, known.latest);
       known.latest = getter;
     }
-    if (BY_WORD[place] == null) {
+    if (BY_WORD[place] == null && LastingClasses.mayBeHeld(type, HOLDER)) {
       BY_WORD[place] = getter;
     }
     return getter;

@@ -3,10 +3,12 @@ package io.causeline.recorder.fields;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
+import io.causeline.recorder.ClassNotes;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.fields.Namesakes.Fit;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.ring.RecordingOrder;
+import io.causeline.recorder.ring.Ring;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Homes;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,9 @@ public final class AppliedPlan {
   private final boolean hashesByClass;
 
   private final Map<BuiltIn, Shape> builtIns = new EnumMap<>(BuiltIn.class);
-  private final Map<RoleKey, RoleReader> roles = new ConcurrentHashMap<>();
+  private final ClassTable<Map<RoleKey, RoleReader>> rolesByClass = new ClassTable<>();
+  private final Set<RoleReader> readers =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
   private final ClassTable<Reading> plain = new ClassTable<>();
   private final ClassTable<Reading> watched = new ClassTable<>();
   private final ClassTable<Reading> watchedTraffic = new ClassTable<>();
@@ -115,6 +120,7 @@ public final class AppliedPlan {
     for (BuiltIn builtIn : BuiltIn.values()) {
       builtIns.put(builtIn, builtIn.newShape());
     }
+    ClassNotes.forgetAll();
     namesakes.onLateAnswer(this::forgetMessages);
   }
 
@@ -122,7 +128,7 @@ public final class AppliedPlan {
   private void forgetMessages() {
     watched.clear();
     watchedTraffic.clear();
-    roles.values().forEach(RoleReader::forgetMessages);
+    readers.forEach(RoleReader::forgetMessages);
   }
 
   private int countUnrecordedCaptures(Class<?> type) {
@@ -136,7 +142,13 @@ public final class AppliedPlan {
   }
 
   int nextReading() {
-    return readings.getAndIncrement();
+    int number = readings.getAndIncrement();
+    if (number >= Ring.READINGS_MAX) {
+      readings.set(Ring.READINGS_MAX);
+      throw new IllegalStateException(
+          "too many classes have been recorded since the rules changed");
+    }
+    return number;
   }
 
   public RoleReader readerOf(ActorState actor) {
@@ -169,12 +181,16 @@ public final class AppliedPlan {
     Class<?> type = actor.type == null ? Object.class : actor.type;
     List<String> byGlob = type == THREAD ? kindsOfGiver(actor) : kindsByGlob(actor);
     RoleKey key = new RoleKey(actor.entityType, type, nature, byGlob, maybeSecret, kindOpen, home);
+    Map<RoleKey, RoleReader> known = rolesByClass.get(type);
+    Map<RoleKey, RoleReader> roles =
+        known != null ? known : rolesByClass.put(type, new ConcurrentHashMap<>());
     RoleReader reader = roles.get(key);
     if (reader == null) {
       RoleReader made =
           type == THREAD
               ? new RoleReader(this, threadRole(byGlob), IdForm.CLEAR, false)
               : newReader(key);
+      readers.add(made);
       RoleReader earlier = roles.putIfAbsent(key, made);
       reader = earlier == null ? made : earlier;
     }

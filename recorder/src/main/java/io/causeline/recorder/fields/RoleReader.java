@@ -4,6 +4,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.ClassTable;
 import io.causeline.recorder.Direct;
+import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Marked;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
@@ -19,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one version of the plan says about the events of all actors of one role. */
-public final class RoleReader {
+public final class RoleReader implements LastingClasses.Holder {
   private static final int PLACES = 256;
 
   public final AppliedPlan appliedPlan;
@@ -88,6 +89,11 @@ public final class RoleReader {
   void forgetMessages() {
     List.of(sends, receives, deadLetters, persisted, unhandled, namedReceives)
         .forEach(ClassTable::clear);
+    releaseClasses();
+  }
+
+  @Override
+  public void releaseClasses() {
     Arrays.fill(byWord, null);
   }
 
@@ -133,7 +139,9 @@ public final class RoleReader {
     Reading reading = lookUp(table, event, message);
     int word = Direct.classWordToKeep(message);
     int at = placeOf(word, event == EventKind.SEND);
-    if (byWord[at] == null && !(message instanceof Marked)) {
+    if (byWord[at] == null
+        && !(message instanceof Marked)
+        && LastingClasses.mayBeHeld(message.getClass(), this)) {
       reading.type = message.getClass();
       reading.classWord = word;
       byWord[at] = reading;

@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +32,10 @@ public final class Sightings {
   /** Each new plan meets the same classes again, and each new process must hear of them all. */
   private final Map<String, byte[]> known = new LinkedHashMap<>();
 
-  private record Fresh(Role role, EventKind event, @Nullable Class<?> type) {}
+  private record Fresh(Role role, EventKind event, @Nullable WeakReference<Class<?>> type) {}
 
   void add(Role role, EventKind event, @Nullable Class<?> type) {
-    fresh.add(new Fresh(role, event, type));
+    fresh.add(new Fresh(role, event, type == null ? null : new WeakReference<>(type)));
   }
 
   /**
@@ -79,7 +80,11 @@ public final class Sightings {
 
   private synchronized List<byte[]> describedAfter(int count) {
     for (Fresh next; (next = fresh.poll()) != null; ) {
-      Class<?> type = next.type() == null ? null : AppliedPlan.inSource(next.type());
+      Class<?> met = next.type() == null ? null : next.type().get();
+      if (met == null && next.type() != null) {
+        continue;
+      }
+      Class<?> type = met == null ? null : AppliedPlan.inSource(met);
       Role role = next.role();
       String name = type == null ? "" : Supertypes.nameOf(type);
       // No rule can name an exception's class or read its fields.

@@ -58,6 +58,7 @@ public final class Ring {
   public static final int ASSIGNMENT_SHIFT = 8;
   public static final int READING_SHIFT = 16;
   static final int OVERFLOW_SHIFT = 38;
+  public static final int READINGS_MAX = 1 << (OVERFLOW_SHIFT - READING_SHIFT);
   static final int LAP_SHIFT = 54;
   static final int FIRST_LOW_BITS = 17;
   static final int PREVIOUS_BITS = 41;

@@ -3,6 +3,7 @@ package io.causeline.agent.trace.actors;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.Privileged;
 import java.io.IOException;
 import java.io.InputStream;
@@ -85,6 +86,10 @@ final class Forecast {
       if (value != null && isApplications(value.getClass())) {
         receivers.add(value.getClass());
       }
+    }
+    // The entry names all the receivers, so it must not be kept with one that outlasts another.
+    for (Class<?> receiver : receivers) {
+      known = LastingClasses.includes(receiver) ? known : KNOWN.get(receiver);
     }
     Set<Class<?>> made = known.made.get(receivers);
     if (made == null) {

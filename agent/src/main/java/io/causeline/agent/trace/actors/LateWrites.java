@@ -16,8 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Writes that are still under way when their actor stops or restarts. No callback will run, so a
@@ -29,10 +27,10 @@ public final class LateWrites {
 
   private record Write(Object event, OwnCarrier asked) {}
 
-  private record Left(TracedActor traced, List<Write> writes, long atNanos) {}
+  private record Left(TracedActor traced, List<Write> writes) {}
 
   /** By the id that each instance of an actor gives to its writes. */
-  private static final Map<Object, Left> LEFT = new ConcurrentHashMap<>();
+  private static final ExpiringMap<Left> LEFT = new ExpiringMap<>(KEPT, System::nanoTime);
 
   private LateWrites() {}
 
@@ -51,9 +49,7 @@ public final class LateWrites {
       }
     }
     if (!writes.isEmpty()) {
-      long now = System.nanoTime();
-      LEFT.values().removeIf(old -> now - old.atNanos > KEPT.toNanos());
-      LEFT.put(Reflect.call(actor, "writerUuid"), new Left(traced, writes, now));
+      LEFT.put(Reflect.call(actor, "writerUuid"), new Left(traced, writes));
     }
   }
 
@@ -73,18 +69,27 @@ public final class LateWrites {
     return !LEFT.isEmpty();
   }
 
-  /** Records the write if this message, which nobody waits for, confirms one that was left. */
+  /** Settles a write that was left, if this message, which nobody waits for, is its outcome. */
   static void arrive(Object message) {
-    if (!areAwaited() || !MessageClasses.isConfirmation(message)) {
+    if (!areAwaited()) {
       return;
     }
-    Object event = Reflect.call(message, "persistent", "payload");
-    LEFT.computeIfPresent(
-        Reflect.call(message, "persistent", "writerUuid"),
-        (writer, left) -> {
+    LEFT.expire();
+    boolean confirms = MessageClasses.isConfirmation(message);
+    if (!confirms && !MessageClasses.isFailedWrite(message)) {
+      return;
+    }
+    Object written = Reflect.call(message, confirms ? "persistent" : "message");
+    Object event = Reflect.call(written, "payload");
+    LEFT.update(
+        Reflect.call(written, "writerUuid"),
+        left -> {
           for (int at = 0; at < left.writes.size(); at++) {
             if (left.writes.get(at).event == event) {
-              record(left.traced, left.writes.remove(at));
+              Write write = left.writes.remove(at);
+              if (confirms) {
+                record(left.traced, write);
+              }
               break;
             }
           }
