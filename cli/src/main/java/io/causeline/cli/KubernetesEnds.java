@@ -7,7 +7,10 @@ import io.fabric8.kubernetes.api.model.ContainerStatus;
 import io.fabric8.kubernetes.api.model.Node;
 import io.fabric8.kubernetes.api.model.NodeSystemInfo;
 import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.PodSpec;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -32,29 +35,34 @@ final class KubernetesEnds {
   /** What is known of one JVM. */
   enum Fate {
     MAY_RUN,
-    CONTAINER_ENDED,
-    /** It has ended, and the kubelet waits before it starts the next. */
-    CONTAINER_TO_BE_RESTARTED,
-    MACHINE_ENDED
+    /** Its container or its machine has ended. */
+    ENDED,
+    /** The same, and the kubelet has yet to start the next container with that pod's volumes. */
+    TO_BE_RESTARTED
   }
 
-  private record LastEnd(Instant at, boolean awaitsRestart) {}
+  /** When each container last ended. */
+  private final Map<String, Instant> lastEnds = new LinkedHashMap<>();
 
-  private final Map<String, LastEnd> byContainer = new LinkedHashMap<>();
+  // These two have only the containers of pods that go on.
+  private final Set<String> awaitingStart = new HashSet<>();
+  private final Map<String, Instant> restartableRunningSince = new HashMap<>();
 
   /** The names of the nodes, by the boots that have ended. */
   private final Map<String, String> endedBoots = new LinkedHashMap<>();
 
   synchronized Fate of(Origin origin) {
-    if (endedBoots.containsKey(origin.boot())) {
-      return Fate.MACHINE_ENDED;
-    }
-    LastEnd end = byContainer.get(origin.container());
+    String container = origin.container();
+    Instant end = lastEnds.get(container);
     // An earlier end is that of a predecessor. Its time is rounded down.
-    if (end == null || !end.at.isAfter(origin.aliveAt())) {
+    boolean containerEnded = end != null && end.isAfter(origin.aliveAt());
+    if (!containerEnded && !endedBoots.containsKey(origin.boot())) {
       return Fate.MAY_RUN;
     }
-    return end.awaitsRestart ? Fate.CONTAINER_TO_BE_RESTARTED : Fate.CONTAINER_ENDED;
+    // Until a machine's kubelet is back, its containers still show as running.
+    Instant start = restartableRunningSince.get(container);
+    boolean showsOldRun = !containerEnded && start != null && !start.isAfter(origin.aliveAt());
+    return showsOldRun || awaitingStart.contains(container) ? Fate.TO_BE_RESTARTED : Fate.ENDED;
   }
 
   synchronized void note(Pod pod, boolean deleted) {
@@ -66,17 +74,57 @@ final class KubernetesEnds {
                 pod.getStatus().getInitContainerStatuses().stream(),
                 pod.getStatus().getContainerStatuses().stream())
             .toList()) {
-      boolean waits =
-          !deleted && status.getState() != null && status.getState().getWaiting() != null;
       String container = pod.getMetadata().getUid() + "/" + status.getName();
       Stream.of(status.getState(), status.getLastState())
           .filter(Objects::nonNull)
           .map(ContainerState::getTerminated)
           .filter(KubernetesEnds::wasSeen)
           .findFirst()
-          .map(end -> new LastEnd(Instant.parse(end.getFinishedAt()), waits))
-          .ifPresent(end -> remember(byContainer, container, end));
+          .ifPresent(end -> remember(lastEnds, container, Instant.parse(end.getFinishedAt())));
+      awaitingStart.remove(container);
+      restartableRunningSince.remove(container);
+      if (!deleted && goesOn(pod) && status.getState() != null) {
+        noteNextStart(container, status.getState(), restartPolicy(pod, status.getName()));
+      }
     }
+  }
+
+  private void noteNextStart(String container, ContainerState state, String policy) {
+    ContainerStateTerminated end = state.getTerminated();
+    // A kubelet may show the end, and not the wait, for the whole of its back-off.
+    if (state.getWaiting() != null || (end != null && restarts(policy, end))) {
+      awaitingStart.add(container);
+    }
+    String start = state.getRunning() == null ? null : state.getRunning().getStartedAt();
+    if (start != null && !policy.equals("Never")) {
+      restartableRunningSince.put(container, Instant.parse(start));
+    }
+  }
+
+  private static boolean restarts(String policy, ContainerStateTerminated end) {
+    boolean failed = !Objects.equals(end.getExitCode(), 0);
+    return policy.equals("Always") || (policy.equals("OnFailure") && failed);
+  }
+
+  /** A pod that has a container to restart is running, unless another has yet to start. */
+  private static boolean goesOn(Pod pod) {
+    String phase = pod.getStatus().getPhase();
+    boolean starting =
+        !"Succeeded".equals(phase)
+            && !"Failed".equals(phase)
+            && pod.getStatus().getContainerStatuses().stream()
+                .anyMatch(it -> it.getState() != null && it.getState().getWaiting() != null);
+    return !pod.isMarkedForDeletion() && ("Running".equals(phase) || starting);
+  }
+
+  /** A container's own comes first. One with rules may be restarted whatever its policy. */
+  private static String restartPolicy(Pod pod, String name) {
+    PodSpec spec = Objects.requireNonNullElseGet(pod.getSpec(), PodSpec::new);
+    return Stream.concat(spec.getInitContainers().stream(), spec.getContainers().stream())
+        .filter(container -> container.getName().equals(name))
+        .findFirst()
+        .map(it -> it.getRestartPolicyRules().isEmpty() ? it.getRestartPolicy() : "Always")
+        .orElse(Objects.requireNonNullElse(spec.getRestartPolicy(), "Always"));
   }
 
   private static boolean wasSeen(@Nullable ContainerStateTerminated end) {

@@ -38,12 +38,11 @@ final class Witness {
         continue;
       }
       Wait wait = waits.getOrDefault(node.id(), new Wait(nanos, nanos));
-      if (fate == Fate.CONTAINER_TO_BE_RESTARTED
-          && nanos - wait.since < RESTART_WAIT_MAX.toNanos()) {
+      if (fate == Fate.TO_BE_RESTARTED && nanos - wait.since < RESTART_WAIT_MAX.toNanos()) {
         wait = new Wait(wait.since, nanos);
       }
       next.put(node.id(), wait);
-      if (fate == Fate.MACHINE_ENDED || nanos - wait.unstartedAt >= successorWait.toNanos()) {
+      if (nanos - wait.unstartedAt >= successorWait.toNanos()) {
         due.add(node);
       }
     }

@@ -10,7 +10,10 @@ import io.fabric8.kubernetes.client.utils.KubernetesSerialization;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WitnessTest {
   private static final KubernetesSerialization YAML = new KubernetesSerialization();
@@ -49,11 +52,11 @@ class WitnessTest {
   }
 
   @Test
-  void aMachineThatIsShutDownEndsItsSilentNodesAtOnce() {
+  void aMachineThatIsShutDownEndsItsSilentNodes() {
     Node node = node("machine-1", "boot-1", "Unknown", OUT_OF_SERVICE);
     ends.note(node, node);
     assertThat(isDue("live", 0)).isFalse();
-    assertThat(isDue("silent", 0)).isTrue();
+    assertDueAfter(30);
   }
 
   @Test
@@ -74,7 +77,51 @@ class WitnessTest {
     ends.note(before, node("machine-2", "boot-2", "True", "other"));
     assertNeverDue();
     ends.note(before, node("machine-1", "boot-2", "True", "other"));
-    assertThat(isDue("silent", 0)).isTrue();
+    assertDueAfter(30);
+  }
+
+  @Test
+  void aPodThatOutlivesARebootIsWaitedFor() {
+    notePod("uid-1", "name: app, state: {running: {startedAt: '2027-01-01T09:59:58Z'}}");
+    ends.note(node("m", "boot-1", "Unknown", "other"), node("m", "boot-2", "True", "other"));
+    assertThat(List.of(isDue("silent", 0), isDue("silent", 50))).containsOnly(false);
+    notePod("uid-1", "name: app, state: {waiting: {}}");
+    assertThat(isDue("silent", 100)).isFalse();
+    notePod("uid-1", "name: app, state: {running: {startedAt: '2027-01-01T11:02:00Z'}}");
+    assertThat(isDue("silent", 129)).isFalse();
+    assertThat(isDue("silent", 130)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Always,    null,   137, Running, null, 329",
+    "Always,    null,   0,   Running, null, 329",
+    "OnFailure, null,   137, Running, null, 329",
+    "Never,     Always, 137, Running, null, 329",
+    "OnFailure, null,   0,   Running, null, 30",
+    "Never,     null,   137, Running, null, 30",
+    "Always,    null,   137, Failed,  null, 30",
+    "Always,    null,   137, Running, soon, 30"
+  })
+  void aTerminatedContainerIsWaitedForIfItWillBeRestarted(
+      String policy, String ownPolicy, int exitCode, String phase, String deletion, int seconds) {
+    String text =
+        """
+        metadata: {uid: uid-1, deletionTimestamp: %s}
+        spec: {restartPolicy: %s, containers: [{name: app, restartPolicy: %s}]}
+        status:
+          phase: %s
+          containerStatuses:
+          - {name: app, state: {terminated: {exitCode: %d, finishedAt: '2027-01-01T11:00:00Z'}}}
+        """
+            .formatted(deletion, policy, ownPolicy, phase, exitCode);
+    ends.note(YAML.unmarshal(text, Pod.class), false);
+    assertDueAfter(seconds);
+  }
+
+  private void assertDueAfter(int seconds) {
+    assertThat(IntStream.range(0, 3_600).filter(second -> isDue("silent", second)).findFirst())
+        .hasValue(seconds);
   }
 
   private void assertNeverDue() {
@@ -87,7 +134,9 @@ class WitnessTest {
   }
 
   private void notePod(String uid, String status) {
-    String text = "metadata: {uid: %s}\nstatus: {containerStatuses: [{%s}]}".formatted(uid, status);
+    String text =
+        "metadata: {uid: %s}\nstatus: {phase: Running, containerStatuses: [{%s}]}"
+            .formatted(uid, status);
     ends.note(YAML.unmarshal(text, Pod.class), false);
   }
 
