@@ -6,8 +6,6 @@ import io.causeline.recorder.shipping.KilledSegment;
 import io.causeline.recorder.shipping.SavedNode;
 import io.causeline.recorder.shipping.Sender;
 import io.causeline.recorder.shipping.SenderTask;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +48,8 @@ public final class KillableNode {
   }
 
   private void end(@Nullable KilledSegment left) {
-    try {
-      DeadNode dead =
-          DeadNode.found(
-              Objects.requireNonNull(segment.lastNode(config.name())),
-              new DeadNode.Remains(null, null, left),
-              config.localNanos(),
-              sender.dialer(config),
-              config.monitors());
-      sender.serve(new SenderTask(config.name(), dead::work, dead::disconnect));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    var node = Objects.requireNonNull(segment.lastNode(config.name()));
+    DeadNode dead = DeadNode.withoutFiles(node, left, sender.dialer(config), config);
+    sender.serve(new SenderTask(config.name(), dead::work, dead::disconnect));
   }
 }

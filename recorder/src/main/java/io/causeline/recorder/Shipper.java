@@ -142,7 +142,7 @@ public final class Shipper {
     SegmentFile shared = SegmentFile.open(file, setup.ringRecords());
     Segment segment = shared.segment;
     RingFolders rings = RingFolders.beside(file);
-    rings.makeRoom(2 * SegmentFile.bytes(setup.ringRecords()));
+    rings.removeBlank();
     Sender sender = Sender.start();
     LiveNode node =
         sender.attach(setup.config(), segment, new OverOutput(), setup.wantedSince(), rings);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.shipping.RingFolders;
+import io.causeline.wire.BatchHeader;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Stamp;
@@ -160,6 +161,25 @@ class ShipperTest {
     assertThat(file).doesNotExist();
   }
 
+  /** A neighbour may end the old node at any moment, so its gap need not reach the new one. */
+  @Test
+  void aNewProcessDeclaresAllSinceTheLastOnesConfirmedBatches() {
+    Recorder recorder = connected(options, CLASSES);
+    long joinedAt = cluster.now();
+    Await.until("many batches", () -> cluster.batchesOf(1).size() > 30);
+    monitor.fault = MockMonitor.Fault.ISOLATED;
+    long unconfirmedAt = cluster.now();
+    shipper().destroyForcibly();
+    Await.until("it is missed", () -> recorder.nodeId() != 1);
+    monitor.fault = MockMonitor.Fault.NONE;
+    Await.until("it is back", () -> !cluster.batchesOf(2).isEmpty());
+    recorder.close();
+
+    BatchHeader first = cluster.transcriptOf(2).headers().get(0);
+    Notice.Loss loss = (Notice.Loss) first.notices().get(0);
+    assertThat(loss.from()).isBetween(joinedAt, unconfirmedAt + first.clockErrorMicros());
+  }
+
   @Test
   void aNewProcessKnowsTheMonitorsThatTheLastOneHadLearntOf() throws IOException {
     Recorder recorder = connected(options, CLASSES);
@@ -292,7 +312,7 @@ class ShipperTest {
     Path abandoned = Files.write(folder.resolve("causeline-1.ring"), new byte[8]);
     Path beingMade = Files.createFile(folder.resolve("causeline-2.ring"));
     Path other = Files.write(folder.resolve("other.ring"), new byte[8]);
-    RingFolders.beside(beingMade).makeRoom(0);
+    RingFolders.beside(beingMade).removeBlank();
     assertThat(abandoned).doesNotExist();
     assertThat(List.of(beingMade, other)).allMatch(Files::exists);
   }

@@ -3,6 +3,7 @@ package io.causeline.recorder.ring;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -12,6 +13,8 @@ import java.util.List;
 public final class HalfWrittenSlots {
   /** As an amendment's cause: it amends no slot, and so leaves a blank. */
   private static final long NO_SLOT = -1;
+
+  private static final int PAGE_WORDS = 4096 / Long.BYTES;
 
   private HalfWrittenSlots() {}
 
@@ -25,9 +28,11 @@ public final class HalfWrittenSlots {
     int capacity = segment.ringRecords;
     long tail = memory.getVolatile(Ring.TAIL);
     long position = memory.getVolatile(Ring.HEAD);
-    if (Ring.count(tail) - Ring.count(position) > capacity) {
+    long unread = Ring.count(tail) - Ring.count(position);
+    if (unread < 0 || unread > capacity) {
       return false;
     }
+    BitSet zeroPages = zeroPages(segment);
     List<Long> unpublished = new ArrayList<>();
     long knownOverflow = 0;
     while (Ring.count(position) < Ring.count(tail)) {
@@ -38,6 +43,12 @@ public final class HalfWrittenSlots {
         unpublished.add(count);
       }
       int overflow = published ? RingReader.overflowOf(header) : 0;
+      // Only the very last slot can be the first on a page that no thread has written to yet.
+      boolean mayBeFresh = !published && count == Ring.count(tail) - 1 && count < capacity;
+      int written = isUnfilled(segment, count, header) ? 0 : overflow;
+      if (!mayBeFresh && touches(zeroPages, position, written, capacity)) {
+        return false;
+      }
       knownOverflow += overflow;
       position = Ring.after(position, overflow);
     }
@@ -49,6 +60,36 @@ public final class HalfWrittenSlots {
     }
     unpublished.forEach(count -> publishBlank(segment, count, unknownOverflow, clock));
     return true;
+  }
+
+  /** Slots have no checksum, but a page that is damaged reads as zeros. */
+  private static BitSet zeroPages(Segment segment) {
+    int words = Segment.words(segment.ringRecords);
+    BitSet pages = new BitSet();
+    pages.set(0, words / PAGE_WORDS + 1);
+    for (int word = 0; word < words; word++) {
+      if (segment.memory.get(word) != 0) {
+        pages.clear(word / PAGE_WORDS);
+        word |= PAGE_WORDS - 1;
+      }
+    }
+    return pages;
+  }
+
+  /** An abandoned slot and a blank have overflow that nobody has written. */
+  private static boolean isUnfilled(Segment segment, long count, long header) {
+    long cause = segment.memory.get(Ring.slotAt(count, segment.ringRecords) + Ring.CAUSE);
+    return (header & Ring.ABANDONED) != 0
+        || ((header & Ring.KIND_MASK) == RecordKind.ASIDE.ordinal() && cause == NO_SLOT);
+  }
+
+  private static boolean touches(BitSet pages, long position, int overflow, int capacity) {
+    int slot = Ring.slotAt(Ring.count(position), capacity);
+    boolean touches = pages.get(slot / PAGE_WORDS);
+    for (int word = 0; word < overflow; word++) {
+      touches |= pages.get(Ring.overflowAt(position, word, capacity) / PAGE_WORDS);
+    }
+    return touches;
   }
 
   private static void publishBlank(Segment segment, long count, long overflow, long clock) {

@@ -29,6 +29,7 @@ public final class Segment {
   private static final int TOKEN = 3;
   private static final int CLUSTER = 4;
   private static final int NODE = 5;
+  private static final int UNCONFIRMED_SINCE = 6;
 
   public final Memory memory;
   public final int ringRecords;
@@ -85,6 +86,15 @@ public final class Segment {
 
   public void noteExit() {
     memory.setVolatile(EXITED, 1);
+  }
+
+  /** The local time since which the {@link #lastNode}'s events may not have reached a monitor. */
+  public long unconfirmedSince() {
+    return memory.getVolatile(UNCONFIRMED_SINCE);
+  }
+
+  public void noteUnconfirmedSince(long localNanos) {
+    memory.setVolatile(UNCONFIRMED_SINCE, localNanos);
   }
 
   public void noteNode(Identity node) {

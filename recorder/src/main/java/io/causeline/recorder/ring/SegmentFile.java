@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.shipping.RingFolders;
 import io.causeline.recorder.shipping.SavedNode;
 import io.causeline.recorder.shipping.SpoolFile;
 import java.io.Closeable;
@@ -33,6 +34,11 @@ public final class SegmentFile {
   /** A thread that writes to a mapped file on a disk can be made to wait, and here it cannot. */
   private static final Path LINUX_MEMORY = Path.of("/dev/shm");
 
+  private interface RoomMaker {
+    /** Returns whether it has freed any. */
+    boolean makeRoom(RingFolders others) throws IOException;
+  }
+
   public final Path path;
   public final Segment segment;
 
@@ -57,13 +63,17 @@ public final class SegmentFile {
   public static SegmentFile create(RecorderConfig config) throws IOException {
     Path spool = config.spoolFolder();
     try {
-      if (spool != null && Files.getFileStore(SpoolFile.makeFolder(spool)).type().equals("tmpfs")) {
-        return create(spool, config.ringRecords());
+      if (spool != null && isInMemory(SpoolFile.makeFolder(spool))) {
+        return create(spool, config.ringRecords(), RingFolders::removeBlank);
       }
     } catch (IOException e) {
       Log.warn("cannot keep the shared memory in " + spool + ": " + e);
     }
-    return create(defaultFolder(), config.ringRecords());
+    return create(defaultFolder(), config.ringRecords(), others -> others.makeRoom(spool));
+  }
+
+  public static boolean isInMemory(Path path) throws IOException {
+    return Files.getFileStore(path).type().equals("tmpfs");
   }
 
   public static Path defaultFolder() {
@@ -73,14 +83,23 @@ public final class SegmentFile {
   }
 
   /** Takes every page now, since one that is refused later would be a fault in the application. */
-  static SegmentFile create(Path folder, int ringRecords) throws IOException {
+  private static SegmentFile create(Path folder, int ringRecords, RoomMaker roomMaker)
+      throws IOException {
     Path path = Files.createTempFile(folder, PREFIX, SUFFIX);
     RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
     try {
+      SpoolFile.OPEN.add(path.toRealPath());
       file.getChannel().lock(APPLICATIONS_BYTE, 1, false);
       byte[] zeros = new byte[64 << 10];
-      for (long left = bytes(ringRecords); left > 0; left -= zeros.length) {
-        file.write(zeros, 0, (int) Math.min(left, zeros.length));
+      for (long left; (left = bytes(ringRecords) - file.getFilePointer()) > 0; ) {
+        try {
+          file.write(zeros, 0, (int) Math.min(left, zeros.length));
+        } catch (IOException e) {
+          boolean full = folder.toFile().getUsableSpace() < left;
+          if (!full || !roomMaker.makeRoom(RingFolders.beside(path))) {
+            throw e;
+          }
+        }
       }
       return new SegmentFile(path, map(file.getChannel(), ringRecords), file);
     } catch (IOException e) {

@@ -1,134 +1,179 @@
 package io.causeline.recorder.shipping;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.causeline.recorder.Log;
+import io.causeline.recorder.RecorderConfig;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the monitors that a node has ended, after it sends what that node has left. */
+/**
+ * One attempt to send what a dead node has left, and to end that node. It speaks as the node, and
+ * first asks a monitor for the time. The monitors take nothing after an end, so {@link #mayEnd}
+ * decides on that for every kind of finder.
+ */
 public final class DeadNode implements Uplink.Source {
-  /** What a node has left. The segment lies in the ring's file, except in a simulation. */
-  public record Remains(
-      @Nullable SpoolFile file, @Nullable LeftRing ring, @Nullable KilledSegment segment) {}
+  /** With no answer for this long it lets go, since another finder may reach the monitors. */
+  private static final long UNANSWERED_MAX = SECONDS.toNanos(15);
 
-  private final Identity identity;
-  private final Remains remains;
-  private final Spool spool;
-  private final Uplink uplink;
+  enum Outcome {
+    ENDED,
+    /** It has sent what it safely could, and another finder may be able to send more. */
+    INCOMPLETE,
+    UNREACHABLE,
+    /** The node has ended already, or belongs to other monitors. */
+    DISOWNED
+  }
+
+  /** What a finder knows of a node's death from one attempt to the next. */
+  static final class Death {
+    /** The local time at which it was known to be dead. */
+    final long foundAt;
+
+    /** A cluster time by which it had certainly stopped. */
+    long stoppedBy = Long.MAX_VALUE;
+
+    /** Whether other finders have had their time. */
+    boolean overdue;
+
+    boolean saidUnreachable;
+
+    Death(long foundAt) {
+      this.foundAt = foundAt;
+    }
+  }
+
+  final Remains remains;
+
+  private final Death death;
+  private final Dialer dialer;
+  private final RecorderConfig config;
   private final MeasuredClock clock;
+  private final long beganAt = System.nanoTime();
+  private Uplink uplink;
+  private List<String> members = List.of();
 
-  /** The local time at which it was known to be dead. */
-  private final long foundAt;
+  /** The first batch that the monitors lack. */
+  private long wanted;
 
+  private @Nullable LeftBatches batches;
+  private boolean othersMayHaveMore;
   private AgentMessage.@Nullable Goodbye goodbye;
-  private int planVersion;
-  private boolean disowned;
+  private @Nullable Outcome outcome;
 
-  /** For a node that is dead by now. It first asks a monitor for the time, as that node. */
-  public static DeadNode found(
-      Identity identity,
-      Remains remains,
-      LongSupplier localNanos,
-      Dialer dialer,
-      List<String> monitors)
-      throws IOException {
-    long bytes =
-        (remains.file == null ? 0 : remains.file.size())
-            + (remains.segment == null ? 0 : remains.segment.bytes());
-    Spool spool = new Spool((int) Math.min(Integer.MAX_VALUE, bytes + 1));
-    return new DeadNode(identity, remains, spool, localNanos, dialer, monitors);
+  /** For a node that is dead by now, and has left no file. */
+  public static DeadNode withoutFiles(
+      Identity node, @Nullable KilledSegment segment, Dialer dialer, RecorderConfig config) {
+    var remains = new Remains(node, null, null, () -> segment, false);
+    return new DeadNode(remains, new Death(config.localNanos().getAsLong()), dialer, config);
   }
 
-  /** For a node that left nothing, and had certainly stopped by this time. */
-  static DeadNode of(Identity identity, Dialer dialer, List<String> monitors, long stoppedBy) {
-    var nothing = new Remains(null, null, null);
-    var node = new DeadNode(identity, nothing, new Spool(1), System::nanoTime, dialer, monitors);
-    node.prepare(stoppedBy);
-    return node;
-  }
-
-  private DeadNode(
-      Identity identity,
-      Remains remains,
-      Spool spool,
-      LongSupplier localNanos,
-      Dialer dialer,
-      List<String> monitors) {
-    this.identity = identity;
+  DeadNode(Remains remains, Death death, Dialer dialer, RecorderConfig config) {
     this.remains = remains;
-    this.spool = spool;
-    clock = new MeasuredClock(localNanos, 0);
-    foundAt = localNanos.getAsLong();
-    uplink = new Uplink(this, spool, dialer, monitors);
+    this.death = death;
+    this.dialer = dialer;
+    this.config = config;
+    clock = new MeasuredClock(config.localNanos(), 0);
+    uplink = new Uplink(this, new Spool(1), dialer, config.monitors());
+    if (death.saidUnreachable) {
+      uplink.skipWarning();
+    }
   }
 
-  /** Returns false once there is nothing more to do, and the files are gone. */
+  /** Returns false once it has an {@link #outcome}. */
   public boolean work(long now) throws IOException {
     uplink.work(now);
-    if (goodbye == null && Pings.isSettled(clock)) {
+    if (uplink.finished()) {
+      outcome = Outcome.ENDED;
+    } else if (outcome == null && batches != null) {
+      goOn(batches);
+    } else if (outcome == null && Pings.isSettled(clock)) {
+      load();
+    } else if (outcome == null && isUnanswered(now)) {
+      death.saidUnreachable = true;
+      outcome = Outcome.UNREACHABLE;
+    }
+    if (outcome != null) {
+      uplink.disconnect();
+    }
+    return outcome == null;
+  }
+
+  @Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  /** As a monitor has named them; empty if none has welcomed the node. */
+  List<String> members() {
+    return members;
+  }
+
+  private boolean isUnanswered(long now) {
+    return !uplink.isConnected()
+        && (uplink.noneWillServe() || (uplink.allFailed() && now - beganAt > UNANSWERED_MAX));
+  }
+
+  private void load() throws IOException {
+    death.stoppedBy = Math.min(death.stoppedBy, clock.latestPossibleAt(death.foundAt));
+    KilledSegment segment = remains.segment().read();
+    // A ring with every batch that the monitors lack needs no spool.
+    boolean lacksEarlier = segment != null && remains.lacksFile() && !segment.reachesBackTo(wanted);
+    boolean lacksLater = segment == null ? remains.lacksFile() : segment.needsAnotherFinder();
+    othersMayHaveMore = lacksEarlier || lacksLater;
+    if (lacksEarlier && !mayEnd(null)) {
+      // Once the monitors had these batches, they would not ask for the earlier ones.
+      outcome = Outcome.INCOMPLETE;
+      return;
+    }
+    LeftBatches left = new LeftBatches(remains, segment, clock, death.stoppedBy);
+    batches = left;
+    uplink.disconnect();
+    uplink = uplink.sending(left.run);
+    goOn(left);
+  }
+
+  private void goOn(LeftBatches left) throws IOException {
+    if (left.hasMore() && uplink.acked() == left.run.next() - 1) {
+      left.nextRun();
       // The next welcome says from which batch to send.
       uplink.disconnect();
-      load(clock.latestPossibleAt(foundAt));
-      uplink.work(System.nanoTime());
+      dialer.selector().wakeup();
     }
-    if (!uplink.finished() && !disowned) {
-      return true;
+    if (left.hasMore() || goodbye != null) {
+      return;
     }
-    uplink.disconnect();
-    if (remains.file != null) {
-      remains.file.delete();
-    }
-    if (remains.ring != null) {
-      remains.ring.delete();
-    }
-    return false;
-  }
-
-  private void load(long stoppedBy) throws IOException {
-    if (remains.file != null) {
-      remains.file.readInto(spool);
-    }
-    try {
-      if (remains.segment != null) {
-        remains.segment.shipInto(spool, clock, stoppedBy);
+    BatchHeader latest = left.latest();
+    long lastBatch = left.run.next() - 1;
+    if (!mayEnd(latest)) {
+      outcome = uplink.acked() == lastBatch ? Outcome.INCOMPLETE : null;
+    } else if (latest != null && latest.last()) {
+      goodbye = new AgentMessage.Goodbye(lastBatch, true, latest.watermark());
+    } else {
+      goodbye = new AgentMessage.Goodbye(lastBatch, false, death.stoppedBy);
+      if (othersMayHaveMore) {
+        Log.warn(
+            "ending the killed node "
+                + identity().name()
+                + " with a gap, since no agent has come that can read both its ring and its spool");
       }
-    } catch (RuntimeException damaged) {
-      Log.warn("the last records of " + identity.name() + " cannot be read: " + damaged);
     }
-    prepare(stoppedBy);
   }
 
-  private void prepare(long stoppedBy) {
-    long lastBatch = spool.next() - 1;
-    BatchHeader last = spool.oldest() > lastBatch ? null : BatchHeader.read(spool.get(lastBatch));
-    goodbye =
-        last != null && last.last()
-            ? new AgentMessage.Goodbye(lastBatch, true, last.watermark())
-            : new AgentMessage.Goodbye(lastBatch, false, stoppedBy);
-    planVersion = last == null ? 0 : last.planVersion();
+  /** Only one who has accounted for all of a node's records may end it, until time runs out. */
+  private boolean mayEnd(@Nullable BatchHeader latest) {
+    return !othersMayHaveMore || (latest != null && latest.last()) || death.overdue;
   }
 
   public void disconnect() {
     uplink.disconnect();
   }
 
-  /** Leaves the files for another agent. */
-  void abandon() throws IOException {
-    uplink.disconnect();
-    if (remains.file != null) {
-      remains.file.close();
-    }
-    if (remains.ring != null) {
-      remains.ring.close();
-    }
-  }
-
   @Override
   public Identity identity() {
-    return identity;
+    return remains.node();
   }
 
   @Override
@@ -138,7 +183,8 @@ public final class DeadNode implements Uplink.Source {
 
   @Override
   public int planVersion() {
-    return planVersion;
+    BatchHeader latest = batches == null ? null : batches.latest();
+    return latest == null ? 0 : latest.planVersion();
   }
 
   @Override
@@ -147,7 +193,14 @@ public final class DeadNode implements Uplink.Source {
   }
 
   @Override
-  public void welcomed(AgentMessage.Welcome welcome) {}
+  public void welcomed(AgentMessage.Welcome welcome) {
+    wanted = welcome.nextBatch();
+  }
+
+  @Override
+  public void membersAre(List<String> latest) {
+    members = latest;
+  }
 
   @Override
   public void planned(AgentMessage.Plan plan) {}
@@ -159,7 +212,7 @@ public final class DeadNode implements Uplink.Source {
 
   @Override
   public void disowned() {
-    disowned = true;
+    outcome = Outcome.DISOWNED;
   }
 
   @Override

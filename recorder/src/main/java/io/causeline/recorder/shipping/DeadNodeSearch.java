@@ -2,134 +2,201 @@ package io.causeline.recorder.shipping;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.Log;
 import io.causeline.recorder.RecorderConfig;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for the files of JVMs that have died, and has each one's {@link DeadNode} ship them. */
-final class DeadNodeSearch {
+/** Looks for the files of JVMs that have died, and has a {@link DeadNode} ship each one's. */
+final class DeadNodeSearch implements RemainsFinder.Taker {
   /** In place of a cluster: whichever the monitors turn out to be. */
   static final long ANY_CLUSTER = 0;
 
+  /** A finder that lacks some of a node's records gives others this long to ship them. */
+  static final Duration SUCCESSOR_WAIT = Duration.ofMinutes(1);
+
   private static final long SEARCH_EVERY = SECONDS.toNanos(1);
+
+  /** Between two attempts the files lie unlocked for long enough that every finder looks. */
+  private static final long RETRY_AFTER = 2 * SEARCH_EVERY;
+
   private static final int AT_ONCE_MAX = 3;
+  private static final int WARNINGS_MAX = 1000;
+
+  /** A spool's lock tells only of the sender's death, and a ring's of the application's too. */
+  private record Found(long token, boolean withRing) {}
+
+  /** The attempts at one node. */
+  private static final class Attempts {
+    final DeadNode.Death death;
+    long nextAt;
+
+    /** What became of the last one; null before the first, or if a file could not be read. */
+    DeadNode.@Nullable Outcome last;
+
+    Attempts(DeadNode.Death death, long nextAt) {
+      this.death = death;
+      this.nextAt = nextAt;
+    }
+  }
 
   private final RecorderConfig config;
-  private final RingFolders rings;
+  private final RemainsFinder finder;
   private final Dialer dialer;
-  private final Supplier<List<String>> monitors;
   private final List<DeadNode> shipping = new ArrayList<>();
-  private long searchAt = System.nanoTime();
-  private boolean mapsDeletedFile;
-  private String lastWarning = "";
+  private final Map<Found, Attempts> attempts = new HashMap<>();
+  private final Set<String> warnings = new HashSet<>();
+  private List<String> members = List.of();
+  private long wantedCluster;
 
-  DeadNodeSearch(
-      RecorderConfig config, RingFolders rings, Dialer dialer, Supplier<List<String>> monitors) {
+  /** The cluster that the monitors are known to be; {@link #ANY_CLUSTER} until then. */
+  private long monitorsCluster;
+
+  private long searchedAt;
+  private long searchAt = System.nanoTime();
+  private boolean holdsDeadMemory;
+
+  DeadNodeSearch(RecorderConfig config, RingFolders rings, Dialer dialer) {
     this.config = config;
-    this.rings = rings;
     this.dialer = dialer;
-    this.monitors = monitors;
+    finder = new RemainsFinder(config, rings, this);
+  }
+
+  void membersAre(List<String> latest) {
+    members = latest;
   }
 
   void work(long now, long cluster) {
+    wantedCluster = cluster;
+    monitorsCluster = cluster == ANY_CLUSTER ? monitorsCluster : cluster;
     if (now - searchAt >= 0) {
-      searchAt = now + SEARCH_EVERY;
-      if (mapsDeletedFile && shipping.isEmpty()) {
-        // Only a collection unmaps it, and frees its memory. This is never the application's JVM.
-        mapsDeletedFile = false;
-        System.gc();
-      }
-      try {
-        search(cluster);
-      } catch (IOException e) {
-        warn(e);
-      }
+      search(now);
     }
     if (!shipping.isEmpty() && shipping.removeIf(node -> !goesOn(node, now))) {
       searchAt = now;
     }
   }
 
-  /** A file that cannot be read stays locked, so it is reported once and hides no other. */
-  private boolean goesOn(DeadNode node, long now) {
+  boolean isShipping() {
+    return !shipping.isEmpty();
+  }
+
+  private void search(long now) {
+    searchedAt = now;
+    searchAt = now + SEARCH_EVERY;
+    if (holdsDeadMemory && shipping.isEmpty()) {
+      // Only a collection unmaps a ring, and frees its memory. This is never the application's JVM.
+      holdsDeadMemory = false;
+      System.gc();
+    }
     try {
-      return node.work(now);
+      finder.search();
     } catch (IOException e) {
-      node.disconnect();
-      warn(e);
+      cannotShip(e.toString());
+    }
+    // Another finder has shipped those.
+    if (shipping.isEmpty()) {
+      attempts.values().removeIf(it -> now - it.nextAt > LeftRing.KEPT.toNanos());
+    }
+  }
+
+  @Override
+  public boolean serves(Identity node) {
+    return wantedCluster == ANY_CLUSTER || wantedCluster == node.cluster();
+  }
+
+  @Override
+  public boolean take(Remains remains) {
+    Attempts earlier = attemptsAt(remains);
+    if (shipping.size() == AT_ONCE_MAX || searchedAt - earlier.nextAt < 0) {
       return false;
     }
+    earlier.death.overdue = earlier.last == DeadNode.Outcome.INCOMPLETE;
+    return shipping.add(new DeadNode(remains, earlier.death, dialer, config.withMembers(members)));
   }
 
-  private void search(long cluster) throws IOException {
-    // To ship such a spool by itself would end its node, and leave the ring's records behind.
-    Set<String> spoolsWithRing = new HashSet<>();
-    for (Path path : rings.files()) {
-      LeftRing ring = LeftRing.open(path);
-      Identity node = ring == null ? null : consider(ring, cluster);
-      if (node != null) {
-        spoolsWithRing.add(SpoolFile.nameOf(node));
+  private Attempts attemptsAt(Remains remains) {
+    return attempts.computeIfAbsent(
+        new Found(remains.node().token(), remains.ring() != null),
+        first -> new Attempts(new DeadNode.Death(config.localNanos().getAsLong()), searchedAt));
+  }
+
+  private boolean goesOn(DeadNode node, long now) {
+    Attempts these = attemptsAt(node.remains);
+    try {
+      if (node.work(System.nanoTime())) {
+        return true;
       }
+      these.nextAt = now + conclude(node, these.last);
+    } catch (IOException | RuntimeException | InternalError e) {
+      // The last is how a JVM tells of a mapped page that cannot be read.
+      these.nextAt = now + SUCCESSOR_WAIT.toNanos();
+      cannotShip(node.identity().name() + ": " + e);
     }
-    Path folder = config.spoolFolder();
-    while (folder != null && shipping.size() < AT_ONCE_MAX) {
-      SpoolFile file = SpoolFile.adopt(folder, SpoolFile.namesOf(cluster), spoolsWithRing);
-      if (file == null) {
-        return;
+    these.last = node.outcome();
+    holdsDeadMemory |= node.remains.ring() != null && these.last != DeadNode.Outcome.UNREACHABLE;
+    letGo(node);
+    return false;
+  }
+
+  /** Removes the files if nobody can use them, and returns how long to leave any others alone. */
+  private long conclude(DeadNode node, DeadNode.@Nullable Outcome before) throws IOException {
+    if (!node.members().isEmpty()) {
+      members = node.members();
+      monitorsCluster = node.identity().cluster();
+    }
+    return switch (Objects.requireNonNull(node.outcome())) {
+      case ENDED -> {
+        node.remains.delete();
+        yield 0;
       }
-      ship(file.identity(), new DeadNode.Remains(file, null, null));
-    }
-  }
-
-  /** Ships the ring, removes it or leaves it. Returns whose it is. */
-  private @Nullable Identity consider(LeftRing ring, long cluster) throws IOException {
-    boolean dead = ring.tryLock();
-    Identity node = ring.node();
-    boolean ours = node != null && (cluster == ANY_CLUSTER || cluster == node.cluster());
-    if (dead && node != null && ours && shipping.size() < AT_ONCE_MAX) {
-      mapsDeletedFile = true;
-      var segment = new KilledSegment(ring.segment(), KeyedHash.load(config.hashKey()));
-      Path folder = config.spoolFolder();
-      SpoolFile file =
-          folder == null ? null : SpoolFile.adopt(folder, SpoolFile.nameOf(node), Set.of());
-      ship(node, new DeadNode.Remains(file, ring, segment));
-    } else if (dead && !ours && (node == null || ring.hasWaitedTooLong())) {
-      ring.delete();
-    } else {
-      ring.close();
-    }
-    return node;
-  }
-
-  private void ship(Identity node, DeadNode.Remains remains) throws IOException {
-    shipping.add(DeadNode.found(node, remains, config.localNanos(), dialer, monitors.get()));
+      case INCOMPLETE -> SUCCESSOR_WAIT.toNanos();
+      case UNREACHABLE -> RETRY_AFTER;
+      case DISOWNED -> {
+        if (node.identity().cluster() != monitorsCluster && before != DeadNode.Outcome.DISOWNED) {
+          // Another cluster's monitors may still want them.
+          yield LeftRing.KEPT.toNanos();
+        }
+        Log.warn(
+            "removing the files of the killed node "
+                + node.identity().name()
+                + ", since the monitors take no more of its records");
+        node.remains.delete();
+        yield 0;
+      }
+    };
   }
 
   /** Leaves what it has not shipped for another agent. */
   void end() {
-    for (DeadNode node : shipping) {
-      try {
-        node.abandon();
-      } catch (IOException e) {
-        warn(e);
-      }
-    }
+    shipping.forEach(this::letGo);
     shipping.clear();
   }
 
-  private void warn(IOException cause) {
-    String warning = "cannot ship what a killed JVM has left: " + cause;
-    if (!warning.equals(lastWarning)) {
-      lastWarning = warning;
-      Log.warn(warning);
+  private void letGo(DeadNode node) {
+    node.disconnect();
+    try {
+      node.remains.close();
+    } catch (IOException e) {
+      cannotShip(e.toString());
+    }
+  }
+
+  @Override
+  public void cannotShip(String reason) {
+    if (warnings.size() == WARNINGS_MAX) {
+      warnings.clear();
+    }
+    if (warnings.add(reason)) {
+      Log.warn("cannot ship what a killed JVM has left: " + reason);
     }
   }
 }

@@ -9,25 +9,57 @@ import io.causeline.recorder.ring.Segment;
 import io.causeline.recorder.ring.SegmentFile;
 import io.causeline.recorder.ring.SharedClock;
 import io.causeline.wire.BatchHeader;
-import java.util.List;
+import io.causeline.wire.FinishedBatch;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The segment of a JVM that was killed with its sender, for the sender that has found it. */
 public final class KilledSegment {
-  private final Segment segment;
-  private final SavedNode saved;
+  private final SavedBatches batches;
+
+  /** Null if this finder can read only the batches. */
+  private final @Nullable Segment whole;
+
   private final KeyedHash key;
 
   public KilledSegment(Segment segment, KeyedHash key) {
-    this.segment = segment;
+    whole = segment;
     this.key = key;
-    saved = Objects.requireNonNull(segment.saved);
+    batches = Objects.requireNonNull(segment.saved).batches;
+  }
+
+  KilledSegment(SavedBatches batches) {
+    this.batches = batches;
+    whole = null;
+    key = KeyedHash.NONE;
   }
 
   /** About the most that {@link #shipInto} adds. */
-  long bytes() {
-    return SegmentFile.bytes(segment.ringRecords);
+  int bytes() {
+    return whole == null ? batches.capacity() : (int) SegmentFile.bytes(whole.ringRecords);
+  }
+
+  /** Whether it has each batch from this one on that its sender made. */
+  boolean reachesBackTo(long batch) {
+    long next = batch;
+    for (SavedBatches.Entry entry : batches.all()) {
+      long number = BatchHeader.read(entry.batch()).number();
+      if (number > next || entry.isLatest()) {
+        return number <= next;
+      }
+      next = Math.max(next, number + 1);
+    }
+    return false;
+  }
+
+  /** Whether a finder of its own release, or with its hash key, could ship more of it. */
+  boolean needsAnotherFinder() {
+    if (whole == null) {
+      return true;
+    }
+    SavedNode.Readings readings = Objects.requireNonNull(whole.saved).readings();
+    return readings != null && hashFor(readings.assignment()) == null;
   }
 
   /**
@@ -36,21 +68,24 @@ public final class KilledSegment {
    *
    * @param measured a clock on the same machine
    */
-  void shipInto(Spool spool, MeasuredClock measured, long stoppedBy) {
-    List<SavedBatches.Entry> entries = saved.batches.all();
-    if (entries.isEmpty()) {
-      return;
-    }
-    for (SavedBatches.Entry entry : entries) {
-      if (BatchHeader.read(entry.batch()).number() >= spool.next()) {
-        spool.add(entry.batch());
+  void shipInto(Consumer<byte[]> sink, MeasuredClock measured, long stoppedBy) {
+    int error = clockError(measured);
+    for (SavedBatches.Entry entry : batches.all()) {
+      sink.accept(FinishedBatch.withClockError(entry.batch(), error));
+      if (entry.isLatest() && whole != null) {
+        shipSlots(whole, entry, error, stoppedBy, sink);
       }
     }
-    SavedBatches.Entry latest = entries.get(entries.size() - 1);
-    BatchHeader header = BatchHeader.read(latest.batch());
-    int error = clockError(header, measured);
-    spool.widenClockError(0, error);
+  }
 
+  private void shipSlots(
+      Segment segment,
+      SavedBatches.Entry latest,
+      int error,
+      long stoppedBy,
+      Consumer<byte[]> sink) {
+    SavedNode saved = Objects.requireNonNull(segment.saved);
+    BatchHeader header = BatchHeader.read(latest.batch());
     SavedNode.Readings readings = saved.readings();
     KeyedHash hash = readings == null ? null : hashFor(readings.assignment());
     byte[] tables = saved.tablesAfter(header.number());
@@ -67,8 +102,8 @@ public final class KilledSegment {
       return;
     }
     MeasuredClock stopped = new MeasuredClock(() -> 0, 0);
-    stopped.sample(0, 0, stoppedBy, error);
-    new Encoder(segment, header, readings, tables, hash, stopped, spool::add)
+    stopped.sample(0, 0, stoppedBy, Math.max(error, header.clockErrorMicros()));
+    new Encoder(segment, header, readings, tables, hash, stopped, sink)
         .finishKilled(stoppedBy, new Yielding());
   }
 
@@ -76,11 +111,14 @@ public final class KilledSegment {
    * No monitor's answer has confirmed the last records' times, and the machine may have been
    * frozen. So they are as far off as the dead node's clock would be now.
    */
-  private int clockError(BatchHeader latest, MeasuredClock measured) {
+  int clockError(MeasuredClock measured) {
+    if (whole == null) {
+      return 0;
+    }
     long local = measured.localNanos();
-    SharedClock dead = segment.clock(() -> local);
+    SharedClock dead = whole.clock(() -> local);
     long off = measured.errorOf(dead.now(), local) + dead.recentPush();
-    return (int) Math.min(Integer.MAX_VALUE / 2, Math.max(latest.clockErrorMicros(), off));
+    return (int) Math.min(Integer.MAX_VALUE / 2, off);
   }
 
   /** Null if its values need a key that this sender lacks. */

@@ -17,8 +17,6 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -50,8 +48,6 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   /** The end of the time for closing, which is kept for writing the spool file. */
   private static final long LAST_MOMENT = MILLISECONDS.toNanos(50);
 
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-
   private final Instant startedAt = Instant.now();
   private final RecorderConfig config;
   private final Segment segment;
@@ -62,6 +58,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private final Spool spool;
   private final Uplink uplink;
   private final @Nullable SpoolFolder folder;
+  private final Place ring;
   private final DeadNodeSearch deadNodes;
   private final CountDownLatch ended = new CountDownLatch(1);
   private volatile @Nullable Long closeBy;
@@ -119,28 +116,27 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     this.config = config;
     this.segment = segment;
     this.application = application;
-    this.wantedSince = wantedSince;
     this.dialer = dialer;
     yielding = dialer.yielding();
     losses = new Losses(segment.memory);
     predecessor = segment.lastNode(config.name());
+    // Anybody may have ended that node by now, so its own gap need not reach to this one's start.
+    this.wantedSince = predecessor == null ? wantedSince : segment.unconfirmedSince();
     long fillNanos = segment.ringRecords * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
     drainEveryMax = Math.max(IDLE_EVERY, fillNanos);
     spool = new Spool(config.spoolBytes());
     identity = unregistered(config.name());
     folder = config.spoolFolder() == null ? null : new SpoolFolder(config.spoolFolder());
-    deadNodes = new DeadNodeSearch(config, rings, dialer, this::monitors);
+    deadNodes = new DeadNodeSearch(config, rings, dialer);
+    ring = rings.ownPlace();
     uplink = new Uplink(this, spool, dialer, config.monitors());
-  }
-
-  private List<String> monitors() {
-    return config.withMembers(members).monitors();
   }
 
   @Override
   public void membersAre(List<String> latest) {
     members = List.copyOf(latest);
     application.membersAre(members);
+    deadNodes.membersAre(members);
   }
 
   private Identity unregistered(String name) {
@@ -256,6 +252,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private void followConfirmations() {
     if (encoder != null && clock != null && uplink.acked() >= awaitedBatch) {
       wantedSince = awaitedBatch < 0 ? wantedSince : wantedAfterIt;
+      segment.noteUnconfirmedSince(wantedSince);
       awaitedBatch = spool.next() - 1;
       wantedAfterIt = clock.localNanos() - (clock.now() - encoder.watermark()) * 1000;
     }
@@ -275,19 +272,23 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       long trustedFrom = earlierClusterUntil == 0 ? 0 : Math.max(earlierClusterUntil, clock.now());
       if (predecessor != null && predecessor.cluster() != identity.cluster()) {
         trustedFrom = clock.now();
-      } else if (predecessor != null && folder == null) {
-        endingPredecessor = DeadNode.of(predecessor, dialer, monitors(), clock.latestPossible());
+      } else if (predecessor != null && (folder == null || !folder.hasFileOf(predecessor))) {
+        endingPredecessor =
+            DeadNode.withoutFiles(predecessor, null, dialer, config.withMembers(members));
       }
-      if (predecessor != null && predecessor.cluster() == identity.cluster()) {
-        // The time until now is that node's loss.
-        wantedSince = clock.localNanos();
+      if (predecessor != null) {
+        losses.missed();
       }
       if (trustedFrom != 0) {
         // Node ids mean nothing to another cluster of monitors.
         losses.takeGone();
       }
       predecessor = null;
+      segment.noteUnconfirmedSince(wantedSince);
       segment.noteNode(identity);
+      if (segment.saved != null && folder != null) {
+        segment.saved.spoolIsAt(folder.placeOf(identity));
+      }
       encoder =
           new Encoder(
               segment,
@@ -389,14 +390,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   @Override
   public String origin() {
     String container = config.container();
-    if (container == null || identity.node() != 0) {
-      return "";
-    }
-    try {
-      return new Origin(container, Files.readAllLines(BOOT_ID).get(0), startedAt).text();
-    } catch (IOException notLinux) {
-      return "";
-    }
+    return container == null || identity.node() != 0 || Boot.ID.isEmpty()
+        ? ""
+        : new Origin(container, Boot.ID, startedAt).text();
   }
 
   @Override
@@ -406,7 +402,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       lostThrough = welcome.lostThrough();
       clock = new MeasuredClock(config.localNanos(), welcome.joinedAt());
       if (folder != null) {
-        folder.begin(identity);
+        folder.begin(identity, ring);
       }
     }
   }

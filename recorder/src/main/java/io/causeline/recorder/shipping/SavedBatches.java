@@ -10,7 +10,7 @@ import java.util.List;
  * two stores, so a batch counts only once one word says so.
  *
  * <pre>
- * | start | end | a circle of entries: length, ring position, batch |
+ * | start | end | a circle of entries: length, ring position, checksum, batch |
  * </pre>
  */
 final class SavedBatches {
@@ -19,18 +19,30 @@ final class SavedBatches {
   private static final int END = Long.BYTES;
 
   private static final int CIRCLE = 2 * Long.BYTES;
-  private static final int ENTRY_HEAD = Integer.BYTES + Long.BYTES;
+  private static final int ENTRY_HEAD = Integer.BYTES + Long.BYTES + Integer.BYTES;
 
-  /** A batch, and the position in the ring that follows its last record. */
+  /**
+   * A batch, and the position in the ring that follows its last record.
+   *
+   * @param isLatest whether no later one was saved, whole or damaged
+   */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  record Entry(byte[] batch, long ringPosition) {}
+  record Entry(byte[] batch, long ringPosition, boolean isLatest) {}
 
   private final ByteBuffer bytes;
   private final int capacity;
 
-  SavedBatches(ByteBuffer bytes) {
+  /** False only for the entries of 0.6.0, which are never added to. */
+  private final boolean hasChecksums;
+
+  SavedBatches(ByteBuffer bytes, boolean hasChecksums) {
+    this.hasChecksums = hasChecksums;
     this.bytes = bytes;
     capacity = bytes.capacity() - CIRCLE;
+  }
+
+  int capacity() {
+    return capacity;
   }
 
   void clear() {
@@ -47,20 +59,32 @@ final class SavedBatches {
     }
     publish(bytes, START, start);
     if (next - start <= capacity) {
-      put(end, ByteBuffer.allocate(ENTRY_HEAD).putInt(batch.length).putLong(ringPosition).array());
+      ByteBuffer head = ByteBuffer.allocate(ENTRY_HEAD).putInt(batch.length).putLong(ringPosition);
+      put(end, head.putInt(Checksum.of(end ^ ringPosition, batch)).array());
       put(end + ENTRY_HEAD, batch);
       publish(bytes, END, next);
     }
   }
 
-  /** The oldest is first. */
+  /** Those that are whole, with the oldest first. */
   List<Entry> all() {
     List<Entry> entries = new ArrayList<>();
-    for (long at = bytes.getLong(START); at < bytes.getLong(END); ) {
+    int headBytes = hasChecksums ? ENTRY_HEAD : ENTRY_HEAD - Integer.BYTES;
+    long end = bytes.getLong(END);
+    long at = Math.max(0, Math.max(bytes.getLong(START), end - capacity));
+    while (at < end) {
       ByteBuffer head = headAt(at);
-      byte[] batch = get(at + ENTRY_HEAD, head.getInt());
-      entries.add(new Entry(batch, head.getLong()));
-      at += ENTRY_HEAD + batch.length;
+      int length = head.getInt();
+      long position = head.getLong();
+      long next = at + headBytes + length;
+      byte[] batch = length > 0 && next <= end ? get(at + headBytes, length) : null;
+      // The sum covers the entry's place, so that none from an earlier lap passes.
+      if (batch != null && (!hasChecksums || head.getInt() == Checksum.of(at ^ position, batch))) {
+        entries.add(new Entry(batch, position, next == end));
+        at = next;
+      } else {
+        at = hasChecksums ? at + 1 : end;
+      }
     }
     return entries;
   }

@@ -7,9 +7,11 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Release;
+import io.causeline.wire.WireException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +23,25 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SavedNode {
-  static final int HEADING_BYTES = 1 << 10;
+  static final int HEADING_BYTES = 6 << 10;
 
-  private static final int LAYOUT = 1;
+  private static final int LAYOUT = 2;
 
-  /** Only the same release can read a ring. It is 0 while the heading is being written. */
+  /** That of 0.6.0, which has no checksums, and does not say where its spool is. */
+  private static final int UNCHECKED_LAYOUT = 1;
+
+  private static final int LAYOUT_SHIFT = 26;
+
+  /** Only the same release can read a ring's slots. It is 0 while the heading is being written. */
   private static final long FORMAT =
       (long) Release.NAME.hashCode() << 32
-          | LAYOUT << 26
+          | LAYOUT << LAYOUT_SHIFT
           | Segment.RING << 8
           | BatchHeader.FORMAT_VERSION;
 
   private static final int FORMAT_AT = 0;
+
+  /** The word has their checksum in its high half. */
   private static final int READINGS_LENGTH_AT = Long.BYTES;
 
   /** When another sender first found the node dead, by the wall clock in milliseconds; or 0. */
@@ -51,7 +60,11 @@ public final class SavedNode {
   private static final int RECORDS_MIN = 1 << 13;
 
   /** Whose ring it is, and how large. */
-  record Heading(Identity identity, int ringRecords) {}
+  record Heading(Label label, int ringRecords, long format) {
+    boolean isOfThisRelease() {
+      return format == FORMAT;
+    }
+  }
 
   /** An assignment, and by their numbers the encoded {@link Definition}s of its readings. */
   record Readings(RecordingOrder assignment, Map<Integer, byte[]> definitions) {}
@@ -62,6 +75,8 @@ public final class SavedNode {
   private final int ringRecords;
   private final int readingsCapacity;
   private final int tablesCapacity;
+  private final CRC32 readingsSum = new CRC32();
+  private Place spool = Place.NONE;
   private int assignment;
 
   public SavedNode(ByteBuffer bytes, int ringRecords) {
@@ -70,8 +85,21 @@ public final class SavedNode {
     int records = Math.max(RECORDS_MIN, ringRecords);
     readingsCapacity = records * READINGS_BYTES_PER_RECORD - HEADING_BYTES;
     tablesCapacity = records * TABLES_BYTES_PER_RECORD;
-    int batchesAt = HEADING_BYTES + readingsCapacity + 2 * tablesCapacity;
-    batches = new SavedBatches(bytes.slice(batchesAt, bytes(ringRecords) - batchesAt));
+    batches = batchesIn(bytes, ringRecords, LAYOUT);
+  }
+
+  /** Any release can ship these. */
+  static SavedBatches batchesIn(ByteBuffer bytes, Heading heading) {
+    return batchesIn(bytes, heading.ringRecords, layoutOf(heading.format));
+  }
+
+  private static SavedBatches batchesIn(ByteBuffer bytes, int ringRecords, int layout) {
+    int length = Math.max(RECORDS_MIN, ringRecords) * BATCH_BYTES_PER_RECORD;
+    return new SavedBatches(bytes.slice(bytes(ringRecords) - length, length), layout == LAYOUT);
+  }
+
+  private static int layoutOf(long format) {
+    return (int) format >>> LAYOUT_SHIFT;
   }
 
   /** It is a whole number of pages. */
@@ -80,14 +108,19 @@ public final class SavedNode {
         * (READINGS_BYTES_PER_RECORD + 2 * TABLES_BYTES_PER_RECORD + BATCH_BYTES_PER_RECORD);
   }
 
+  /** For the next node that begins. */
+  void spoolIsAt(Place place) {
+    spool = place;
+  }
+
   /** Forgets any earlier node. */
   void begin(Identity node) {
     SavedBatches.publish(bytes, FORMAT_AT, 0);
     SavedBatches.publish(bytes, READINGS_LENGTH_AT, 0);
     batches.clear();
-    ByteWriter out = new ByteWriter().text(node.name()).int64(node.token()).int64(node.cluster());
-    bytes.put(
-        WHOSE_AT, out.varint(node.node()).int64(node.keyPrint()).varint(ringRecords).toArray());
+    byte[] whose =
+        new Label(node, Boot.ID, spool).write(new ByteWriter()).varint(ringRecords).toArray();
+    bytes.put(WHOSE_AT, new ByteWriter().blob(whose).int64(Checksum.of(LAYOUT, whose)).toArray());
     SavedBatches.publish(bytes, FORMAT_AT, FORMAT);
   }
 
@@ -95,6 +128,7 @@ public final class SavedNode {
   void assign(RecordingOrder latest) {
     assignment = latest.number();
     SavedBatches.publish(bytes, READINGS_LENGTH_AT, 0);
+    readingsSum.reset();
     append(0, new ByteWriter().blob(latest.encode()));
   }
 
@@ -110,31 +144,37 @@ public final class SavedNode {
     boolean fits = length + more.size() <= readingsCapacity;
     if (fits) {
       bytes.put(HEADING_BYTES + length, more.toArray());
+      readingsSum.update(more.bytes(), 0, more.size());
     }
-    SavedBatches.publish(bytes, READINGS_LENGTH_AT, fits ? length + more.size() : 0);
+    long word = readingsSum.getValue() << Integer.SIZE | (length + more.size());
+    SavedBatches.publish(bytes, READINGS_LENGTH_AT, fits ? word : 0);
   }
 
   /** Saves a batch, with the {@link RecordCopier#tables} as they stand after it. */
   void add(byte[] batch, long ringPosition, byte[] tables) {
-    ByteBuffer copy = copyOfTables(BatchHeader.read(batch).number());
-    if (Integer.BYTES + tables.length <= tablesCapacity) {
-      copy.putInt(tables.length).put(tables);
+    long number = BatchHeader.read(batch).number();
+    ByteBuffer copy = copyOfTables(number);
+    if (2 * Integer.BYTES + tables.length <= tablesCapacity) {
+      copy.putInt(tables.length).putInt(Checksum.of(number, tables)).put(tables);
     } else {
       copy.putInt(-1);
     }
     batches.add(batch, ringPosition);
   }
 
-  /** Only for the latest of the {@link #batches}. Null if its tables were too large. */
+  /**
+   * Only for the latest of the {@link #batches}. Null if its tables were too large, or are damaged.
+   */
   byte @Nullable [] tablesAfter(long batchNumber) {
     ByteBuffer copy = copyOfTables(batchNumber);
     int length = copy.getInt();
-    if (length < 0) {
+    int checksum = copy.getInt();
+    if (length < 0 || length > copy.remaining()) {
       return null;
     }
     byte[] tables = new byte[length];
     copy.get(tables);
-    return tables;
+    return checksum == Checksum.of(batchNumber, tables) ? tables : null;
   }
 
   private ByteBuffer copyOfTables(long batchNumber) {
@@ -142,22 +182,44 @@ public final class SavedNode {
     return bytes.slice(at, tablesCapacity);
   }
 
-  /** Reads the first bytes. Null if no node has begun there, or one of another release. */
-  static @Nullable Heading heading(byte[] first) {
-    if (ByteBuffer.wrap(first).getLong(FORMAT_AT) != FORMAT) {
-      return null;
-    }
-    ByteReader in = new ByteReader(first).reset(first, WHOSE_AT);
-    return new Heading(
-        new Identity(in.text(), in.int64(), in.int64(), in.count(), in.int64()), in.count());
+  /** Whether a file's first bytes say that no node has begun there. */
+  static boolean isBlank(byte[] first) {
+    return ByteBuffer.wrap(first).getLong(FORMAT_AT) == 0;
   }
 
-  @Nullable Readings readings() {
-    byte[] saved = new byte[(int) bytes.getLong(READINGS_LENGTH_AT)];
-    if (saved.length == 0) {
+  /** Reads the first bytes. Null if they are blank or damaged, or have an unknown layout. */
+  static @Nullable Heading heading(byte[] first) {
+    long format = ByteBuffer.wrap(first).getLong(FORMAT_AT);
+    ByteReader in = new ByteReader(first).reset(first, WHOSE_AT);
+    try {
+      if (layoutOf(format) == UNCHECKED_LAYOUT) {
+        Identity node = Label.readNode(in);
+        return new Heading(new Label(node, "", UncheckedSpool.placeOf(node)), in.count(), format);
+      }
+      byte[] whose = in.blob();
+      if (layoutOf(format) != LAYOUT || in.int64() != Checksum.of(LAYOUT, whose)) {
+        return null;
+      }
+      ByteReader checked = new ByteReader(whose);
+      return new Heading(Label.read(checked), checked.count(), format);
+    } catch (WireException damagedOrBeingWritten) {
       return null;
     }
+  }
+
+  /** Null if they had no room, or are damaged. */
+  @Nullable Readings readings() {
+    long word = bytes.getLong(READINGS_LENGTH_AT);
+    if ((int) word <= 0 || (int) word > readingsCapacity) {
+      return null;
+    }
+    byte[] saved = new byte[(int) word];
     bytes.get(HEADING_BYTES, saved);
+    CRC32 sum = new CRC32();
+    sum.update(saved);
+    if (sum.getValue() != word >>> Integer.SIZE) {
+      return null;
+    }
     ByteReader in = new ByteReader(saved);
     Readings readings = new Readings(RecordingOrder.decode(in.blob()), new HashMap<>());
     while (in.remaining() > 0) {

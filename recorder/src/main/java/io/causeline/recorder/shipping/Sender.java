@@ -120,8 +120,8 @@ public final class Sender implements AutoCloseable {
 
   /** Ships what killed JVMs leave in the spool folder, and returns only if that fails. */
   public void shipDeadNodes(RecorderConfig config) throws InterruptedException {
-    var rings = new RingFolders(List.of(Objects.requireNonNull(config.spoolFolder())), null);
-    var search = new DeadNodeSearch(config, rings, dialer(config), config::monitors);
+    var rings = new RingFolders(List.of(Objects.requireNonNull(config.spoolFolder())), null, null);
+    var search = new DeadNodeSearch(config, rings, dialer(config));
     SenderTask.Step step =
         now -> {
           search.work(now, DeadNodeSearch.ANY_CLUSTER);

@@ -100,7 +100,8 @@ public final class Spool implements Batches {
     jumps.addLast(new Jump(from, next, micros));
   }
 
-  private boolean fits(int length) {
+  /** Whether one more batch of this length would push none out. */
+  boolean fits(int length) {
     return next - oldest < BATCHES_MAX && end - starts[index(oldest)] + length <= capacity();
   }
 

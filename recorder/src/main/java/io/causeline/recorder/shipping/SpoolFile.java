@@ -4,53 +4,61 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.causeline.wire.WireException;
-import io.causeline.wire.protocol.AgentMessage;
-import io.causeline.wire.protocol.AgentMessages;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
+import io.causeline.wire.ByteWriter;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What outlives a killed JVM: its node's hello, then the batches that were slow to be acknowledged,
- * as frames of the protocol. While monitors keep up, nothing is written. The JVM holds a lock on
- * the file, which the kernel lifts when it dies, so whoever gets the lock knows that the node is
- * gone.
+ * What outlives a killed JVM: its node's {@link Label}, then the batches that were slow to be
+ * acknowledged. While monitors keep up, nothing is written. The sender holds a lock on the file,
+ * which the kernel lifts when it dies. It is a {@link LeftSpool} from then on.
+ *
+ * <pre>
+ * each frame: | mark | length | checksum | label or batch |
+ * </pre>
  *
  * <p>The file is not mapped, since a thread that waits on a mapped page holds up every collection.
- * Nor is it synced: after a power loss, what is missing is a gap.
+ * Nor are its batches synced: after a power loss, those that fail their checksums are a gap.
  */
 public final class SpoolFile {
-  private static final String SUFFIX = ".spool";
+  /** Agents of 0.6.0 pass over such a name. They could not read the file. */
+  static final String PREFIX = "node-";
+
+  static final String NAMES = "*.spool";
+
+  /** It lets a reader find the next frame after damaged bytes. Its last byte is the format. */
+  static final int FRAME_MARK = 0xc5_9d_e1_02;
+
+  static final int FRAME_HEAD = 3 * Integer.BYTES;
+
+  /** A label's checksum covers this, and a batch's covers its node's token. */
+  static final long LABELS_KEY = 0;
 
   /** Closing any channel of a file lifts this process's lock on it, so each is opened only once. */
   public static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final FileChannel channel;
-  private long helloBytes;
+  private final long token;
+  private long labelEnd;
+
+  /** Where the last whole frame ends. */
+  private long end;
 
   /** The number after the last batch in the file; -1 if it has none. */
   private long next = -1;
 
-  private SpoolFile(Path path, FileChannel channel) {
+  private SpoolFile(Path path, FileChannel channel, long token) {
     this.path = path;
     this.channel = channel;
+    this.token = token;
   }
 
   public static Path makeFolder(Path folder) throws IOException {
@@ -58,110 +66,60 @@ public final class SpoolFile {
   }
 
   static String nameOf(Identity node) {
-    return Long.toHexString(node.cluster()) + "-" + node.node() + SUFFIX;
+    return PREFIX + node.node() + "-" + Long.toHexString(node.cluster()) + ".spool";
   }
 
-  /** A pattern for the names of a cluster's files. */
-  static String namesOf(long cluster) {
-    return (cluster == DeadNodeSearch.ANY_CLUSTER ? "*" : Long.toHexString(cluster) + "-*")
-        + SUFFIX;
-  }
-
-  static SpoolFile create(Path folder, Identity node) throws IOException {
-    Path path = makeFolder(folder).toRealPath().resolve(nameOf(node));
+  static SpoolFile create(Path folder, Label label) throws IOException {
+    Path path = makeFolder(folder).toRealPath().resolve(nameOf(label.node()));
     // It gets its name only once it is locked, or a neighbour could take the node for dead.
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     FileChannel channel =
         FileChannel.open(draft, Set.of(CREATE_NEW, READ, WRITE), privateTo(folder, "rw-------"));
-    SpoolFile file = new SpoolFile(path, channel);
+    SpoolFile file = new SpoolFile(path, channel, label.node().token());
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(node.hello(0, 0, 0, 0, ""));
-      file.helloBytes = channel.position();
+      file.append(LABELS_KEY, label.write(new ByteWriter()).toArray());
+      file.labelEnd = file.end;
       Files.move(draft, path);
-      return file;
     } catch (IOException e) {
       file.close();
       Files.deleteIfExists(draft);
       throw e;
     }
+    Sender.daemon(file::syncLabel, "causeline-spool").start();
+    return file;
   }
 
-  /** Takes over one file whose name fits the pattern and whose JVM has died, if there is one. */
-  static @Nullable SpoolFile adopt(Path folder, String names, Set<String> except)
-      throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder.toRealPath(), names)) {
-      for (Path path : files) {
-        boolean wanted = !except.contains(path.getFileName().toString());
-        SpoolFile file = wanted && OPEN.add(path) ? tryLock(path) : null;
-        if (file != null) {
-          return file;
-        }
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable SpoolFile tryLock(Path path) throws IOException {
-    SpoolFile file;
+  /** After a power loss, only the label lets a successor end the node. */
+  private void syncLabel() {
     try {
-      file = new SpoolFile(path, FileChannel.open(path, READ, WRITE));
-    } catch (NoSuchFileException | AccessDeniedException notOurs) {
-      OPEN.remove(path);
-      return null;
-    }
-    if (file.channel.tryLock() != null && Files.exists(path)) {
-      return file;
-    }
-    file.close();
-    return null;
-  }
-
-  long size() throws IOException {
-    return channel.size();
-  }
-
-  Identity identity() throws IOException {
-    if (!(AgentMessages.read(fromStart()) instanceof AgentMessage.Hello hello)) {
-      throw new ProtocolException(path + " does not begin with a hello");
-    }
-    return new Identity(
-        hello.name(), hello.token(), hello.cluster(), hello.node(), hello.keyPrint());
-  }
-
-  /** Reads the file's batches into a spool, as far as they are whole. */
-  void readInto(Spool spool) throws IOException {
-    DataInputStream in = fromStart();
-    try {
-      AgentMessages.read(in);
-      while (AgentMessages.read(in) instanceof AgentMessage.Batch batch) {
-        spool.add(batch.bytes());
-      }
-    } catch (EOFException | ProtocolException | WireException endOfWhatIsWhole) {
-      // The monitors see what is missing.
+      channel.force(true);
+    } catch (IOException closedOrFailing) {
+      // A disk that fails is reported at the next write.
     }
   }
 
-  private DataInputStream fromStart() throws IOException {
-    return new DataInputStream(
-        new BufferedInputStream(Channels.newInputStream(channel.position(0))));
-  }
-
-  /** Brings the file up to date with every batch from this one on. */
+  /** Brings the file up to date with every batch from this one on. It may be tried again. */
   void keep(Spool spool, long firstUnacked) throws IOException {
-    if (next < spool.oldest() || channel.position() > 2L * spool.capacity()) {
-      empty();
+    boolean startsOver = next < spool.oldest() || end > 2L * spool.capacity();
+    if (startsOver) {
+      end = labelEnd;
       next = Math.max(spool.oldest(), firstUnacked);
     }
-    while (next < spool.next()) {
-      append(new AgentMessage.Batch(spool.get(next++)));
+    for (; next < spool.next(); next++) {
+      append(token, spool.get(next));
+    }
+    // Only now, so that a kill in between leaves the earlier copies of these batches.
+    if (startsOver) {
+      channel.truncate(end);
     }
   }
 
   void empty() throws IOException {
     if (next >= 0) {
-      channel.truncate(helloBytes);
+      channel.truncate(labelEnd);
+      end = labelEnd;
       next = -1;
     }
   }
@@ -179,11 +137,13 @@ public final class SpoolFile {
     OPEN.remove(path);
   }
 
-  private void append(AgentMessage message) throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(AgentMessages.encode(message));
-    while (bytes.hasRemaining()) {
-      channel.write(bytes);
+  private void append(long key, byte[] body) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(FRAME_HEAD + body.length);
+    frame.putInt(FRAME_MARK).putInt(body.length).putInt(Checksum.of(key, body)).put(body).flip();
+    while (frame.hasRemaining()) {
+      channel.write(frame, end + frame.position());
     }
+    end += frame.limit();
   }
 
   private static FileAttribute<?>[] privateTo(Path folder, String permissions) {

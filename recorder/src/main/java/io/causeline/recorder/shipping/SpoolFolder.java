@@ -2,6 +2,7 @@ package io.causeline.recorder.shipping;
 
 import io.causeline.recorder.Log;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -11,31 +12,41 @@ final class SpoolFolder {
   private static final int IN_FLIGHT = 3;
 
   private final Path folder;
+  private @Nullable Label label;
   private @Nullable SpoolFile own;
 
   SpoolFolder(Path folder) {
     this.folder = folder;
   }
 
-  void begin(Identity node) {
+  void begin(Identity node, Place ring) {
+    label = new Label(node, Boot.ID, ring);
     try {
-      own = SpoolFile.create(folder, node);
+      own = SpoolFile.create(folder, label);
     } catch (IOException e) {
       warn(e);
     }
   }
 
-  /** Called after each batch. */
+  Place placeOf(Identity node) {
+    return Place.of(folder, SpoolFile.nameOf(node));
+  }
+
+  boolean hasFileOf(Identity node) {
+    return Files.exists(folder.resolve(SpoolFile.nameOf(node)));
+  }
+
+  /** Called after each batch. After a failure the file stays, and the next call tries again. */
   void keep(Spool spool, long acked, boolean connected) {
     try {
-      if (own != null && (!connected || spool.next() - 1 - acked > IN_FLIGHT)) {
+      if (label != null && (!connected || spool.next() - 1 - acked > IN_FLIGHT)) {
+        own = own == null ? SpoolFile.create(folder, label) : own;
         own.keep(spool, acked + 1);
       } else if (own != null) {
         own.empty();
       }
     } catch (IOException e) {
       warn(e);
-      end(true);
     }
   }
 
@@ -43,6 +54,7 @@ final class SpoolFolder {
   void end(boolean deleteOwn) {
     SpoolFile file = own;
     own = null;
+    label = null;
     try {
       if (file != null && deleteOwn) {
         file.delete();

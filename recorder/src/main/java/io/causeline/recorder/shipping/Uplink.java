@@ -107,11 +107,25 @@ final class Uplink {
   private long otherCallAt = retryAt;
 
   Uplink(Source source, Batches spool, Dialer dialer, List<String> configured) {
+    this(source, spool, dialer, new MonitorList(configured, source.identity().token()));
+  }
+
+  private Uplink(Source source, Batches spool, Dialer dialer, MonitorList monitors) {
     this.source = source;
     this.spool = spool;
     this.dialer = dialer;
-    monitors = new MonitorList(configured, source.identity().token());
+    this.monitors = monitors;
     pings = new Pings(spool);
+  }
+
+  /** A link that takes this one's place, at the same monitor, with other batches. */
+  Uplink sending(Batches others) {
+    return new Uplink(source, others, dialer, monitors);
+  }
+
+  /** For a node of which the user has been told already that it reaches no monitor. */
+  void skipWarning() {
+    warned = true;
   }
 
   /** The last batch that three monitors hold; -1 if none. */

@@ -248,7 +248,7 @@ class KilledSegmentTest {
   private Transcript shipped(long frozenMicros) {
     Spool spool = new Spool(Spool.BYTES_MIN);
     MeasuredClock measured = clock(frozenMicros);
-    new KilledSegment(segment, KeyedHash.NONE).shipInto(spool, measured, measured.now());
+    new KilledSegment(segment, KeyedHash.NONE).shipInto(spool::add, measured, measured.now());
     Transcript transcript = new Transcript();
     for (long number = 0; number < spool.next(); number++) {
       transcript.add(spool.get(number));

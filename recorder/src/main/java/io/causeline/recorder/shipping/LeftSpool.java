@@ -1,0 +1,94 @@
+package io.causeline.recorder.shipping;
+
+import io.causeline.recorder.Log;
+import io.causeline.wire.ByteReader;
+import io.causeline.wire.protocol.AgentMessages;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads another JVM's {@link SpoolFile}. */
+class LeftSpool extends LeftFile {
+  /** A file's whole batches, in the order in which they lie there. */
+  interface Reader {
+    /** Null at the end, after which it must not be called again. */
+    byte @Nullable [] next() throws IOException;
+  }
+
+  LeftSpool(Path path, FileChannel channel) {
+    super(path, channel);
+  }
+
+  static @Nullable LeftSpool open(Path path) throws IOException {
+    boolean checked = path.getFileName().toString().startsWith(SpoolFile.PREFIX);
+    return open(path, checked ? LeftSpool::new : UncheckedSpool::new);
+  }
+
+  /** A finder locks only the first byte, which tells it from the sender, who locks all. */
+  @Override
+  long lockedBytes() {
+    return 1;
+  }
+
+  boolean hasLiveWriter() throws IOException {
+    return channel.tryLock(lockedBytes(), 1, true) == null;
+  }
+
+  /** Null if it is damaged. */
+  @Nullable Label label() throws IOException {
+    byte[] body = frame(fromStart(), SpoolFile.LABELS_KEY);
+    return body == null ? null : Label.read(new ByteReader(body));
+  }
+
+  /** It passes over damaged bytes. The monitors see which batches are missing. */
+  Reader batchesOf(Identity node) throws IOException {
+    DataInputStream in = fromStart();
+    var unusedLabel = frame(in, SpoolFile.LABELS_KEY);
+    return () -> {
+      byte[] batch = frame(in, node.token());
+      boolean damaged = false;
+      while (batch == null && in.read() >= 0) {
+        damaged = true;
+        batch = frame(in, node.token());
+      }
+      if (damaged) {
+        warnOfDamage();
+      }
+      return batch;
+    };
+  }
+
+  final void warnOfDamage() {
+    Log.warn(path + " is damaged, and the records that it has lost are a gap");
+  }
+
+  final DataInputStream fromStart() throws IOException {
+    return new DataInputStream(
+        new BufferedInputStream(Channels.newInputStream(channel.position(0))));
+  }
+
+  /** Takes a frame and returns its body, or takes nothing if no whole one begins here. */
+  private static byte @Nullable [] frame(DataInputStream in, long key) throws IOException {
+    in.mark(SpoolFile.FRAME_HEAD + AgentMessages.MAX_BODY_BYTES);
+    try {
+      int length = in.readInt() == SpoolFile.FRAME_MARK ? in.readInt() : 0;
+      if (length > 0 && length <= AgentMessages.MAX_BODY_BYTES) {
+        int checksum = in.readInt();
+        byte[] body = new byte[length];
+        in.readFully(body);
+        if (checksum == Checksum.of(key, body)) {
+          return body;
+        }
+      }
+    } catch (EOFException cutShort) {
+      // This frame is not whole either.
+    }
+    in.reset();
+    return null;
+  }
+}

@@ -1,0 +1,372 @@
+package io.causeline.recorder.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.recorder.KeyedHash;
+import io.causeline.recorder.MockMonitor;
+import io.causeline.recorder.RecorderConfig;
+import io.causeline.recorder.Transcript;
+import io.causeline.wire.protocol.AgentMessage;
+import io.causeline.wire.protocol.AgentMessages;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.Selector;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On real files: each whole batch of a dead node arrives or stays, and no damaged one arrives. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(300)
+class DeadNodeSearchTest {
+  private static final int PAGE = 4096;
+  private static final int FEW_BATCHES = 12;
+
+  /** The ring has room for only the later ones of so many. */
+  private static final int MANY_BATCHES = 100;
+
+  enum Kind {
+    AGENT,
+    HOSTS_COMMAND,
+    AGENT_WITH_NO_PROCESS
+  }
+
+  enum Lack {
+    NOTHING,
+    RING,
+    SPOOL,
+    RELEASE,
+    HASH_KEY
+  }
+
+  private final MockMonitor.Cluster cluster = new MockMonitor.Cluster();
+  private final MockMonitor monitor = new MockMonitor(cluster);
+  private final Selector selector = Selector.open();
+
+  /** It holds a port on which nothing listens. */
+  private final Socket deadMonitor = new Socket();
+
+  private final Path root;
+  private final Path key;
+
+  DeadNodeSearchTest(@TempDir Path root) throws IOException {
+    this.root = root;
+    key = Files.writeString(root.resolve("key"), "sixteen bytes and more");
+    deadMonitor.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    monitor.close();
+    selector.close();
+    deadMonitor.close();
+  }
+
+  static List<Arguments> combinations() {
+    List<Arguments> all = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      for (Lack lack : Lack.values()) {
+        for (int bits = 0; bits < 4; bits++) {
+          all.add(Arguments.of(kind, lack, bits % 2 == 0, bits / 2 == 0));
+        }
+      }
+    }
+    return all;
+  }
+
+  @ParameterizedTest(name = "{0} lacks {1}; monitors up: {2}; ring moved for room: {3}")
+  @MethodSource("combinations")
+  void whoeverComesFirstLeavesASuccessorAllThatItDoesNotShip(
+      Kind kind, Lack lack, boolean up, boolean moved) throws Exception {
+    KilledJvm jvm = killed(MANY_BATCHES);
+    Path memory = jvm.ring.getParent();
+    Path disk = jvm.spool.getParent();
+    if (moved) {
+      try (LeftRing ring = LeftRing.open(jvm.ring)) {
+        ring.moveTo(disk);
+      }
+    }
+    // In another container, the same path is another folder.
+    Path successorsMemory = lack == Lack.RING ? replaced(memory) : memory;
+    Path successorsDisk = lack == Lack.SPOOL ? replaced(disk) : disk;
+    Path ring = (moved ? successorsDisk : successorsMemory).resolve(jvm.ring.getFileName());
+    if (lack == Lack.RELEASE) {
+      changeRelease(ring);
+    }
+
+    new Finder(kind, memory, disk, lack == Lack.HASH_KEY ? null : key, up).look();
+    boolean hasAll = lack == Lack.NOTHING || (lack == Lack.RING && moved);
+    assertThat(hasEnded(jvm)).isEqualTo(up && hasAll && kind != Kind.AGENT_WITH_NO_PROCESS);
+
+    if (lack == Lack.RELEASE) {
+      changeRelease(ring);
+    }
+    new Finder(Kind.AGENT, successorsMemory, successorsDisk, key, true).look();
+    assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
+    assertThat(hasEnded(jvm)).isTrue();
+    assertThat(successorsMemory).isEmptyDirectory();
+    assertThat(successorsDisk).isEmptyDirectory();
+  }
+
+  @Test
+  void aRingThatOnlyItsSpoolNamesIsShippedWhoeverOwnsIt() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    var others = new RingFolders(List.of(jvm.ring.getParent()), () -> "another user", null);
+    new Finder(others, cluster.id, jvm.spool.getParent(), key, true).look();
+    assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
+  }
+
+  @Test
+  void withNoSuccessorTheNodeEndsAfterAWaitAsOfWhenItWasFound() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    replaced(jvm.ring.getParent());
+    Finder finder = successorOf(jvm);
+    finder.look();
+    long foundBy = cluster.now();
+    assertThat(arrived(jvm)).isEqualTo(jvm.batched());
+    finder.lookAfter(DeadNodeSearch.SUCCESSOR_WAIT.dividedBy(2));
+    assertThat(hasEnded(jvm)).isFalse();
+    finder.lookAfter(DeadNodeSearch.SUCCESSOR_WAIT.dividedBy(2));
+    assertThat(cluster.goodbyes.get(jvm.node.node()).time()).isLessThan(foundBy + 20_000_000);
+    assertThat(jvm.spool).doesNotExist();
+  }
+
+  @Test
+  void afterARebootTheNodeEndsAtOnce() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    var label = new Label(jvm.node, "an earlier boot", RingFolders.beside(jvm.ring).ownPlace());
+    replaced(jvm.ring.getParent());
+    Files.delete(jvm.spool);
+    SpoolFile file = SpoolFile.create(jvm.spool.getParent(), label);
+    file.keep(jvm.batches, 0);
+    file.close();
+    successorOf(jvm).look();
+    assertThat(arrived(jvm)).isEqualTo(jvm.batched());
+    assertThat(hasEnded(jvm)).isTrue();
+  }
+
+  @Test
+  void aRingWithAllThatTheMonitorsLackNeedsNoSpool() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    replaced(jvm.spool.getParent());
+    successorOf(jvm).look();
+    assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
+    assertThat(hasEnded(jvm)).isTrue();
+  }
+
+  @Test
+  void anotherReleasesRingGivesItsBatches() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    Files.delete(jvm.spool);
+    changeRelease(jvm.ring);
+    Finder finder = successorOf(jvm);
+    finder.look();
+    finder.lookAfter(DeadNodeSearch.SUCCESSOR_WAIT);
+    assertThat(arrived(jvm)).isEqualTo(jvm.batched());
+    assertThat(hasEnded(jvm)).isTrue();
+    assertThat(jvm.ring).doesNotExist();
+  }
+
+  @Test
+  void theHostsCommandLeavesAnotherClustersFilesForAWhile() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    cluster.id = jvm.node.cluster() + 1;
+    var finder = new Finder(Kind.HOSTS_COMMAND, root, jvm.spool.getParent(), key, true);
+    finder.look();
+    assertThat(List.of(jvm.ring, jvm.spool)).allMatch(Files::exists);
+    finder.lookAfter(LeftRing.KEPT);
+    assertThat(List.of(jvm.ring, jvm.spool)).noneMatch(Files::exists);
+  }
+
+  @ParameterizedTest(name = "with bytes of {0}")
+  @ValueSource(bytes = {0, 0x11})
+  void aDamagedPageOfASpoolCostsOnlyItsOwnBatches(byte filling) throws Exception {
+    long size = Files.size(killed(FEW_BATCHES).spool);
+    for (int page = 1; page * PAGE < size; page++) {
+      KilledJvm jvm = killed(FEW_BATCHES);
+      Files.delete(jvm.ring);
+      damage(jvm.spool, page, filling);
+      long end = Files.size(jvm.spool);
+      successorOf(jvm).look();
+
+      List<String> whole = new ArrayList<>();
+      for (int batch = FEW_BATCHES - 1; batch >= 0; batch--) {
+        long start = end - SpoolFile.FRAME_HEAD - jvm.batches.get(batch).length;
+        if (page < start / PAGE || page > (end - 1) / PAGE) {
+          int first = batch * KilledJvm.STEPS_IN_A_BATCH;
+          whole.addAll(0, jvm.stepped.subList(first, first + KilledJvm.STEPS_IN_A_BATCH));
+        }
+        end = start;
+      }
+      assertThat(arrived(jvm)).as("page " + page).isEqualTo(whole);
+      assertThat(hasEnded(jvm)).isTrue();
+    }
+  }
+
+  @Test
+  void aSpoolWithADamagedLabelStaysUntilItsRingSaysWhoseItIs() throws Exception {
+    KilledJvm jvm = killed(MANY_BATCHES);
+    damage(jvm.spool, 0, (byte) 0);
+    Path memory = replaced(jvm.ring.getParent());
+    successorOf(jvm).look();
+    assertThat(jvm.spool).exists();
+    new Finder(Kind.AGENT, memory, jvm.spool.getParent(), key, true).look();
+    List<String> arrived = arrived(jvm);
+    int lost = jvm.stepped.size() - arrived.size();
+    assertThat(lost).isLessThanOrEqualTo(3 * KilledJvm.STEPS_IN_A_BATCH);
+    assertThat(arrived).isEqualTo(jvm.stepped.subList(lost, jvm.stepped.size()));
+  }
+
+  @Test
+  void theRingMakesUpForADamagedPageOfItsSpool() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    damage(jvm.spool, 2, (byte) 0);
+    successorOf(jvm).look();
+    assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
+  }
+
+  @Test
+  void aDamagedPageOfARingCostsAtMostItsSlotsAndThenNothingVouchesForThem() throws Exception {
+    long size = Files.size(killed(FEW_BATCHES).ring);
+    for (int page = 0; page * PAGE < size; page++) {
+      KilledJvm jvm = killed(FEW_BATCHES);
+      if (!damage(jvm.ring, page, (byte) 0)) {
+        continue;
+      }
+      successorOf(jvm).look();
+      boolean vouches = cluster.batchesOf(jvm.node.node()).size() > FEW_BATCHES;
+      assertThat(arrived(jvm)).as("page " + page).isEqualTo(vouches ? jvm.stepped : jvm.batched());
+      assertThat(hasEnded(jvm)).isTrue();
+    }
+  }
+
+  @Test
+  void aSpoolWithNoChecksumsIsReadUpToItsFirstPageOfZeros() throws Exception {
+    boolean damaged = true;
+    for (int page = 1; damaged; page++) {
+      KilledJvm jvm = killed(FEW_BATCHES);
+      Files.delete(jvm.ring);
+      Files.delete(jvm.spool);
+      var frames = new ByteArrayOutputStream();
+      frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "")));
+      int steps = 0;
+      for (int batch = 0; batch < FEW_BATCHES; batch++) {
+        frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(batch))));
+        steps += frames.size() <= page * PAGE ? KilledJvm.STEPS_IN_A_BATCH : 0;
+      }
+      Path file = jvm.spool.resolveSibling(UncheckedSpool.placeOf(jvm.node).name());
+      damaged = damage(Files.write(file, frames.toByteArray()), page, (byte) 0);
+      successorOf(jvm).look();
+      assertThat(arrived(jvm)).as("page " + page).isEqualTo(jvm.stepped.subList(0, steps));
+    }
+  }
+
+  /** A search whose time passes only when it is told to. */
+  private final class Finder {
+    private final DeadNodeSearch search;
+    private final long wantedCluster;
+    private long now;
+    private Duration skipped = Duration.ZERO;
+
+    Finder(Kind kind, Path memory, Path disk, @Nullable Path hashKey, boolean up) {
+      this(
+          switch (kind) {
+            case AGENT -> new RingFolders(List.of(memory), null, null);
+            case HOSTS_COMMAND -> new RingFolders(List.of(disk), null, null);
+            case AGENT_WITH_NO_PROCESS -> RingFolders.NONE;
+          },
+          kind == Kind.HOSTS_COMMAND ? DeadNodeSearch.ANY_CLUSTER : cluster.id,
+          disk,
+          hashKey,
+          up);
+    }
+
+    Finder(RingFolders rings, long wantedCluster, Path disk, @Nullable Path hashKey, boolean up) {
+      this.wantedCluster = wantedCluster;
+      var monitors = up ? cluster.members : List.of("127.0.0.1:" + deadMonitor.getLocalPort());
+      var config = RecorderConfig.of("finder", monitors).withFiles(hashKey, disk);
+      var dialer =
+          new Dialer(selector, Runnable::run, null, new Yielding(), UnaryOperator.identity());
+      search = new DeadNodeSearch(config, rings, dialer);
+      now = System.nanoTime();
+    }
+
+    void lookAfter(Duration time) throws Exception {
+      now += time.toNanos();
+      skipped = skipped.plus(time);
+      cluster.aheadMicros = skipped.toNanos() / 1000;
+      look();
+    }
+
+    void look() throws Exception {
+      do {
+        search.work(now, wantedCluster);
+        selector.select(ready -> ((Uplink) ready.attachment()).socketReady(), 5);
+        if (Thread.interrupted()) {
+          throw new InterruptedException("it never stops shipping");
+        }
+      } while (search.isShipping());
+    }
+  }
+
+  private KilledJvm killed(int batches) throws IOException {
+    Path home = Files.createTempDirectory(root, "jvm");
+    return new KilledJvm(cluster, home, KeyedHash.load(key), batches);
+  }
+
+  private Finder successorOf(KilledJvm jvm) {
+    return new Finder(Kind.AGENT, jvm.ring.getParent(), jvm.spool.getParent(), key, true);
+  }
+
+  private List<String> arrived(KilledJvm jvm) {
+    return cluster.transcriptOf(jvm.node.node()).entries().stream()
+        .map(Transcript.Entry::actorId)
+        .toList();
+  }
+
+  private boolean hasEnded(KilledJvm jvm) {
+    return cluster.goodbyes.containsKey(jvm.node.node());
+  }
+
+  /** Puts an empty folder in its place, and returns where it has gone. */
+  private static Path replaced(Path folder) throws IOException {
+    Path elsewhere = Files.move(folder, folder.resolveSibling("elsewhere"));
+    Files.createDirectory(folder);
+    return elsewhere;
+  }
+
+  /** A second call changes it back. */
+  private static void changeRelease(Path ring) throws IOException {
+    byte[] bytes = Files.readAllBytes(ring);
+    bytes[0] ^= 1;
+    Files.write(ring, bytes);
+  }
+
+  /** Returns whether that has changed the file. */
+  private static boolean damage(Path file, int page, byte filling) throws IOException {
+    byte[] before = Files.readAllBytes(file);
+    byte[] after = before.clone();
+    int from = Math.min(after.length, page * PAGE);
+    Arrays.fill(after, from, Math.min(after.length, from + PAGE), filling);
+    Files.write(file, after);
+    return !Arrays.equals(before, after);
+  }
+}

@@ -1,0 +1,54 @@
+package io.causeline.recorder.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.wire.BatchWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpoolFolderTest {
+  private static final Identity NODE = new Identity("dock", 5, 77, 1, 0);
+
+  private final Spool batches = new Spool(Spool.BYTES_MIN);
+  private final BatchWriter writer = new BatchWriter(NODE.node());
+
+  @Test
+  void aFailedWriteLeavesWhatWasWrittenBefore(@TempDir Path path) throws IOException {
+    SpoolFolder folder = new SpoolFolder(path);
+    folder.begin(NODE, Place.NONE);
+    keepOneMore(folder);
+    // A channel refuses to write for a thread that is interrupted.
+    Thread.currentThread().interrupt();
+    keepOneMore(folder);
+    assertThat(Thread.interrupted()).isTrue();
+    folder.end(false);
+    assertHasFirstBatch(path);
+  }
+
+  @Test
+  void aFolderThatFailedAtFirstIsTriedAgain(@TempDir Path parent) throws IOException {
+    Path path = Files.createFile(parent.resolve("spool"));
+    SpoolFolder folder = new SpoolFolder(path);
+    folder.begin(NODE, Place.NONE);
+    keepOneMore(folder);
+    Files.delete(path);
+    keepOneMore(folder);
+    folder.end(false);
+    assertHasFirstBatch(path);
+  }
+
+  private void keepOneMore(SpoolFolder folder) {
+    batches.add(writer.finish((batches.next() + 1) * Encoder.SLICE_MICROS - 1, 1, 1, false));
+    folder.keep(batches, -1, false);
+  }
+
+  private void assertHasFirstBatch(Path folder) throws IOException {
+    try (LeftSpool left = LeftSpool.open(folder.resolve(SpoolFile.nameOf(NODE)))) {
+      assertThat(left).isNotNull();
+      assertThat(left.batchesOf(NODE).next()).isEqualTo(batches.get(0));
+    }
+  }
+}
