@@ -50,7 +50,6 @@ public final class DeadNode implements Uplink.Source {
 
   private final Death death;
   private final Dialer dialer;
-  private final RecorderConfig config;
   private final MeasuredClock clock;
   private final long beganAt = System.nanoTime();
   private Uplink uplink;
@@ -75,7 +74,6 @@ public final class DeadNode implements Uplink.Source {
     this.remains = remains;
     this.death = death;
     this.dialer = dialer;
-    this.config = config;
     clock = new MeasuredClock(config.localNanos(), 0);
     uplink = new Uplink(this, new Spool(1), dialer, config.monitors());
     if (death.saidUnreachable) {
