@@ -200,7 +200,7 @@ class DeadNodeSearchTest {
   @ValueSource(bytes = {0, 0x11})
   void aDamagedPageOfASpoolCostsOnlyItsOwnBatches(byte filling) throws Exception {
     long size = Files.size(killed(FEW_BATCHES).spool);
-    for (int page = 1; page * PAGE < size; page++) {
+    for (int page = 1; (long) page * PAGE < size; page++) {
       KilledJvm jvm = killed(FEW_BATCHES);
       Files.delete(jvm.ring);
       damage(jvm.spool, page, filling);
@@ -246,7 +246,7 @@ class DeadNodeSearchTest {
   @Test
   void aDamagedPageOfARingCostsAtMostItsSlotsAndThenNothingVouchesForThem() throws Exception {
     long size = Files.size(killed(FEW_BATCHES).ring);
-    for (int page = 0; page * PAGE < size; page++) {
+    for (int page = 0; (long) page * PAGE < size; page++) {
       KilledJvm jvm = killed(FEW_BATCHES);
       if (!damage(jvm.ring, page, (byte) 0)) {
         continue;
