@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.KeyedHash;
@@ -97,10 +98,10 @@ class DeadNodeSearchTest {
   void whoeverComesFirstLeavesASuccessorAllThatItDoesNotShip(
       Kind kind, Lack lack, boolean up, boolean moved) throws Exception {
     KilledJvm jvm = killed(MANY_BATCHES);
-    Path memory = jvm.ring.getParent();
-    Path disk = jvm.spool.getParent();
+    Path memory = jvm.memory;
+    Path disk = jvm.disk;
     if (moved) {
-      try (LeftRing ring = LeftRing.open(jvm.ring)) {
+      try (LeftRing ring = requireNonNull(LeftRing.open(jvm.ring))) {
         ring.moveTo(disk);
       }
     }
@@ -129,15 +130,15 @@ class DeadNodeSearchTest {
   @Test
   void aRingThatOnlyItsSpoolNamesIsShippedWhoeverOwnsIt() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
-    var others = new RingFolders(List.of(jvm.ring.getParent()), () -> "another user", null);
-    new Finder(others, cluster.id, jvm.spool.getParent(), key, true).look();
+    var others = new RingFolders(List.of(jvm.memory), () -> "another user", null);
+    new Finder(others, cluster.id, jvm.disk, key, true).look();
     assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
   }
 
   @Test
   void withNoSuccessorTheNodeEndsAfterAWaitAsOfWhenItWasFound() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
-    replaced(jvm.ring.getParent());
+    replaced(jvm.memory);
     Finder finder = successorOf(jvm);
     finder.look();
     long foundBy = cluster.now();
@@ -145,7 +146,8 @@ class DeadNodeSearchTest {
     finder.lookAfter(DeadNodeSearch.SUCCESSOR_WAIT.dividedBy(2));
     assertThat(hasEnded(jvm)).isFalse();
     finder.lookAfter(DeadNodeSearch.SUCCESSOR_WAIT.dividedBy(2));
-    assertThat(cluster.goodbyes.get(jvm.node.node()).time()).isLessThan(foundBy + 20_000_000);
+    assertThat(requireNonNull(cluster.goodbyes.get(jvm.node.node())).time())
+        .isLessThan(foundBy + 20_000_000);
     assertThat(jvm.spool).doesNotExist();
   }
 
@@ -153,9 +155,9 @@ class DeadNodeSearchTest {
   void afterARebootTheNodeEndsAtOnce() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
     var label = new Label(jvm.node, "an earlier boot", RingFolders.beside(jvm.ring).ownPlace());
-    replaced(jvm.ring.getParent());
+    replaced(jvm.memory);
     Files.delete(jvm.spool);
-    SpoolFile file = SpoolFile.create(jvm.spool.getParent(), label);
+    SpoolFile file = SpoolFile.create(jvm.disk, label);
     file.keep(jvm.batches, 0);
     file.close();
     successorOf(jvm).look();
@@ -166,7 +168,7 @@ class DeadNodeSearchTest {
   @Test
   void aRingWithAllThatTheMonitorsLackNeedsNoSpool() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
-    replaced(jvm.spool.getParent());
+    replaced(jvm.disk);
     successorOf(jvm).look();
     assertThat(arrived(jvm)).isEqualTo(jvm.stepped);
     assertThat(hasEnded(jvm)).isTrue();
@@ -189,7 +191,7 @@ class DeadNodeSearchTest {
   void theHostsCommandLeavesAnotherClustersFilesForAWhile() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
     cluster.id = jvm.node.cluster() + 1;
-    var finder = new Finder(Kind.HOSTS_COMMAND, root, jvm.spool.getParent(), key, true);
+    var finder = new Finder(Kind.HOSTS_COMMAND, root, jvm.disk, key, true);
     finder.look();
     assertThat(List.of(jvm.ring, jvm.spool)).allMatch(Files::exists);
     finder.lookAfter(LeftRing.KEPT);
@@ -225,10 +227,10 @@ class DeadNodeSearchTest {
   void aSpoolWithADamagedLabelStaysUntilItsRingSaysWhoseItIs() throws Exception {
     KilledJvm jvm = killed(MANY_BATCHES);
     damage(jvm.spool, 0, (byte) 0);
-    Path memory = replaced(jvm.ring.getParent());
+    Path memory = replaced(jvm.memory);
     successorOf(jvm).look();
     assertThat(jvm.spool).exists();
-    new Finder(Kind.AGENT, memory, jvm.spool.getParent(), key, true).look();
+    new Finder(Kind.AGENT, memory, jvm.disk, key, true).look();
     List<String> arrived = arrived(jvm);
     int lost = jvm.stepped.size() - arrived.size();
     assertThat(lost).isLessThanOrEqualTo(3 * KilledJvm.STEPS_IN_A_BATCH);
@@ -333,7 +335,7 @@ class DeadNodeSearchTest {
   }
 
   private Finder successorOf(KilledJvm jvm) {
-    return new Finder(Kind.AGENT, jvm.ring.getParent(), jvm.spool.getParent(), key, true);
+    return new Finder(Kind.AGENT, jvm.memory, jvm.disk, key, true);
   }
 
   private List<String> arrived(KilledJvm jvm) {

@@ -32,6 +32,8 @@ final class KilledJvm {
       new CapturePlan(1, List.of("id"), List.of("card"), List.of(), List.of(), List.of());
 
   final Identity node;
+  final Path memory;
+  final Path disk;
   final Path ring;
   final Path spool;
   final Spool batches = new Spool(1 << 20);
@@ -46,8 +48,8 @@ final class KilledJvm {
     int id = cluster.lastNode.incrementAndGet();
     node = new Identity("dock-" + id, id, cluster.id, id, key.keyPrint());
     cluster.nodesByToken.put(node.token(), id);
-    Path memory = Files.createDirectories(home.resolve("shm"));
-    Path disk = Files.createDirectories(home.resolve("spool"));
+    memory = Files.createDirectories(home.resolve("shm"));
+    disk = Files.createDirectories(home.resolve("spool"));
     ring = memory.resolve("causeline-" + id + ".ring");
     spool = disk.resolve(SpoolFile.nameOf(node));
     Files.write(ring, new byte[(int) SegmentFile.bytes(RING_RECORDS)]);

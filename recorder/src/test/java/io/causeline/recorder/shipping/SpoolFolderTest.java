@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.wire.BatchWriter;
@@ -47,8 +48,7 @@ class SpoolFolderTest {
 
   private void assertHasFirstBatch(Path folder) throws IOException {
     try (LeftSpool left = LeftSpool.open(folder.resolve(SpoolFile.nameOf(NODE)))) {
-      assertThat(left).isNotNull();
-      assertThat(left.batchesOf(NODE).next()).isEqualTo(batches.get(0));
+      assertThat(requireNonNull(left).batchesOf(NODE).next()).isEqualTo(batches.get(0));
     }
   }
 }
