@@ -131,7 +131,7 @@ class RecoveryTest {
   }
 
   private Path first() {
-    return folder.resolve(Long.toHexString(cluster.id) + "-1.spool");
+    return folder.resolve("node-1-" + Long.toHexString(cluster.id) + ".spool");
   }
 
   private long sizeOfFirst() {
