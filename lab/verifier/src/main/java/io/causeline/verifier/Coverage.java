@@ -83,6 +83,12 @@ final class Coverage {
     return seenAt(clause, trigger, tolerance, false, any -> true);
   }
 
+  /** Whether a gap covers the trigger, other than one under which late checking has left none. */
+  boolean leavesUnchecked(Clause clause, Trigger trigger, long tolerance) {
+    return seenAt(clause, trigger, tolerance, false, left -> left == null || left > 0)
+        != Window.NEVER;
+  }
+
   /** Whether the trigger lies under a gap whose count of late checking, or its lack, passes. */
   boolean covers(
       Clause clause, Trigger trigger, long tolerance, Predicate<@Nullable Long> checkedLate) {

@@ -225,7 +225,7 @@ final class RuleAudit {
     Clause clause = inquiry.plan.clause();
     return verdicts == null
         && clause.relation() != Relation.CONCURRENT_WITH
-        && standingGaps.seenAt(clause, inquiry.trigger, 0) != Window.NEVER
+        && standingGaps.leavesUnchecked(clause, inquiry.trigger, 0)
         && gapsEverSeen.seenAt(clause, inquiry.trigger, 0)
             <= desk.run().time(inquiry.trigger.event()) + PROMISED_MICROS;
   }
@@ -367,13 +367,18 @@ final class RuleAudit {
       into.reportedInTime += inTime ? 1 : 0;
       toldAt = Math.min(toldAt, timeline.seenAt(report));
       into.delays.add(Math.max(0, toldAt - settledAt));
-    } else if (firstSeen(standingGaps, clause, ways) != Window.NEVER) {
+    } else if (ways.stream()
+        .anyMatch(way -> standingGaps.leavesUnchecked(clause, way.trigger, desk.tolerance()))) {
       into.underGap++;
       into.suspected += suspect != null ? 1 : 0;
       into.underGapByStreams +=
           desk.strands().causesReachStream(clause, first.trigger.event()) ? 1 : 0;
     } else {
-      into.fail(Failure.MISSED, () -> describe(clause, first));
+      String denial =
+          firstSeen(standingGaps, clause, ways) == Window.NEVER
+              ? ""
+              : ": its gaps say that late checking left none";
+      into.fail(Failure.MISSED, () -> describe(clause, first) + denial);
       return;
     }
     long delay = toldAt - settledAt;

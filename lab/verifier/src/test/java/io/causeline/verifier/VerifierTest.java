@@ -247,6 +247,18 @@ class VerifierTest {
   }
 
   @Test
+  void aGapThatWasCheckedLateWithNoneLeftExcusesNoMiss() throws RuleException {
+    int partition = Keys.partition("paid", List.of(1L));
+    Gap gap = gap("paid", 0, "east", 1, partition);
+    assertThat(checkGap(gap.checkedLateIn(partition, 0), START).details())
+        .singleElement()
+        .asString()
+        .contains("late checking left none");
+    assertThat(checkGap(gap.checkedLateIn(partition, 1), START).passed()).isTrue();
+    assertThat(checkGap(gap.checkedLateIn(partition + 1, 0), START).passed()).isTrue();
+  }
+
+  @Test
   void countsOnlyTheSuspectsThatAreViolations() throws RuleException {
     Gap gap = gap("paid", 0, "east", 1, Keys.partition("paid", List.of(1L)));
     assertThat(checkGap(gap.withSuspects(List.of(report("a", 1))), START).suspected()).isOne();

@@ -29,6 +29,10 @@ final class Oracle {
   private final Map<Violation, String> reportIds = new HashMap<>();
   private final Set<Violation> known = new HashSet<>();
   private final List<Violation> open = new ArrayList<>();
+
+  /** The violations that have a gap and no report. */
+  private final List<Violation> unreported = new ArrayList<>();
+
   private final List<Shipment> undecided = new ArrayList<>();
   private int shipmentsSeen;
   int violations;
@@ -74,6 +78,7 @@ final class Oracle {
     for (Violation violation : List.copyOf(open)) {
       if (reportIds.containsKey(violation) || isUnderGap(violation)) {
         open.remove(violation);
+        unreported.add(violation);
         long settledAt = violation.shipment().trueReleasedAt + violation.settlesAfter();
         longestWait = Math.max(longestWait, now - settledAt);
       } else if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK
@@ -81,6 +86,20 @@ final class Oracle {
         throw new AssertionError("silent miss: " + violation);
       }
     }
+    unreported.removeIf(reportIds::containsKey);
+    unreported.forEach(this::checkAGapStillStands);
+  }
+
+  /** A reader takes a trigger for held if late checking has left nothing under all its gaps. */
+  private void checkAGapStillStands(Violation violation) {
+    if (violation.shipment().releasedAt + violation.settlesAfter() + SLACK < checkedThrough
+        && world.ledger.gaps.values().stream().noneMatch(gap -> leavesUnchecked(gap, violation))) {
+      throw new AssertionError("no report, but checked late with none left: " + violation);
+    }
+  }
+
+  private static boolean leavesUnchecked(Gap gap, Violation trigger) {
+    return covers(gap, trigger) && gap.checkedLate().getOrDefault(trigger.partition(), 1L) > 0;
   }
 
   /** The share of the shipments booked in this time that a gap leaves unchecked. */

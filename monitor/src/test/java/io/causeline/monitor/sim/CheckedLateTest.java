@@ -1,0 +1,126 @@
+package io.causeline.monitor.sim;
+
+import static io.causeline.monitor.sim.Timeline.MILLI;
+import static io.causeline.monitor.sim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.report.Gap;
+import io.causeline.wire.Keys;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Faults that keep late checking from finishing. The oracle fails a violation that has no report if
+ * all its gaps say that late checking left nothing. The simulated log keeps 30 s.
+ */
+class CheckedLateTest {
+  @Test
+  void aSilenceThatOutlastsTheLogIsNeverCalledChecked() {
+    play(
+        1,
+        world -> {
+          cutOff(world, 0, 100 * SECOND);
+          pass(world, 125 * SECOND);
+          assertThat(world.ledger.gaps.values())
+              .filteredOn(Gap::isOfDeclaredLoss)
+              .isNotEmpty()
+              .allMatch(gap -> gap.checkedLate().isEmpty());
+        });
+  }
+
+  @Test
+  void aTakeoverDoesNotCallTheTriggersBesideALostNodeChecked() {
+    play(
+        1,
+        world -> {
+          world.agents.get(0).cutOff = true;
+          pass(world, 12 * SECOND);
+          world.monitors.get(3).kill();
+          pass(world, 20 * SECOND);
+          assertThat(world.ledger.gaps.values())
+              .anyMatch(gap -> gap.keys() != null)
+              .allMatch(gap -> gap.checkedLate().isEmpty());
+        });
+  }
+
+  @Test
+  void aGapThatASlowMonitorWidensIsCalledCheckedAgain() {
+    play(
+        1,
+        world -> {
+          cutOff(world, 0, 7 * SECOND);
+          pass(world, 7 * SECOND);
+          world.monitors.get(3).keysStandStill = true;
+          pass(world, 1_500 * MILLI);
+          world.monitors.get(3).keysStandStill = false;
+          pass(world, 20 * SECOND);
+          assertThat(world.ledger.gaps.values())
+              .filteredOn(Gap::isOfDeclaredLoss)
+              .singleElement()
+              .matches(gap -> gap.checkedLate().size() == Keys.PARTITIONS);
+        });
+  }
+
+  /** {@code -DlateSeeds=N} runs more. */
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("lateSeeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void silencesStallsAndTakeoversInAnyOrder(long seed) {
+    play(
+        seed,
+        world -> {
+          Dice dice = world.faultDice;
+          var faults = new Faults(world);
+          for (int node = 0; node < 2; node++) {
+            int victim = node;
+            long lasting = dice.between(6 * SECOND, (dice.chance(0.5) ? 20 : 70) * SECOND);
+            world.timeline.after(
+                dice.between(0, 25 * SECOND), () -> cutOff(world, victim, lasting));
+          }
+          for (int round = 0; round < 4; round++) {
+            long lasting = dice.between(SECOND, 12 * SECOND);
+            switch (dice.below(4)) {
+              case 0 -> faults.stallEngines(lasting);
+              case 1 -> faults.overload(lasting);
+              default -> faults.strikeMonitors(1 + dice.below(2), lasting);
+            }
+            pass(world, lasting + dice.between(8 * SECOND, 20 * SECOND));
+          }
+          pass(world, 25 * SECOND);
+          assertThat(world.oracle.violations).isPositive();
+        });
+  }
+
+  private static void play(long seed, Consumer<World> faults) {
+    var world = new World(seed);
+    try (SimLedger unused = world.ledger) {
+      world.monitors.forEach(SimMonitor::start);
+      for (int i = 0; i < 3; i++) {
+        world.addAgent().spoolBatches = 10_000;
+      }
+      world.timeline.every(
+          200 * MILLI,
+          () -> {
+            world.workload.book();
+            return true;
+          });
+      pass(world, 20 * SECOND);
+      faults.accept(world);
+    }
+  }
+
+  private static void cutOff(World world, int node, long lasting) {
+    world.agents.get(node).cutOff = true;
+    world.timeline.after(lasting, () -> world.agents.get(node).cutOff = false);
+  }
+
+  private static void pass(World world, long micros) {
+    world.timeline.runUntil(world.timeline.now() + micros);
+  }
+}
