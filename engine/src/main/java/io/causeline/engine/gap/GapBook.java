@@ -71,7 +71,7 @@ public final class GapBook {
   }
 
   public void rulesChanged() {
-    nodeGaps.rules(plan.edition().rules());
+    nodeGaps.rules(plan.edition());
   }
 
   /** Call it before the outlines of a turn. */
@@ -120,10 +120,9 @@ public final class GapBook {
   /** Takes a time that is put aside, in which nodes may have joined or lost sight of a peer. */
   public void addUnreadJoins(long from, long to) {
     witnesses.skipTo(to);
-    Map<String, Long> installedAt = new LinkedHashMap<>();
-    plan.edition().rules().forEach(it -> installedAt.put(it.rule().name(), it.installedAt()));
     for (NodeState node : roster.all()) {
       if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {
+        Map<String, Long> installedAt = plan.edition().concernedBy(node.begunAt(), node.joinedAt());
         Joins.gap(node, installedAt, progress.skewSince(node.begunAt())).ifPresent(joins::add);
       }
     }

@@ -1,6 +1,8 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.PastRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.plan.Slot;
 import io.causeline.report.Cause;
@@ -9,7 +11,9 @@ import io.causeline.wire.LossCause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,34 +41,34 @@ final class LossGaps {
 
   private LossGaps() {}
 
-  static List<Part> of(Loss loss, Node node, List<InstalledRule> installed) {
+  static List<Part> of(Loss loss, Node node, RuleEdition rules) {
     return switch (loss.hides()) {
-      case EVENTS ->
-          loss.node() == Loss.PEER ? ofPeer(loss, installed) : ofEvents(loss, node, installed);
-      case OWED -> ofOwed("owed", loss, node, names(installed, it -> Slot.mayBeOwed(it.trigger())));
+      case EVENTS -> loss.node() == Loss.PEER ? ofPeer(loss, rules) : ofEvents(loss, node, rules);
+      case OWED ->
+          ofOwed("owed", loss, node, names(loss, rules, it -> Slot.mayBeOwed(it.trigger())));
       case OWED_RECEIVES ->
-          ofOwed("replies", loss, node, names(installed, it -> Slot.namesReceives(it.trigger())));
+          ofOwed("replies", loss, node, names(loss, rules, it -> Slot.namesReceives(it.trigger())));
       // The others hide no trigger, or are a partition's own and come as Unjudged.
       default -> List.of();
     };
   }
 
   /** {@link LeftPeers} follows a peer that no node knows any more. */
-  private static List<Part> ofPeer(Loss loss, List<InstalledRule> installed) {
+  private static List<Part> ofPeer(Loss loss, RuleEdition rules) {
     LossCause cause = Objects.requireNonNull(loss.cause());
     return cause.kind() == LossCause.Kind.PEER_LEFT_BEHIND
         ? List.of()
         : List.of(
             new Part(
                 null,
-                names(installed, any -> true),
+                names(loss, rules, any -> true),
                 null,
                 loss.from(),
                 loss.to(),
                 Reason.of(cause)));
   }
 
-  private static List<Part> ofEvents(Loss loss, Node node, List<InstalledRule> installed) {
+  private static List<Part> ofEvents(Loss loss, Node node, RuleEdition rules) {
     LossCause cause = Objects.requireNonNull(loss.cause());
     boolean isDeclared = cause.kind() != LossCause.Kind.DID_NOT_ARRIVE;
     Reason reason = isDeclared ? Reason.ofNode(node.name, cause) : ofMissingPieces(node, cause);
@@ -72,21 +76,30 @@ final class LossGaps {
     parts.add(
         new Part(
             null,
-            names(installed, any -> true),
+            names(loss, rules, any -> true),
             List.of(node.name),
             loss.from(),
             loss.to(),
             reason));
     // Nobody waited for it before it joined, so the others' triggers of that time have been judged.
-    for (InstalledRule rule :
-        isDeclared && loss.from() < node.joinedAt ? installed : List.<InstalledRule>of()) {
-      String name = rule.rule().name();
-      String id = Ids.of("joined", loss.node(), name);
-      new UnseenRun(loss.from(), loss.to())
-          .couldDecide(rule, 0)
-          .ifPresent(
-              first ->
-                  parts.add(new Part(id, List.of(name), null, first.from(), loss.to(), reason)));
+    if (isDeclared && loss.from() < node.joinedAt) {
+      var run = new UnseenRun(loss.from(), loss.to());
+      BiConsumer<String, UnseenRun.Triggers> add =
+          (name, first) ->
+              parts.add(
+                  new Part(
+                      Ids.of("joined", loss.node(), name),
+                      List.of(name),
+                      null,
+                      first.from(),
+                      loss.to(),
+                      reason));
+      for (InstalledRule rule : rules.rules()) {
+        run.couldDecide(rule, 0).ifPresent(first -> add.accept(rule.rule().name(), first));
+      }
+      for (PastRule rule : rules.pastDuring(loss.from(), loss.to())) {
+        run.couldDecide(rule).ifPresent(first -> add.accept(rule.name(), first));
+      }
     }
     return parts;
   }
@@ -107,7 +120,12 @@ final class LossGaps {
         : List.of(new Part(id, rules, List.of(node.name), loss.from(), loss.to(), reason));
   }
 
-  private static List<String> names(List<InstalledRule> installed, Predicate<Rule> touched) {
-    return installed.stream().map(InstalledRule::rule).filter(touched).map(Rule::name).toList();
+  /** Any loss may have touched a rule that has ended, since its patterns are not kept. */
+  private static List<String> names(Loss loss, RuleEdition rules, Predicate<Rule> touched) {
+    return Stream.concat(
+            rules.rules().stream().map(InstalledRule::rule).filter(touched).map(Rule::name),
+            rules.pastDuring(loss.from(), loss.to()).stream().map(PastRule::name))
+        .distinct()
+        .toList();
   }
 }

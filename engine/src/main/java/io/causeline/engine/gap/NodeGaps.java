@@ -1,6 +1,7 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.Announcement;
@@ -39,7 +40,7 @@ final class NodeGaps {
   /** By node, the start and the end of the latest run of pieces that are missing. */
   private final Map<Integer, long[]> holes = new HashMap<>();
 
-  private List<InstalledRule> installed = List.of();
+  private RuleEdition edition = RuleEdition.NONE;
   private List<String> rules = List.of();
   private List<NodeState> followed = List.of();
   private long present;
@@ -67,9 +68,9 @@ final class NodeGaps {
     return (time / SECOND + 1) * SECOND;
   }
 
-  void rules(List<InstalledRule> on) {
-    installed = on;
-    rules = on.stream().map(rule -> rule.rule().name()).toList();
+  void rules(RuleEdition next) {
+    edition = next;
+    rules = next.rules().stream().map(rule -> rule.rule().name()).toList();
     // A gap that is still open concerns the new rules too.
     latest.replaceAll(
         (id, gap) -> gap.to() == null && !rules.isEmpty() ? gaps.restate(gap, rules) : gap);
@@ -142,12 +143,12 @@ final class NodeGaps {
 
   void add(Announcement announcement) {
     for (Loss loss : Loss.of(announcement)) {
-      LossGaps.of(loss, describe(announcement.node()), installed)
+      LossGaps.of(loss, describe(announcement.node()), edition)
           .forEach(part -> add(part, announcement));
     }
     if (announcement.kind() == Announcement.Kind.PLAN_USED && announcement.node() != 0) {
       String node = roster.nameOf(announcement.node());
-      for (InstalledRule rule : installed) {
+      for (InstalledRule rule : edition.rules()) {
         rule.clauses().stream()
             .filter(
                 clause ->
@@ -253,8 +254,15 @@ final class NodeGaps {
     }
     leftPeers.state(ofLeftPeers, rules, present);
     declared.stored(others);
-    declared.state(this::stateLoss, !rules.isEmpty());
+    declared.state(this::stateDeclaredLoss, !rules.isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));
+  }
+
+  /** A node may declare a loss long afterwards, when other rules are on. */
+  private void stateDeclaredLoss(
+      int node, String id, long from, long to, Reason reason, @Nullable List<String> nodes) {
+    List<String> names = List.copyOf(edition.concernedBy(from, to).keySet());
+    state(id, incidents.add(node, id, from, to, reason.text()), names, from, to, reason, nodes);
   }
 
   private void stateLoss(

@@ -1,6 +1,6 @@
 package io.causeline.engine.gap;
 
-import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.protocol.Announcement;
@@ -23,15 +23,14 @@ public final class UnheardRun {
    * The gaps that a partition states once it reads this loss, with the same ids. It may read that
    * only when it checks late, so the monitor that is sent the loss states them first.
    */
-  public static List<Gap> gaps(NodeState node, Notice.Loss loss, List<InstalledRule> installed) {
-    if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD
-        || loss.from() >= node.joinedAt()
-        || installed.isEmpty()) {
+  public static List<Gap> gaps(NodeState node, Notice.Loss loss, RuleEdition rules) {
+    if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD || loss.from() >= node.joinedAt()) {
       return List.of();
     }
     var owner = new LossGaps.Node(node.name(), node.joinedAt(), /* hasEnded= */ false);
     return Loss.of(Announcement.of(node.id(), loss)).stream()
-        .flatMap(each -> LossGaps.of(each, owner, installed).stream())
+        .flatMap(each -> LossGaps.of(each, owner, rules).stream())
+        .filter(part -> !part.rules().isEmpty())
         .map(UnheardRun::gap)
         .toList();
   }

@@ -1,8 +1,10 @@
 package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.PastRule;
 import io.causeline.rules.Clause;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -20,13 +22,24 @@ public record UnseenRun(long from, long to) {
    * @param openSince no earlier match of the rule is open; 0 if that is not known
    */
   public Optional<Triggers> couldDecide(InstalledRule rule, long openSince) {
-    List<Long> reaches = reaches(rule);
+    return couldDecide(reaches(rule), rule.installedAt(), Long.MAX_VALUE, openSince);
+  }
+
+  /** The same for a rule that has ended. If its clauses are unknown, any trigger may be one. */
+  public Optional<Triggers> couldDecide(PastRule rule) {
+    List<Long> reaches =
+        Objects.requireNonNullElse(rule.unorderedReaches(), List.of(Clause.FOREVER));
+    return couldDecide(reaches, rule.installedAt(), rule.endedAt(), 0);
+  }
+
+  private Optional<Triggers> couldDecide(
+      List<Long> reaches, long installedAt, long endedAt, long openSince) {
     long window = reaches.stream().filter(it -> it != Clause.FOREVER).reduce(0L, Math::max);
     long first =
         reaches.contains(Clause.FOREVER) ? Math.min(from - window, openSince) : from - window;
     return reaches.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Triggers(Math.max(rule.installedAt(), first), to + window));
+        : Optional.of(new Triggers(Math.max(installedAt, first), Math.min(endedAt, to + window)));
   }
 
   /** Of the clauses that need no order, and were there by the run's end. */

@@ -4,7 +4,9 @@ import io.causeline.report.InstalledClause;
 import io.causeline.rules.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -13,9 +15,33 @@ import java.util.stream.IntStream;
  *
  * @param rules those that are switched on
  * @param ended at least those that ended after some partition's {@code checkedThrough}
+ * @param past those that ended at any time, the earliest first
  */
-public record RuleEdition(int version, List<InstalledRule> rules, List<EndedRule> ended) {
+public record RuleEdition(
+    int version, List<InstalledRule> rules, List<EndedRule> ended, List<PastRule> past) {
   public static final RuleEdition NONE = new RuleEdition(0, List.of(), List.of());
+
+  /** For a run in which no loss is told after an edit. */
+  public RuleEdition(int version, List<InstalledRule> rules, List<EndedRule> ended) {
+    this(version, rules, ended, List.of());
+  }
+
+  /** The rules that were on at some time between these two, and have ended. */
+  public List<PastRule> pastDuring(long from, long to) {
+    int first = past.size();
+    while (first > 0 && past.get(first - 1).endedAt() >= from) {
+      first--;
+    }
+    return past.subList(first, past.size()).stream().filter(it -> it.installedAt() <= to).toList();
+  }
+
+  /** The rules that a loss of this time concerns, with when each was first installed. */
+  public Map<String, Long> concernedBy(long from, long to) {
+    Map<String, Long> installedAt = new LinkedHashMap<>();
+    rules.forEach(rule -> installedAt.put(rule.rule().name(), rule.installedAt()));
+    pastDuring(from, to).forEach(it -> installedAt.merge(it.name(), it.installedAt(), Math::min));
+    return installedAt;
+  }
 
   /**
    * The edition that follows, for a host with no ledger. A rule that is switched off is left out of
@@ -48,7 +74,9 @@ public record RuleEdition(int version, List<InstalledRule> rules, List<EndedRule
       var kept = named(installed, old.rule().name()).map(InstalledRule::clauses).orElse(List.of());
       EndedRule.of(old, kept, now).ifPresent(allEnded::add);
     }
-    return new RuleEdition(nextVersion, installed, allEnded);
+    List<PastRule> allPast = new ArrayList<>(past);
+    allPast.addAll(PastRule.between(rules, installed, now));
+    return new RuleEdition(nextVersion, installed, allEnded, allPast);
   }
 
   private static Optional<InstalledRule> named(List<InstalledRule> rules, String name) {

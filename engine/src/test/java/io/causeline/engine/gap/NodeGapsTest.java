@@ -1,8 +1,10 @@
 package io.causeline.engine.gap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.causeline.engine.host.InstalledRule;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.Announcement;
@@ -30,13 +32,13 @@ class NodeGapsTest {
   @Test
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {
     InstalledRule old = rule("old", 1, 0);
-    nodeGaps.rules(List.of(old));
+    nodeGaps.rules(edition(List.of(old)));
     nodeGaps.add(
         Announcement.of(
             Announcement.Kind.MISSING_PIECES, 1, 1_000_000, 8_099_999, LossCause.DID_NOT_ARRIVE));
     gaps.take();
 
-    nodeGaps.rules(List.of(old, rule("newer", 2, 8_200_000)));
+    nodeGaps.rules(edition(List.of(old, rule("newer", 2, 8_200_000))));
     nodeGaps.add(
         Announcement.of(
             Announcement.Kind.MISSING_PIECES, 1, 8_100_000, 8_699_999, LossCause.DID_NOT_ARRIVE));
@@ -47,12 +49,12 @@ class NodeGapsTest {
   @ParameterizedTest
   @EnumSource(names = {"LIVE", "GONE"})
   void aSilenceThatEndsWhileNoRuleIsOnClosesItsGap(Status end) throws RuleException {
-    nodeGaps.rules(List.of(rule("r", 1, 0)));
+    nodeGaps.rules(edition(List.of(rule("r", 1, 0))));
     roster.set(List.of(new NodeState(1, "west", 0, Status.SILENT, 1_000_000)));
     nodeGaps.followRoster(7_000_000);
     String open = gaps.take().get(0).id();
 
-    nodeGaps.rules(List.of());
+    nodeGaps.rules(edition(List.of()));
     roster.set(List.of(new NodeState(1, "west", 0, end, 9_000_000)));
     nodeGaps.followRoster(9_000_000);
 
@@ -64,7 +66,7 @@ class NodeGapsTest {
   @Test
   void theTimeBeforeANodeJoinedIsAGapOnAllNodesForConcurrency() throws RuleException {
     InstalledRule race = rule("race", 2, 0, "must not be concurrent with any sends B within 2s");
-    nodeGaps.rules(List.of(rule("ordered", 1, 0), race));
+    nodeGaps.rules(edition(List.of(rule("ordered", 1, 0), race)));
     roster.set(List.of(new NodeState(1, "west", 20_000_000, Status.LIVE, 0)));
     nodeGaps.add(
         Announcement.of(
@@ -82,16 +84,41 @@ class NodeGapsTest {
     List<InstalledRule> rules = List.of(rule("ordered", 1, 0), race);
     var node = new NodeState(1, "west", 20_000_000, Status.LIVE, 0);
     var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, LossCause.RAN_UNHEARD);
-    nodeGaps.rules(rules);
+    nodeGaps.rules(edition(rules));
     roster.set(List.of(node));
     progress.clocks.add(20_100_000, Timing.CLOCK_ERROR_MAX);
     nodeGaps.add(Announcement.of(1, loss));
     nodeGaps.stateDeclared(Set.of());
 
-    assertThat(UnheardRun.gaps(node, loss, rules))
+    assertThat(UnheardRun.gaps(node, loss, edition(rules)))
         .hasSize(2)
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("to")
         .containsExactlyInAnyOrderElementsOf(gaps.take());
+  }
+
+  @Test
+  void aLossThatIsToldLateNamesTheRulesOfItsTime() throws RuleException {
+    var early = rule("early", 1, 0).rule();
+    var race = rule("race", 2, 0, "must not be concurrent with any sends B within 2s").rule();
+    var ordered = rule("ordered", 3, 0).rule();
+    RuleEdition noneOn =
+        RuleEdition.NONE
+            .next(List.of(early, race, ordered), 1, 0)
+            .next(List.of(race, ordered), 2, 1_000_000)
+            .next(List.of(), 3, 18_000_000);
+    var node = new NodeState(1, "west", 20_000_000, Status.LIVE, 0);
+    var loss = new Notice.Loss(7_000_000, 20_100_000, Notice.Scope.ALL, LossCause.RAN_UNHEARD);
+    nodeGaps.rules(noneOn);
+    roster.set(List.of(node));
+    nodeGaps.add(Announcement.of(1, loss));
+    nodeGaps.stateDeclared(Set.of());
+
+    for (List<Gap> stated : List.of(gaps.take(), UnheardRun.gaps(node, loss, noneOn))) {
+      assertThat(stated)
+          .extracting(Gap::rules, Gap::nodes)
+          .containsExactlyInAnyOrder(
+              tuple(List.of("race", "ordered"), List.of("west")), tuple(List.of("race"), null));
+    }
   }
 
   /** A ledger of release 0.5.0 may have these open, and only the same id continues a gap. */
@@ -121,7 +148,7 @@ class NodeGapsTest {
   }
 
   private void declare(Notice.Scope scope, LossCause cause) throws RuleException {
-    nodeGaps.rules(List.of(rule("r", 1, 0)));
+    nodeGaps.rules(edition(List.of(rule("r", 1, 0))));
     roster.set(List.of(new NodeState(1, "west", 0, Status.LIVE, 0)));
     nodeGaps.add(Announcement.of(1, new Notice.Loss(7_000_000, 7_100_000, scope, cause)));
     nodeGaps.stateDeclared(Set.of());
@@ -136,5 +163,9 @@ class NodeGapsTest {
     String text = "rule " + name + " { when any sends A " + clause + " }";
     return new InstalledRule(
         RuleCompiler.compile("test.rules", text).rules().get(0), serial, serial, at);
+  }
+
+  private static RuleEdition edition(List<InstalledRule> on) {
+    return new RuleEdition(1, on, List.of());
   }
 }

@@ -38,6 +38,7 @@ public final class Rulebook {
 
   // The rest is the compiler thread's.
   private final List<EndedRule> ended = new ArrayList<>();
+  private final PastRules past = new PastRules();
   private StoredRules latest = StoredRules.NONE;
   private Map<String, String> compiledTexts = Map.of();
   private RuleSet compiledFile = RuleSet.EMPTY;
@@ -110,8 +111,9 @@ public final class Rulebook {
       Set<String> off =
           stored.rules().stream().filter(rule -> !rule.on()).map(Installed::name).collect(toSet());
       byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
+      List<InstalledRule> on = switchedOn(compiled, stored);
       var rules =
-          new RuleEdition(stored.version(), switchedOn(compiled, stored), List.copyOf(ended));
+          new RuleEdition(stored.version(), on, List.copyOf(ended), past.before(stored, on));
       current = new Edition(rules, plan, view.rosterTime());
       problem = null;
     } catch (RuleException e) {

@@ -460,7 +460,7 @@ public final class Intake implements FetchServer.Spools {
   private void flagUnheardRun(int id, Notice.Loss loss) {
     NodeState node = around.ledger().view().node(id);
     List<Gap> gaps =
-        node == null ? List.of() : UnheardRun.gaps(node, loss, rulebook.current().rules().rules());
+        node == null ? List.of() : UnheardRun.gaps(node, loss, rulebook.current().rules());
     if (!gaps.isEmpty()) {
       var unused = around.ledger().flag(gaps, 0);
     }

@@ -14,8 +14,10 @@ import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -46,13 +48,24 @@ public final class UnheardRaces {
   static List<Gap> gaps(View view, RuleEdition rules) {
     List<Gap> gaps = new ArrayList<>();
     for (Outage outage : view.storage().outages()) {
+      var run = new UnseenRun(outage.from(), outage.to());
+      BiConsumer<String, Optional<UnseenRun.Triggers>> add =
+          (rule, decided) ->
+              decided
+                  .filter(triggers -> triggers.to() > view.storage().deletedThrough())
+                  .filter(triggers -> !outage.endsPeer() || triggers.to() > outage.to())
+                  .ifPresent(triggers -> gaps.add(gap(outage, rule, triggers)));
       for (InstalledRule rule : rules.rules()) {
-        new UnseenRun(outage.from(), outage.to())
-            .couldDecide(rule, openSince(rule.rule().name(), view))
-            .filter(triggers -> triggers.to() > view.storage().deletedThrough())
-            .filter(triggers -> !outage.endsPeer() || triggers.to() > outage.to())
-            .ifPresent(triggers -> gaps.add(gap(outage, rule.rule().name(), triggers)));
+        String name = rule.rule().name();
+        add.accept(name, run.couldDecide(rule, openSince(name, view)));
       }
+      // An edit can come between the outage and this look. An outage that checking has passed was
+      // flagged in its time, when the rule's open matches were still known.
+      rules.pastDuring(outage.from(), outage.to()).stream()
+          .filter(
+              rule ->
+                  rule.unorderedReaches() != null && view.overallCheckedThrough() <= outage.to())
+          .forEach(rule -> add.accept(rule.name(), run.couldDecide(rule)));
     }
     return gaps;
   }

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -140,7 +141,7 @@ public final class Watchdog {
     List<Gap> gaps = new ArrayList<>();
     rulesByStretch.forEach(
         (stretch, names) -> gaps.add(gap(stalledAt, names, stretch, LATE, late)));
-    gaps.addAll(unreadJoins(view, to));
+    gaps.addAll(unreadJoins(view, rules, to));
     writes.add(ledger.flag(gaps, to));
   }
 
@@ -164,23 +165,28 @@ public final class Watchdog {
   }
 
   /** A partition that is late would say this only after the time had long been passed. */
-  private List<Gap> unreadJoins(View view, long to) {
+  private List<Gap> unreadJoins(View view, RuleEdition rules, long to) {
     long readThrough = view.overallCheckedThrough();
     List<NodeState> unread =
         view.roster().stream()
             .filter(node -> Joins.mayBeUnread(node, readThrough) && node.begunAt() < to)
             .toList();
-    Map<String, Long> installedAt = new LinkedHashMap<>();
-    view.rules().rules().stream()
-        .filter(Installed::on)
-        .forEach(rule -> installedAt.put(rule.name(), rule.installedAt()));
     List<Gap> gaps =
         unread.stream()
             .filter(node -> !joinsFlagged.contains(node.id()))
-            .flatMap(node -> Joins.gap(node, installedAt, Timing.CLOCK_ERROR_MAX).stream())
+            .flatMap(node -> unreadJoin(node, view, rules).stream())
             .toList();
     joinsFlagged = unread.stream().map(NodeState::id).collect(Collectors.toSet());
     return gaps;
+  }
+
+  private static Optional<Gap> unreadJoin(NodeState node, View view, RuleEdition rules) {
+    Map<String, Long> installedAt = rules.concernedBy(node.begunAt(), node.joinedAt());
+    // The latest version may not have been compiled yet.
+    view.rules().rules().stream()
+        .filter(Installed::on)
+        .forEach(rule -> installedAt.putIfAbsent(rule.name(), rule.installedAt()));
+    return Joins.gap(node, installedAt, Timing.CLOCK_ERROR_MAX);
   }
 
   private static Gap gap(

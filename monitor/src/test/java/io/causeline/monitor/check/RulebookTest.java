@@ -47,6 +47,24 @@ class RulebookTest {
   }
 
   @Test
+  void aMonitorThatHasJustStartedKnowsWhichRulesAPastLossConcerns() {
+    StoredRules now = file(4, on("kept", 1), new Installed("off", "", 2, 1, 0, false, List.of()));
+    var removed =
+        List.of(new StoredRules.Removed("early", 0, 100), new StoredRules.Removed("gone", 0, 300));
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+
+    rulebook.follow(
+        view(
+            new StoredRules(4, 400, now.sets(), now.rules(), 0, now.tags(), removed),
+            List.of(),
+            900));
+
+    RuleEdition edition = rulebook.current().rules();
+    assertThat(edition.concernedBy(200, 500)).containsOnlyKeys("kept", "off", "gone");
+    assertThat(edition.concernedBy(450, 500)).containsOnlyKeys("kept");
+  }
+
+  @Test
   void manySwitchesCostOneEditionAndNoCompilationOfTheSameText() {
     Queue<Runnable> compiler = new ArrayDeque<>();
     var rulebook = new Rulebook(compiler::add, new Counters());

@@ -65,6 +65,16 @@ class UnheardRacesTest {
   }
 
   @Test
+  void aRuleThatIsRemovedStraightAfterTheOutageIsFlaggedToo() {
+    run(RULES);
+    store.applyRules("", List.of(), 230 * SECOND);
+    rulebook.follow(store.view());
+
+    assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
+    assertSpans(gaps().get(0), 179, 230);
+  }
+
+  @Test
   void itMayHaveHeldTheEndOfAnyMatchThatWasOpen() {
     run(UNTIL);
     store.submit(Pulse.NOTHING, 230 * SECOND);
