@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.MockMonitor.Fault;
 import io.causeline.recorder.shipping.Sender;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +93,25 @@ class RecoveryTest {
 
     assertThat(awaitGoodbye().clean()).isTrue();
     assertThat(cluster.transcriptOf(1).entries()).hasSize(STEPS);
+  }
+
+  @Test
+  void aRunThatNeverJoinedIsDeclaredLostByTheNext() throws IOException {
+    monitor.fault = Fault.STARTING;
+    Recorder unheard = sender.open(RecorderConfig.parse(options()));
+    steps(unheard);
+    long ranAt = cluster.now();
+    unheard.close();
+    heal();
+    started();
+
+    Await.until("a stand-in has exited", () -> cluster.goodbyes.containsKey(2));
+    BatchHeader first = cluster.transcriptOf(2).headers().get(0);
+    Notice.Loss loss = (Notice.Loss) first.notices().get(0);
+    assertThat(ranAt)
+        .isBetween(loss.from() - first.clockErrorMicros(), loss.to() + first.clockErrorMicros());
+    Await.until("only the live node's spool is left", () -> folder.toFile().list().length == 1);
+    assertThat(cluster.nodesByToken).hasSize(2);
   }
 
   @Test

@@ -26,7 +26,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   private static final long SEARCH_EVERY = SECONDS.toNanos(1);
 
   /** Between two attempts the files lie unlocked for long enough that every finder looks. */
-  private static final long RETRY_AFTER = 2 * SEARCH_EVERY;
+  static final long RETRY_AFTER = 2 * SEARCH_EVERY;
 
   private static final int AT_ONCE_MAX = 3;
   private static final int WARNINGS_MAX = 1000;
@@ -50,6 +50,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
 
   private final RecorderConfig config;
   private final RemainsFinder finder;
+  private final UnheardRuns unheardRuns;
   private final Dialer dialer;
   private final List<DeadNode> shipping = new ArrayList<>();
   private final Map<Found, Attempts> attempts = new HashMap<>();
@@ -68,6 +69,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     this.config = config;
     this.dialer = dialer;
     finder = new RemainsFinder(config, rings, this);
+    unheardRuns = new UnheardRuns(dialer);
   }
 
   void membersAre(List<String> latest) {
@@ -82,6 +84,11 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     }
     if (!shipping.isEmpty() && shipping.removeIf(node -> !goesOn(node, now))) {
       searchAt = now;
+    }
+    try {
+      unheardRuns.work();
+    } catch (IOException e) {
+      cannotShip(e.toString());
     }
   }
 
@@ -99,7 +106,8 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     }
     try {
       finder.search();
-    } catch (IOException e) {
+      unheardRuns.search(config.withMembers(members));
+    } catch (IOException | RuntimeException e) {
       cannotShip(e.toString());
     }
     // Another finder has shipped those.
@@ -179,6 +187,11 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   void end() {
     shipping.forEach(this::letGo);
     shipping.clear();
+    try {
+      unheardRuns.end();
+    } catch (IOException e) {
+      cannotShip(e.toString());
+    }
   }
 
   private void letGo(DeadNode node) {

@@ -41,8 +41,13 @@ class LeftSpool extends LeftFile {
 
   /** Null if it is damaged. */
   @Nullable Label label() throws IOException {
-    byte[] body = frame(fromStart(), SpoolFile.LABELS_KEY);
+    byte[] body = firstFrame();
     return body == null ? null : Label.read(new ByteReader(body));
+  }
+
+  /** Null if it is damaged. */
+  final byte @Nullable [] firstFrame() throws IOException {
+    return frame(fromStart(), SpoolFile.LABELS_KEY);
   }
 
   /** It passes over damaged bytes. The monitors see which batches are missing. */

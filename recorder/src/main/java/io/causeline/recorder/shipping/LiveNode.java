@@ -130,6 +130,19 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     deadNodes = new DeadNodeSearch(config, rings, dialer);
     ring = rings.ownPlace();
     uplink = new Uplink(this, spool, dialer, config.monitors());
+    noteUnheard();
+  }
+
+  private void noteUnheard() {
+    if (folder != null) {
+      long now = config.localNanos().getAsLong();
+      folder.noteUnheard(UnheardNote.of(config.name(), wantedSince, now));
+    }
+  }
+
+  /** Whether the monitors have its first batch, which says what it missed before it joined. */
+  boolean wasHeard() {
+    return uplink.acked() >= 0;
   }
 
   @Override
@@ -458,6 +471,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     }
     if (folder != null) {
       folder.end(true);
+    }
+    if (closeBy == null) {
+      noteUnheard();
     }
     spool.clear();
     lastBatchAboutPeer = -1;

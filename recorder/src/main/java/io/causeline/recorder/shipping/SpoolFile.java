@@ -70,16 +70,26 @@ public final class SpoolFile {
   }
 
   static SpoolFile create(Path folder, Label label) throws IOException {
-    Path path = makeFolder(folder).toRealPath().resolve(nameOf(label.node()));
+    Identity node = label.node();
+    return create(folder, nameOf(node), label.write(new ByteWriter()).toArray(), node.token());
+  }
+
+  static SpoolFile create(Path folder, UnheardNote note) throws IOException {
+    return create(folder, UnheardNote.newFileName(), note.encode(), 0);
+  }
+
+  private static SpoolFile create(Path folder, String name, byte[] first, long token)
+      throws IOException {
+    Path path = makeFolder(folder).toRealPath().resolve(name);
     // It gets its name only once it is locked, or a neighbour could take the node for dead.
     Path draft = path.resolveSibling(path.getFileName() + ".new");
     FileChannel channel =
         FileChannel.open(draft, Set.of(CREATE_NEW, READ, WRITE), privateTo(folder, "rw-------"));
-    SpoolFile file = new SpoolFile(path, channel, label.node().token());
+    SpoolFile file = new SpoolFile(path, channel, token);
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(LABELS_KEY, label.write(new ByteWriter()).toArray());
+      file.append(LABELS_KEY, first);
       file.labelEnd = file.end;
       Files.move(draft, path);
     } catch (IOException e) {

@@ -19,7 +19,17 @@ final class SpoolFolder {
     this.folder = folder;
   }
 
+  /** The note stays until the monitors know of the run, which they do once a node begins. */
+  void noteUnheard(UnheardNote note) {
+    try {
+      own = SpoolFile.create(folder, note);
+    } catch (IOException e) {
+      warn(e);
+    }
+  }
+
   void begin(Identity node, Place ring) {
+    end(true);
     label = new Label(node, Boot.ID, ring);
     try {
       own = SpoolFile.create(folder, label);
