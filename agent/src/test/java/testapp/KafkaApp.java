@@ -1,5 +1,7 @@
 package testapp;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.pekko.actor.ActorSystem;
@@ -28,7 +31,14 @@ import org.apache.pekko.kafka.javadsl.SendProducer;
 /** Kafka's client and the connector. The step "write X" sends X, and "read X" follows its read. */
 public final class KafkaApp {
   private static final StringSerializer OUT = new StringSerializer();
-  private static final StringDeserializer IN = new StringDeserializer();
+  private static final StringDeserializer IN =
+      new StringDeserializer() {
+        /** Uses the buffer up, so the client takes the record's sizes for 0. */
+        @Override
+        public String deserialize(String topic, Headers headers, ByteBuffer data) {
+          return StandardCharsets.UTF_8.decode(data).toString();
+        }
+      };
 
   private final ActorSystem system = ActorSystem.create("kafka", Scene.config(""));
   private MockBroker broker = new MockBroker("east");

@@ -16,11 +16,6 @@ import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.Remapper;
 
 /** Kafka's real client, against a mock broker. */
 @DisabledIfSystemProperty(named = "framework", matches = ".+")
@@ -93,18 +88,8 @@ class KafkaIT {
 
   @Test
   void soHasAConsumerWhoseHookDoesNotFire(@TempDir Path patches) throws Exception {
-    String type = "org/apache/kafka/clients/consumer/internals/FetchCollector";
-    ClassWriter renamed = new ClassWriter(0);
-    Remapper names =
-        new Remapper(Opcodes.ASM9) {
-          @Override
-          public String mapMethodName(String owner, String name, String descriptor) {
-            return owner.equals(type) && name.equals("fetchRecords") ? "renamed" : name;
-          }
-        };
-    new ClassReader(type).accept(new ClassRemapper(renamed, names), 0);
-    Files.createDirectories(patches.resolve(type).getParent());
-    Files.write(patches.resolve(type + ".class"), renamed.toByteArray());
+    Patches.renameMethod(
+        patches, "org/apache/kafka/clients/consumer/internals/FetchCollector", "fetchRecords");
 
     playPatched(patches, "the hook Fetch does not fire");
   }

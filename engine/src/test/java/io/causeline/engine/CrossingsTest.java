@@ -6,6 +6,7 @@ import static io.causeline.engine.Services.answered;
 import static io.causeline.engine.Services.enters;
 import static io.causeline.engine.Services.entersWithin;
 import static io.causeline.engine.Services.event;
+import static io.causeline.engine.Services.givesUp;
 import static io.causeline.engine.Services.leaves;
 import static io.causeline.engine.Services.persists;
 import static io.causeline.engine.Services.placed;
@@ -72,10 +73,13 @@ class CrossingsTest {
 
   @ParameterizedTest
   @CsvSource({
-    // Another record; a topic that was made anew; a timestamp that is unknown.
+    // Another record; a proof that differs; a timestamp that is unknown.
     "ONCE, 17, paid, 16, 99, VVVVV",
-    "ONCE, 17, paid, 17, 98, VVVVV",
+    "ONCE, 17, paid, 17, 98, ?????",
     "ONCE, 17, paid, 17, 0, ?????",
+    // A read with no position.
+    "ONCE, 17, paid, 0, 0, ?????",
+    "ONCE, 17, booked, 0, 0, VVVVV",
     "AT_LEAST_ONCE, 17, paid, 17, 99, HHHHH",
     "AT_LEAST_ONCE, 17, paid, 16, 99, ?????",
     "UNKNOWN, 0, paid, 17, 99, ?????",
@@ -89,6 +93,90 @@ class CrossingsTest {
     scene.east.thread("producer").records(placed(acks(publishes("paid")), written, outcome));
     releaseAfter(reads(record(topic, read, proof)));
     assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 3", "1, 3", "15, 0", "3600, 0"})
+  void aTopicThatWasMadeAnewIsToldApartByTheReadsOwnWrite(int age, int placedAfter)
+      throws RuleException {
+    begin("sends");
+    // Only a rule with a long window makes the monitors keep an archive.
+    scene.apply(ruleFile + Freight.PAID);
+    scene.east.takePlan();
+    scene.west.takePlan();
+    scene.pass(ofSeconds(1));
+    Strand other = scene.east.thread("other");
+    Sent own = other.records(publishes("paid"));
+    BiConsumer<Recorder, Context> placing =
+        (recorder, in) -> recorder.crossings().placed(in, own.id(), own.bits(), 17, 98, ONCE);
+    if (placedAfter == 0) {
+      other.records(placing);
+    }
+    scene.pass(ofSeconds(age));
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    releaseAfter(reads(record("paid", 17, 98)));
+    if (placedAfter > 0) {
+      scene.pass(ofSeconds(placedAfter));
+      other.records(placing);
+    }
+    scene.pass(ofSeconds(15));
+    assertThat(verdicts()).isEqualTo("VVVVV");
+  }
+
+  @Test
+  void aReadWithNoPositionMayLieBetweenTwoOtherCrossings() throws RuleException {
+    begin("sends");
+    Strand gateway = scene.join("gateway").thread("server");
+    Strand relay = scene.join("relay").thread("reader");
+    acks(leaves(HTTP_REQUEST, 0));
+    gateway.records(enters(HTTP_REQUEST, 0));
+    gateway.records(placed(gateway.records(publishes("paid")), 17, ONCE));
+    relay.records(reads(record("paid", 0, 0)));
+    relay.records(placed(relay.records(publishes("booked")), 18, ONCE));
+    releaseAfter(reads(record("booked", 18, PROOF)));
+    assertVerdicts("?????");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN, 2, ???", "UNKNOWN, 1, VVV", "NEVER, 1, VVV"})
+  void aWriteThatTimedOutAndWasReadMayBePersisted(WriteOutcome outcome, long read, String verdicts)
+      throws RuleException {
+    begin("persists");
+    Sent write = payment.wakes().records(stores(2));
+    scene.pass(ofSeconds(1));
+    payment.wakes().records(givesUp(2, outcome, write));
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    releaseAfter(reads(event(read, PROOF)));
+    assertVerdicts(verdicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be followed by, 2, 0, 1",
+    "must not be followed by, 2, 0, 1",
+    "must cause, 2, 0, 1",
+    "must be followed by, 1, 1, 0"
+  })
+  void soItMayFollowWhatLedToTheWrite(String relation, long read, int reports, int unchecked)
+      throws RuleException {
+    scene =
+        new Scene(
+            """
+            rule r {
+              when Dock sends Release(shipment: s)
+              %s Payment(s) persists Ack(shipment: s) within 5s
+            }"""
+                .formatted(relation));
+    Sent release = scene.east.start("Dock", 1).sends(new Release(7));
+    payment = scene.east.start("Payment", 7);
+    Sent write = payment.receives(release).records(stores(2));
+    payment.wakes().records(givesUp(2, WriteOutcome.UNKNOWN, write));
+    scene.west.thread("reader").records(reads(event(read, PROOF)));
+    scene.pass(ofSeconds(15));
+    assertThat(scene.reports()).hasSize(reports);
+    assertThat(scene.counts("r").unchecked()).isEqualTo(unchecked);
   }
 
   @Test
@@ -244,7 +332,7 @@ class CrossingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 99, HHHHH", "3, 99, HHHHH", "3, 98, VVVVV", "3, 0, ?????"})
+  @CsvSource({"0, 99, HHHHH", "3, 99, HHHHH", "3, 98, ?????", "3, 0, ?????"})
   void aPersistsPrecedesAQueryThatReadItBeforeItWasConfirmed(
       int seconds, long writer, String verdicts) throws RuleException {
     begin("persists");
@@ -427,9 +515,9 @@ class CrossingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true, ?????", "false, false, ?????", "false, true, VVVVV"})
-  void aCallDoesNotSucceedBeforeItsServerResponds(
-      boolean responded, boolean success, String verdicts) throws RuleException {
+  @CsvSource({"true, true", "false, false", "false, true"})
+  void aCallMaySucceedBeforeItsHandlerResponds(boolean responded, boolean success)
+      throws RuleException {
     begin("sends");
     Sent request = acks(leaves(HTTP_REQUEST, 0));
     long served = Times.micros(scene.now()) + 1;
@@ -440,6 +528,21 @@ class CrossingsTest {
     scene.pass(ofMillis(100));
     server.records(leaves(HTTP_RESPONSE, served));
     releaseFrom(server);
+
+    assertVerdicts("?????");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"before, ?????", "unknown, ?????", "after, VVVVV"})
+  void anAnswerRulesOutOnlyTheCallsThatCameAfterIt(String came, String verdicts)
+      throws RuleException {
+    begin("sends");
+    Sent request = acks(leaves(HTTP_REQUEST, 0));
+    long before = Times.micros(scene.now());
+    scene.east.thread("client").records(answered(request, false));
+    scene.pass(ofMillis(300));
+    var calls = Map.of("before", before, "after", Times.micros(scene.now()));
+    releaseAfter(entersWithin(HTTP_REQUEST, calls.getOrDefault(came, 0L)));
 
     assertVerdicts(verdicts);
   }

@@ -75,6 +75,13 @@ final class Services {
     };
   }
 
+  static BiConsumer<Recorder, Context> givesUp(long number, WriteOutcome outcome, Sent write) {
+    return (recorder, in) ->
+        recorder
+            .crossings()
+            .confirmed(in, new JournalState(number, PROOF), outcome, clockOf(write));
+  }
+
   static long clockOf(Sent record) {
     return Stamp.clock(record.bits());
   }

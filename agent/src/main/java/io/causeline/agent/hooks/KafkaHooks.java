@@ -11,6 +11,7 @@ import io.causeline.agent.trace.services.KafkaAnswer;
 import io.causeline.agent.trace.services.KafkaPoll;
 import io.causeline.agent.trace.services.KafkaSend;
 import io.causeline.agent.trace.services.KafkaTransaction;
+import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
@@ -208,6 +209,19 @@ public final class KafkaHooks {
     }
   }
 
+  /** Each release has it in one of the first two. The raw record is its last argument. */
+  @Hook(
+      in = {CONSUMING + "internals.Fetcher", FETCHED, CONSUMING + "internals.ShareCompletedFetch"},
+      method = "parseRecord",
+      optional = true,
+      library = KAFKA)
+  public static final class ParseRecord {
+    @OnMethodEnter
+    public static void enter(@AllArguments Object[] arguments) {
+      KafkaPoll.parse(arguments[arguments.length - 1]);
+    }
+  }
+
   @Hook(in = RECORD, method = Hook.CONSTRUCTOR)
   public static final class MakeRecord {
     @OnMethodExit
@@ -217,11 +231,9 @@ public final class KafkaHooks {
         @FieldValue("partition") int partition,
         @FieldValue("offset") long offset,
         @FieldValue("timestamp") long timestamp,
-        @FieldValue("timestampType") @Nullable Enum<?> clock,
-        @FieldValue("serializedKeySize") int keyBytes,
-        @FieldValue("serializedValueSize") int valueBytes) {
+        @FieldValue("timestampType") @Nullable Enum<?> clock) {
       boolean byBroker = clock != null && clock.name().equals("LOG_APPEND_TIME");
-      KafkaPoll.made(record, topic, partition, offset, timestamp, byBroker, keyBytes, valueBytes);
+      KafkaPoll.made(record, topic, partition, offset, timestamp, byBroker);
     }
   }
 

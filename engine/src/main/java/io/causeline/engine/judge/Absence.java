@@ -7,6 +7,7 @@ import io.causeline.engine.order.Causes;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.LostNodes;
 import io.causeline.engine.order.Order;
+import io.causeline.engine.order.Persisted;
 import io.causeline.engine.order.Recoveries;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
@@ -144,7 +145,12 @@ final class Absence {
       return key.unconfirmed(check, check.target, from, trial.cell);
     }
     // The events that followed so early a read were not kept.
-    return key.readEarlyBy(check, trial.clock) > Timing.WRITE_AWAITED ? Doubt.CROSSING : null;
+    if (key.readEarlyBy(check, trial.clock) > Timing.WRITE_AWAITED) {
+      return Doubt.CROSSING;
+    }
+    return check.namesPersists && check.target.namesPersists()
+        ? Persisted.givenUpAfter(key.graph(), trial.record, Math.min(from, trial.clock), to)
+        : null;
   }
 
   private @Nullable Doubt wayToLostNode(Trial trial, long from, long to) {

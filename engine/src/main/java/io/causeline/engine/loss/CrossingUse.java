@@ -99,8 +99,12 @@ public final class CrossingUse {
 
   private void addSettled(Announcement announcement) {
     for (int at = 0; at < announcement.key().size(); at++) {
-      if (open.containsKey(announcement.numberAt(at))) {
-        settledAt.put(announcement.numberAt(at), announcement.to());
+      long key = announcement.numberAt(at);
+      if (open.containsKey(key)) {
+        settledAt.put(key, announcement.to());
+      } else if (open.containsKey(OpenWrite.keyOfGivingUp(key))) {
+        OpenWrite write = open.remove(OpenWrite.keyOfGivingUp(key)).givenUp();
+        open.put(write.key(), write);
       }
     }
     if (announcement.number() > 0) {
@@ -117,6 +121,7 @@ public final class CrossingUse {
     unconfirmedSince =
         openWrites(Channels.JOURNAL, judgedThrough - Timing.WRITE_AWAITED, Long.MAX_VALUE, 0)
             .stream()
+            .filter(write -> !write.isGivenUp())
             .mapToLong(OpenWrite::clock)
             .min()
             .orElse(Long.MAX_VALUE);
@@ -149,6 +154,11 @@ public final class CrossingUse {
 
   public boolean wasRead(int channel, long from, long to) {
     return read.overlaps(channel, from, to);
+  }
+
+  /** Whether a record of this channel was read with no position. */
+  public boolean hasUnplacedRead(int channel, long from, long to) {
+    return wasRead(Channels.ofUnplacedReads(channel), from, to);
   }
 
   public boolean wasAnyRead(long from, long to) {

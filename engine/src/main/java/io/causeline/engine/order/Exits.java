@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.CrossingUse;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Channels;
@@ -14,8 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says which exits and entrances of a stretch of time may be the same crossing. An exit is a write
@@ -35,9 +32,6 @@ final class Exits {
   private final long skew;
   private final Map<Long, List<CrossingRecord>> byKey = new HashMap<>();
 
-  /** The servers' responses, by {@link CrossingRecord#call}; null until they are needed. */
-  private @Nullable Map<Long, List<CrossingRecord>> responses;
-
   /** Whether {@link #partnersOf} may have left one out. */
   boolean partial;
 
@@ -56,11 +50,17 @@ final class Exits {
     long clock = end.record.clock;
     if (end.transport == Transport.JOURNAL) {
       return false;
+    } else if (end.mark == Mark.WRITE) {
+      return use.wasRead(end.channel(), clock - skew, until)
+          && (positions.isExit(end) || use.hasUnplacedRead(end.channel(), clock - skew, until));
     }
-    return end.mark == Mark.WRITE
-        ? use.wasRead(end.channel(), clock - skew, until) && positions.isExit(end)
-        : use.mayHaveExit(end.channel(), since, clock + skew, graph.moment.frontier())
-            && positions.isEntrance(end);
+    return (use.mayHaveExit(end.channel(), since, clock + skew, graph.moment.frontier())
+            || mayBeOfPlacedWrite(end))
+        && positions.isEntrance(end);
+  }
+
+  private boolean mayBeOfPlacedWrite(CrossingRecord read) {
+    return read.isUnplacedRead() && use.wasWritten(read.channel(), since, read.record.clock + skew);
   }
 
   /** Only the transport, the topic and the clocks tell. Proxies rewrite hosts. */
@@ -71,6 +71,7 @@ final class Exits {
     return exit.transport.mayArriveAs(entrance.transport)
         && !otherTopic
         && positions.mayPrecede(exit.record.id, exit.record.clock, entrance.record)
+        && (entrance.isUnplacedRead() || positions.isExit(exit))
         && !areOfTwoCalls(exit, entrance);
   }
 
@@ -82,32 +83,8 @@ final class Exits {
           && exit.requestClock() + (oneNode ? 0 : skew) < entrance.requestClock();
     }
     CrossingRecord answer = exit.transport.isRequest() ? positions.outcomeOf(exit) : null;
-    return answer != null
-        && (answer.record.clock + skew < entrance.record.clock
-            // A server that gives up on a slow handler answers for it, but not with a success.
-            || (answer.number("success") != 0 && wasOpenAt(entrance, answer.record.clock + skew)));
-  }
-
-  /** Whether a server had surely not begun its response to a request by some time. */
-  private boolean wasOpenAt(CrossingRecord request, long time) {
-    if (request.call() == 0
-        || graph.coverage.hasLost(request.record.node(), request.call(), time)) {
-      return false;
-    }
-    long key = CrossingRecord.exitsKey(Transport.HTTP_RESPONSE);
-    long last = Math.min(until + Timing.RETRY, Slices.lastMicro(graph.moment.lastSlice()));
-    if (responses == null) {
-      responses =
-          records.around(key, since, last).stream()
-              .map(CrossingRecord::new)
-              .collect(Collectors.groupingBy(CrossingRecord::call));
-    }
-    return request.call() >= since
-        && time <= Math.min(last, graph.moment.frontier())
-        && !records.isPartial(key, since, last)
-        && responses.getOrDefault(request.call(), List.of()).stream()
-            .filter(request::isOfSameCall)
-            .allMatch(response -> response.record.clock > time);
+    // A request's later parts may come long after its answer, so its first part dates them.
+    return answer != null && answer.record.clock + skew < entrance.call();
   }
 
   /** A write to Kafka mostly learns its position within moments, so a verdict waits for that. */
@@ -144,6 +121,8 @@ final class Exits {
       partial |= records.isPartial(key, since, last);
       byKey.put(key, all);
     }
+    // No key finds the writes that have a position.
+    partial |= mayBeOfPlacedWrite(end);
     graph.spend(all.size() / 4);
     return all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
   }

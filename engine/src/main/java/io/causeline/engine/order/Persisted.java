@@ -70,7 +70,7 @@ public record Persisted(
             .crossings()
             .openWrites(Channels.JOURNAL, since, event.clock, frontier)
             .stream()
-            .anyMatch(open -> Stamp.node(open.record()) == event.node())) {
+            .anyMatch(open -> !open.isGivenUp() && Stamp.node(open.record()) == event.node())) {
       return unknown(Doubt.UNDECIDED);
     }
     long from = confirmation == null ? since : confirmation.writeClock();
@@ -146,8 +146,7 @@ public record Persisted(
    */
   public static @Nullable Doubt unconfirmedBefore(Graph graph, long record, long from, long to) {
     CrossingUse use = graph.coverage.crossings();
-    long frontier = graph.moment.frontier();
-    List<OpenWrite> open = use.openWrites(Channels.JOURNAL, from, to, frontier);
+    List<OpenWrite> open = use.openWrites(Channels.JOURNAL, from, to, graph.moment.frontier());
     long since = open.stream().mapToLong(OpenWrite::clock).min().orElse(to);
     List<Vertex> found = graph.findAll(open.stream().mapToLong(OpenWrite::record).toArray(), since);
     List<CrossingRecord> writes = found.stream().map(CrossingRecord::new).toList();
@@ -158,15 +157,53 @@ public record Persisted(
     Doubt doubt = use.lacksOpenWrites(from, to) || found.size() < open.size() ? Doubt.ORDER : null;
     for (CrossingRecord write : writes) {
       if (positions.mayLackReads(write)
-          || Stream.of(true, false)
-              .flatMap(sure -> positions.readsOf(write, sure).stream())
+          || readsOf(positions, write)
               .anyMatch(read -> Search.before(graph, read, record, null).answer() != Answer.NO)
           || mayLeadByLaterEvent(graph, write.record, record, since, to)) {
-        boolean awaited = graph.coverage.awaitsWrite(write.record.id, write.record.clock, frontier);
+        boolean awaited =
+            graph.coverage.awaitsWrite(write.record.id, write.record.clock, graph.moment.frontier())
+                && open.stream().noneMatch(it -> it.isGivenUp() && it.record() == write.record.id);
         doubt = Doubt.first(doubt, awaited ? Doubt.UNDECIDED : Doubt.CROSSING);
       }
     }
     return doubt;
+  }
+
+  /**
+   * Why a write that its actor gave up, and that a query has read all the same, may be a {@code
+   * persists} after a record; or null. It throws while it waits.
+   */
+  public static @Nullable Doubt givenUpAfter(Graph graph, long record, long from, long to) {
+    CrossingUse use = graph.coverage.crossings();
+    long frontier = graph.moment.frontier();
+    long[] givenUp =
+        use.openWrites(Channels.JOURNAL, from, to, frontier).stream()
+            .filter(OpenWrite::isGivenUp)
+            .mapToLong(OpenWrite::record)
+            .toArray();
+    if (givenUp.length == 0 || !use.wasRead(Channels.JOURNAL, from, frontier)) {
+      return null;
+    }
+    long since = from - graph.skewSince(from);
+    List<CrossingRecord> writes =
+        graph.findAll(givenUp, since).stream().map(CrossingRecord::new).toList();
+    PositionJoin positions = new PositionJoin(graph, since, frontier);
+    if (!positions.want(writes)) {
+      throw NotYet.INSTANCE;
+    }
+    Vertex first = graph.find(record, Walk.OWN, since);
+    if (first == null || writes.size() < givenUp.length) {
+      return Doubt.ORDER;
+    }
+    return writes.stream()
+            .filter(write -> readsOf(positions, write).findAny().isPresent())
+            .anyMatch(it -> Search.before(graph, first, it.record.id, null).answer() != Answer.NO)
+        ? Doubt.CROSSING
+        : null;
+  }
+
+  private static Stream<Vertex> readsOf(PositionJoin positions, CrossingRecord write) {
+    return Stream.of(true, false).flatMap(sure -> positions.readsOf(write, sure).stream());
   }
 
   /** Whether a query may lead to a record from one of the actor's writes after this one. */

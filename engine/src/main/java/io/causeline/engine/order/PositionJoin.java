@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the writes of a stretch of time to their reads, by position. Two stores can have the same
- * names, so a link also needs equal proofs, and no second write that fits. Its methods throw while
- * they wait.
+ * names, so a link also needs equal proofs, and no second write that fits. But a proof can be
+ * wrong, so one that differs rules a write out only if the read's own write is found. Its methods
+ * throw while they wait.
  */
 final class PositionJoin {
   /** A write, as far as the record with its position shows it. */
-  record Write(long id, long clock, long proof) {}
+  record Write(long id, long clock, long proof) {
+    boolean hasOtherProof(CrossingRecord read) {
+      return proof != read.proof && proof != 0 && read.proof != 0;
+    }
+  }
 
   /**
    * The writes that a read may have read.
@@ -48,6 +53,9 @@ final class PositionJoin {
   /** A placing can come long after the reads, so every look-up goes on to here. */
   private final long end;
 
+  /** No write is older. */
+  private final long begun;
+
   PositionJoin(Graph graph, long since, long until) {
     this.graph = graph;
     this.since = since;
@@ -56,6 +64,7 @@ final class PositionJoin {
     use = graph.coverage.crossings();
     skew = graph.skewSince(since);
     end = Slices.lastMicro(graph.moment.lastSlice());
+    begun = Math.min(since, graph.roster.firstJoin());
   }
 
   /** Asks at once what these reads and writes need. Returns whether it is here. */
@@ -63,7 +72,9 @@ final class PositionJoin {
     if (!records.want(ends.stream().flatMapToLong(this::firstKeys), since, end)) {
       return false;
     }
-    boolean here = records.want(ends.stream().flatMapToLong(this::keysOfReads), since, end);
+    boolean here =
+        records.want(ends.stream().flatMapToLong(this::keysOfReads), since, end)
+            && records.want(ends.stream().flatMapToLong(this::keysOfOwnWrites), begun, end);
     return records.want(ends.stream().flatMapToLong(this::keysOfOlderWrite), earlier(), end)
         && here;
   }
@@ -72,6 +83,7 @@ final class PositionJoin {
   boolean isHere(CrossingRecord one) {
     return firstKeys(one).allMatch(key -> records.isHere(key, since, end))
         && keysOfReads(one).allMatch(key -> records.isHere(key, since, end))
+        && keysOfOwnWrites(one).allMatch(key -> records.isHere(key, begun, end))
         && keysOfOlderWrite(one).allMatch(key -> records.isHere(key, earlier(), end));
   }
 
@@ -97,12 +109,21 @@ final class PositionJoin {
     return CrossingRecord.isRead(one.record.type)
             && one.position != 0
             && (mayHavePartner(one) || use.wasWritten(one.channel(), earlier(), by))
-            && !sourcesOf(one).sure
+            && !isLinked(one)
             && (graph.coverage.anyNodeLacksRecords(since, by)
                 || (one.transport == Transport.KAFKA
                     && use.mayHaveExit(one.channel(), since, until, graph.moment.frontier())))
         ? LongStream.of(writesKey(one))
         : LongStream.empty();
+  }
+
+  /** A read that has found only writes with other proofs looks for its own, however old that is. */
+  private LongStream keysOfOwnWrites(CrossingRecord one) {
+    Stream<CrossingRecord> reads =
+        CrossingRecord.isWrite(one.record.type)
+            ? readsAt(one)
+            : Stream.of(one).filter(this::mayHavePartner);
+    return reads.filter(this::hasOnlyOtherProofs).mapToLong(PositionJoin::writesKey);
   }
 
   private long earlier() {
@@ -127,19 +148,45 @@ final class PositionJoin {
   }
 
   Sources sourcesOf(CrossingRecord read) {
-    return mayHavePartner(read) ? sourcesSince(since, read) : Sources.NONE;
+    return mayHavePartner(read) ? possibleSources(read) : Sources.NONE;
   }
 
-  private Sources sourcesSince(long from, CrossingRecord read) {
+  private boolean isLinked(CrossingRecord read) {
+    return mayHavePartner(read) && provenSince(since, read).sure;
+  }
+
+  private Sources possibleSources(CrossingRecord read) {
+    Sources proven = provenSince(since, read);
+    return hasOnlyOtherProofs(read) && !hasOwnWrite(writesAt(begun, read), read)
+        ? new Sources(writesAt(since, read), false, proven.partial)
+        : proven;
+  }
+
+  private boolean hasOnlyOtherProofs(CrossingRecord read) {
+    List<Write> writes = writesAt(since, read);
+    return !hasOwnWrite(writes, read) && writes.stream().anyMatch(it -> it.hasOtherProof(read));
+  }
+
+  private static boolean hasOwnWrite(List<Write> writes, CrossingRecord read) {
+    return writes.stream().anyMatch(write -> write.proof == read.proof);
+  }
+
+  /** The writes to a read's position that may precede it, whatever their proofs. */
+  private List<Write> writesAt(long from, CrossingRecord read) {
     List<Write> writes = new ArrayList<>(1);
     for (Vertex record : records.around(writesKey(read), from, end)) {
       Write write = writeOf(record);
-      if (write != null
-          && (write.proof == read.proof || write.proof == 0 || read.proof == 0)
-          && mayPrecede(write.id, write.clock, read.record)) {
+      if (write != null && mayPrecede(write.id, write.clock, read.record)) {
         writes.add(write);
       }
     }
+    return writes;
+  }
+
+  /** Leaves out the writes with another proof. */
+  private Sources provenSince(long from, CrossingRecord read) {
+    List<Write> writes = writesAt(from, read);
+    writes.removeIf(write -> write.hasOtherProof(read));
     boolean sure = writes.size() == 1 && writes.get(0).proof != 0 && read.proof != 0;
     boolean partial =
         !sure
@@ -175,10 +222,10 @@ final class PositionJoin {
   /** Whether a read may have been written in this time, by a write that is not known. */
   boolean isEntrance(CrossingRecord read) {
     return !read.wasWrittenBefore(since)
-        && !sourcesOf(read).sure
+        && !isLinked(read)
         && !(read.position != 0
             && records.isHere(writesKey(read), earlier(), end)
-            && sourcesSince(earlier(), read).areSureAndBefore(since));
+            && provenSince(earlier(), read).areSureAndBefore(since));
   }
 
   /** Whether a write may have been read at a position that is not known. */
@@ -204,19 +251,31 @@ final class PositionJoin {
 
   /** The reads of a write's position that surely, or that only possibly, have read that write. */
   List<Vertex> readsOf(CrossingRecord write, boolean sure) {
-    return keysOfReads(write)
-        .boxed()
-        .flatMap(this::found)
-        .filter(
-            read -> read.transport == write.transport && CrossingRecord.isRead(read.record.type))
+    return readsAt(write)
         .filter(
             read -> {
-              Sources sources = sourcesSince(since, read);
+              Sources sources = possibleSources(read);
               return sources.sure == sure
                   && sources.writes.stream().anyMatch(it -> it.id == write.record.id);
             })
         .map(read -> read.record)
         .toList();
+  }
+
+  private Stream<CrossingRecord> readsAt(CrossingRecord write) {
+    return keysOfReads(write)
+        .boxed()
+        .flatMap(this::found)
+        .filter(
+            read -> read.transport == write.transport && CrossingRecord.isRead(read.record.type));
+  }
+
+  /** Whether a write that a read may have read is soon to learn its position. */
+  boolean awaitsPlacing(CrossingRecord read) {
+    long frontier = graph.moment.frontier();
+    return read.transport == Transport.KAFKA
+        && use.openWrites(read.channel(), 0, read.record.clock + skew, frontier).stream()
+            .anyMatch(open -> graph.coverage.awaitsWrite(open.record(), open.clock(), frontier));
   }
 
   /** Whether a write may have reads that were not found. */

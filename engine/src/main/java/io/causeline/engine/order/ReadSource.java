@@ -50,11 +50,12 @@ public final class ReadSource {
                   return write;
                 });
       } else if (!sources.writes().isEmpty()) {
-        return Stamp.UNKNOWN;
+        break;
       }
     }
     awaitOpenWrites(graph, read, open -> read.transport == Transport.KAFKA);
     return sources.partial()
+            || !sources.writes().isEmpty()
             || (read.position != 0 && graph.coverage.mayLackWrite(begun, record.clock))
         ? Stamp.UNKNOWN
         : Stamp.NONE;
@@ -65,6 +66,7 @@ public final class ReadSource {
     long by = read.record.clock + graph.skewSince(read.record.clock);
     graph.coverage.crossings().openWrites(read.channel(), 0, by, graph.moment.frontier()).stream()
         .filter(fits)
+        .filter(it -> !it.isGivenUp())
         .filter(it -> graph.coverage.awaitsWrite(it.record(), it.clock(), graph.moment.frontier()))
         .forEach(open -> graph.noteUndecidedInChain(open.clock()));
   }

@@ -53,6 +53,9 @@ final class SearchCrossings {
   private final IntSet nodesReached = new IntArraySet(0);
   private long latestEntrance = Long.MIN_VALUE;
 
+  /** Whether the read of an unsure link may soon turn out to be another write's. */
+  private boolean awaitsPlacing;
+
   /** Why a path is only possible. It is null until {@link #guess} has been called. */
   @Nullable Doubt doubt;
 
@@ -138,7 +141,10 @@ final class SearchCrossings {
     for (Vertex read : positions.readsOf(write.fields, true)) {
       ahead.reachRead(read, write.visit);
     }
-    positions.readsOf(write.fields, false).forEach(read -> addPossibleRead(read, write.visit));
+    for (Vertex read : positions.readsOf(write.fields, false)) {
+      addPossibleRead(read, write.visit);
+      awaitsPlacing |= positions.awaitsPlacing(new CrossingRecord(read));
+    }
     lacksReads |= positions.mayLackReads(write.fields);
   }
 
@@ -149,6 +155,7 @@ final class SearchCrossings {
         behind.reachWrite(write.id(), read.visit);
       } else {
         unsureLinks.add(() -> behind.reachWrite(write.id(), read.visit));
+        awaitsPlacing |= positions.awaitsPlacing(read.fields);
       }
     }
     if (positions.isEntrance(read.fields)) {
@@ -246,7 +253,7 @@ final class SearchCrossings {
     }
     List<List<CrossingRecord>> partners =
         ends.stream().map(end -> exits.partnersOf(end.fields)).toList();
-    doubt = Doubt.first(doubt, Doubt.CROSSING);
+    doubt = Doubt.first(doubt, awaitsPlacing ? Doubt.UNDECIDED : Doubt.CROSSING);
     List<Runnable> links = List.copyOf(unsureLinks);
     unlinked.removeAll(new HashSet<>(ends));
     unsureLinks.clear();

@@ -29,7 +29,13 @@ public final class Channels {
         : FIRST_TOPIC + Math.floorMod(Keys.code(place), COUNT - FIRST_TOPIC);
   }
 
+  /** The further channel that lists those reads of a topic's channel which have no position. */
+  public static int ofUnplacedReads(int channel) {
+    return COUNT + channel;
+  }
+
   public static boolean meet(int one, int other) {
-    return one == other || Math.min(one, other) == ANY_TOPIC;
+    return one == other
+        || (one / COUNT == other / COUNT && Math.min(one, other) % COUNT == ANY_TOPIC);
   }
 }

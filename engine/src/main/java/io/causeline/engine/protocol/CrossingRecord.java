@@ -96,6 +96,11 @@ public final class CrossingRecord {
     return outcome() != WriteOutcome.NEVER && (outcome() != WriteOutcome.ONCE || position == 0);
   }
 
+  /** Whether it is a read from Kafka with no position, which any write to its topic may fit. */
+  public boolean isUnplacedRead() {
+    return isRead(record.type) && transport == Transport.KAFKA && position == 0;
+  }
+
   public long writeClock() {
     return number("writeClock");
   }
@@ -114,7 +119,10 @@ public final class CrossingRecord {
         && (call() == 0 || other.call() == 0 || call() == other.call());
   }
 
-  /** What tells one end of a call from the others of its node; 0 if that is unknown. */
+  /**
+   * What tells one end of a call from the others of its node; 0 if that is unknown. A server's is
+   * the time at which its request came.
+   */
   public long call() {
     return mark == Mark.WRITE ? requestClock() : number("offset");
   }

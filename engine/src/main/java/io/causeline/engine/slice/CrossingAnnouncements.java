@@ -9,6 +9,7 @@ import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Role;
 import io.causeline.wire.Transport;
+import io.causeline.wire.WriteOutcome;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -57,13 +58,18 @@ final class CrossingAnnouncements {
       }
       case ANSWERED -> {}
       case CONFIRMED -> {
-        settle(journalKey(crossing), record.clock);
+        long key = journalKey(crossing);
+        boolean givenUp = crossing.outcome() == WriteOutcome.UNKNOWN;
+        settle(givenUp ? OpenWrite.keyOfGivingUp(key) : key, record.clock);
         longestConfirmation = Math.max(longestConfirmation, record.clock - crossing.writeClock());
       }
       default -> {
         use(Announcement.Kind.CHANNEL_READ, crossing.channel(), record.clock);
         if (crossing.transport == Transport.JOURNAL && crossing.position == 0) {
           announcements.widen(Announcement.Kind.HIDDEN_HAND_OFF, "id", "", 0, record.clock);
+        } else if (crossing.isUnplacedRead()) {
+          int channel = Channels.ofUnplacedReads(crossing.channel());
+          use(Announcement.Kind.CHANNEL_READ, channel, record.clock);
         }
       }
     }

@@ -26,11 +26,16 @@ import org.jspecify.annotations.Nullable;
  * that entry's clock.
  */
 final class Crossings {
+  /** In the trillion seeds from here on, a case with exits has records that mislead. */
+  static final long FIRST_SPOILT = 5_000_000_000_000L;
+
+  private static final long TRILLION = 1_000_000_000_000L;
   private static final int CONFIRMED_WITHIN_TICKS = 20;
 
   private final Recording recording;
   private final Set<Twist> twists;
   private final Dice dice;
+  private final @Nullable Dice spoiler;
   private final long longestConfirmation;
   private final Map<Mark, Shape> shapes = new EnumMap<>(Mark.class);
   private final Shape writing = Mark.WRITING.newShape();
@@ -42,6 +47,8 @@ final class Crossings {
     this.recording = recording;
     this.twists = twists;
     dice = new Dice(seed, "crossings");
+    boolean spoils = seed / TRILLION == FIRST_SPOILT / TRILLION && twists.contains(Twist.EXITS);
+    spoiler = spoils ? new Dice(seed, "spoilt") : null;
     longestConfirmation = longestConfirmation(twists, tickMicros);
     inOrder = recording.nodes.stream().map(ArrayList::new).collect(Collectors.toList());
     producers = inOrder.stream().map(node -> new Who(new Actor(), Role.THREAD, "kafka")).toList();
@@ -99,10 +106,40 @@ final class Crossings {
     return twists.contains(Twist.EXITS) && dice.percent(12);
   }
 
+  /** Whether a record misleads, though no loss is declared. */
+  private boolean isSpoilt() {
+    return spoiler != null && spoiler.percent(30);
+  }
+
   private void toCall(Entry send, Transport transport) {
     long requested = transport.isResponse() ? dice.between(RandomRun.START_MICROS, send.clock) : 0;
-    readsOf(send).forEach(read -> markRead(read, 0, 0, transport, null, requested));
+    List<Entry> reads = readsOf(send);
+    reads.forEach(read -> markRead(read, 0, 0, transport, null, requested));
     mark(send, Mark.WRITE, transport.ordinal(), "host", requested);
+    if (transport.isRequest() && spoiler != null) {
+      answerAtOnce(send, reads);
+    }
+  }
+
+  /**
+   * Lets a request succeed by a response that has no record. Its reads are then later parts, or
+   * other attempts. Some do not know their call.
+   */
+  private void answerAtOnce(Entry request, List<Entry> reads) {
+    for (Entry read : reads) {
+      int call = Objects.requireNonNull(read.shape).fields().indexOf("offset");
+      read.values.set(call, isSpoilt() ? 0 : request);
+    }
+    mark(addOutcome(request, 0), Mark.ANSWERED, 1);
+  }
+
+  /** Adds the record in which a library's thread says what became of a write. */
+  private Entry addOutcome(Entry write, long delay) {
+    var outcome = new Entry(RecordKind.STRAND, producers.get(nodeOf(write)), 0, true, null);
+    outcome.cause = idOf(write);
+    recording.nodes.get(nodeOf(write)).add(outcome);
+    put(outcome, write, Math.min(endOf(write), write.clock + delay));
+    return outcome;
   }
 
   private void toKafka(Entry send) {
@@ -117,21 +154,14 @@ final class Crossings {
             : reads.isEmpty() && dice.percent(50) ? WriteOutcome.NEVER : WriteOutcome.ONCE;
     for (Entry read : reads) {
       boolean isCopy = outcome == WriteOutcome.AT_LEAST_ONCE && dice.percent(60);
-      markRead(read, isCopy ? position << 32 : position, proof, Transport.KAFKA, topic, 0);
+      long at = isSpoilt() ? 0 : isCopy ? position << 32 : position;
+      markRead(read, at, isSpoilt() ? ~proof : proof, Transport.KAFKA, topic, 0);
     }
     mark(send, Mark.WRITE, Transport.KAFKA.ordinal(), topic, 0);
-    var placing = new Entry(RecordKind.STRAND, producers.get(nodeOf(send)), 0, true, null);
-    placing.cause = idOf(send);
     boolean placed = outcome == WriteOutcome.ONCE || outcome == WriteOutcome.AT_LEAST_ONCE;
-    mark(
-        placing,
-        Mark.PLACED,
-        placed ? position : 0,
-        goesAwry() ? 0 : proof,
-        outcome.ordinal(),
-        send);
-    recording.nodes.get(nodeOf(send)).add(placing);
-    put(placing, send, Math.min(endOf(send), send.clock + dice.pick(0, 2, 150, 3_000) * 1_000L));
+    long told = goesAwry() ? 0 : proof;
+    Entry placing = addOutcome(send, dice.pick(0, 2, 150, 3_000) * 1_000L);
+    mark(placing, Mark.PLACED, placed ? position : 0, told, outcome.ordinal(), send);
   }
 
   /** The send's own record becomes the write. A {@code persists} that a rule names follows it. */
@@ -140,7 +170,8 @@ final class Crossings {
     // Another journal has the same persistence id and number, from another writer.
     long position = dice.percent(20) ? Math.max(1, positions) : ++positions;
     for (Entry read : readsOf(send)) {
-      markRead(read, ~position, goesAwry() ? 0 : id, Transport.JOURNAL, "E|1", 0);
+      long writer = goesAwry() ? 0 : isSpoilt() ? ~id : id;
+      markRead(read, ~position, writer, Transport.JOURNAL, "E|1", 0);
     }
     boolean named = !Objects.requireNonNull(send.shape).types().isEmpty();
     if (named) {

@@ -22,6 +22,9 @@ public final class KafkaPoll {
 
   private @Nullable Element commit;
 
+  /** That of the record that is being made, or 0. */
+  private long proof;
+
   private KafkaPoll() {}
 
   public static void begin() {
@@ -52,20 +55,25 @@ public final class KafkaPoll {
     }
   }
 
+  /** Notes a record as the broker gave it. A deserializer may then use its buffers up. */
+  public static void parse(Object raw) {
+    KafkaPoll poll = CURRENT.get();
+    if (poll != null && poll.cluster != 0) {
+      poll.proof =
+          KafkaCodes.proof(
+              (Long) Reflect.call(raw, "timestamp"),
+              (Integer) Reflect.call(raw, "keySize"),
+              (Integer) Reflect.call(raw, "valueSize"));
+    }
+  }
+
   /**
    * Notes a new record. One that is made outside a poll has crossed nothing.
    *
    * @param byBroker whether the timestamp is the broker's. An application's may be any time
    */
   public static void made(
-      Holder record,
-      String topic,
-      int partition,
-      long offset,
-      long timestamp,
-      boolean byBroker,
-      int keyBytes,
-      int valueBytes) {
+      Holder record, String topic, int partition, long offset, long timestamp, boolean byBroker) {
     KafkaPoll poll = CURRENT.get();
     if (poll == null || record.causelineHeld() != null) {
       return;
@@ -73,7 +81,8 @@ public final class KafkaPoll {
       Library.KAFKA.hookIsSilent("Fetch");
     }
     long position = KafkaCodes.position(poll.cluster, topic, partition, offset);
-    long proof = position == 0 ? 0 : KafkaCodes.proof(timestamp, keyBytes, valueBytes);
+    long proof = position == 0 ? 0 : poll.proof;
+    poll.proof = 0;
     Read read = new Read(Transport.KAFKA, topic, position, proof, partition, offset, 0, 0);
     Element commit = position == 0 ? null : poll.commitOf(topic, partition);
     record.causelineHold(new Element(read, byBroker ? timestamp : 0, commit));

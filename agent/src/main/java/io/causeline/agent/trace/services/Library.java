@@ -30,9 +30,9 @@ public enum Library {
     this.hasPublicHooks = hasPublicHooks;
   }
 
-  /** A library of calls. Without its hooks, what it brings in comes from outside. */
+  /** A library of calls. Without its hooks, its exits and entrances have no records. */
   Library(String name) {
-    this(name, ".*", true);
+    this(name, ".*", false);
   }
 
   /** False once the hooks on its private code must not be believed. */

@@ -1,0 +1,30 @@
+package io.causeline.agent;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+
+/** Makes a library look like a release that the agent does not know. */
+final class Patches {
+  private Patches() {}
+
+  /** Writes a copy of a class into a folder, with another name for one method. */
+  static void renameMethod(Path folder, String type, String method) throws IOException {
+    ClassWriter renamed = new ClassWriter(0);
+    Remapper names =
+        new Remapper(Opcodes.ASM9) {
+          @Override
+          public String mapMethodName(String owner, String name, String descriptor) {
+            return owner.equals(type) && name.equals(method) ? "renamed" : name;
+          }
+        };
+    new ClassReader(type).accept(new ClassRemapper(renamed, names), 0);
+    Files.createDirectories(folder.resolve(type).getParent());
+    Files.write(folder.resolve(type + ".class"), renamed.toByteArray());
+  }
+}
