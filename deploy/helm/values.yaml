@@ -36,7 +36,7 @@ applications:
   - name: app
     # container: its name
     # namespace: the release's
-    # variable: JAVA_TOOL_OPTIONS   The patch replaces it. If you use it, name JDK_JAVA_OPTIONS.
+    # variable: _JAVA_OPTIONS       It carries the agent. If you use it, name JDK_JAVA_OPTIONS or JAVA_TOOL_OPTIONS.
     # options: {link-hosts: "*.svc.cluster.local"}
     # sysNice: false                Lets a root container's agent ship at idle priority.
 

@@ -27,6 +27,7 @@ witness: {waitSeconds: 0}
 applications:
   - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS, options: {spool-mb: 8}}
   - {name: till, namespace: shop, sysNice: true}
+  - {name: tuned, namespace: shop}
 """
 
 
@@ -91,15 +92,32 @@ def install() -> None:
             secret = f"create secret generic causeline-{role} -n {namespace}".split()
             server.kubectl(*secret, f"--from-file={run.keys / role}")
     server.kubectl("label", "namespace", "watch", "pod-security.kubernetes.io/enforce=restricted")
-    for name, image in {"desk": "jvm", "till": "till"}.items():
+    for name, image in {"desk": "jvm", "till": "till", "tuned": "tuned"}.items():
         server.kubectl(
             "-n", "shop", "create", "deployment", name, f"--image={image}", "--replicas=0"
         )
     server.kubectl(*"-n shop set resources deployment/desk --limits=cpu=1,memory=1Gi".split())
     server.kubectl(*"-n shop set env deployment/desk JAVA_TOOL_OPTIONS=-Down=1".split())
-    for line in helm("install").stdout.splitlines():
-        if line.startswith("  kubectl "):
+    server.kubectl(*"-n shop set env deployment/tuned _JAVA_OPTIONS=-Down=1".split())
+    own = {
+        "name": "till",
+        "env": [{"name": "JAVA_TOOL_OPTIONS", "value": "-Down=2"}],
+        "securityContext": {"capabilities": {"add": ["KILL"]}},
+    }
+    patch = json.dumps({"spec": {"template": {"spec": {"containers": [own]}}}})
+    server.kubectl(*"-n shop patch deployment/till -p".split(), patch)
+    for line in 2 * helm("install").stdout.splitlines():
+        if "deployment/tuned" in line:
+            refusal = server.execute("sh", "-c", line, check=False).stdout
+            expect("a variable that is in use is refused", "sets _JAVA_OPTIONS" in refusal, True)
+        elif line.startswith("  kubectl "):
             server.execute("sh", "-c", line)
+    for name, kept in {
+        "tuned": "_JAVA_OPTIONS=-Down=1",
+        "till": "JAVA_TOOL_OPTIONS=-Down=2",
+    }.items():
+        listed = server.kubectl("-n", "shop", "set", "env", f"deployment/{name}", "--list")
+        expect(f"{name} keeps its options", kept in listed.splitlines(), True)
     server.kubectl(*"-n shop scale deployment desk till --replicas=1".split())
 
 
@@ -170,7 +188,7 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     (pod,), (till,) = pods("desk", "shop"), pods("till", "shop")
     expect("a patched pod stays Guaranteed", pod["status"]["qosClass"], "Guaranteed")
     rights = [it["securityContext"]["capabilities"] for it in till["spec"]["containers"]]
-    expect("sysNice gives that right", rights, [{"add": ["SYS_NICE"]}])
+    expect("sysNice adds that right", rights, [{"add": ["KILL", "SYS_NICE"]}])
     optional = [it["secret"].get("optional") for it in pod["spec"]["volumes"] if "secret" in it]
     expect("an application starts without the secret", optional, [True])
     execute(*kubelet.command(server, pod, pod["spec"]["initContainers"][0], places).words)

@@ -29,10 +29,6 @@ spec:
             - {name: causeline, mountPath: /causeline}
       containers:
         - name: {{ quote $container }}
-          {{- if .application.sysNice }}
-          securityContext:
-            capabilities: {add: [SYS_NICE]}
-          {{- end }}
           env:
             - name: CAUSELINE_POD
               valueFrom:
@@ -40,7 +36,7 @@ spec:
             - name: CAUSELINE_POD_UID
               valueFrom:
                 fieldRef: {fieldPath: metadata.uid}
-            - name: {{ .application.variable | default "JAVA_TOOL_OPTIONS" | quote }}
+            - name: {{ include "causeline.agentVariable" .application | quote }}
               value: {{ print "-javaagent:/causeline/causeline-agent.jar=" (join "," $options) | quote }}
           volumeMounts:
             - {name: causeline, mountPath: /causeline}
@@ -50,4 +46,21 @@ spec:
         - name: causeline-credentials
           # Without the secret the application runs unwatched, and the agent says so and waits for it.
           secret: {secretName: {{ quote .chart.Values.secrets.agent }}, optional: true}
+{{- end }}
+
+{{/* The variable that carries the agent. The JVM reads it as well as the two usual ones. */}}
+{{- define "causeline.agentVariable" }}{{ .variable | default "_JAVA_OPTIONS" }}{{ end }}
+
+{{/*
+A patch replaces a variable or a list of capabilities whole. So these two give templates for
+`kubectl get`, which reads the workload first. Each takes one application.
+*/}}
+{{- define "causeline.refuseOwnVariable" -}}
+{{- $variable := include "causeline.agentVariable" . -}}
+{{- $ours := "-javaagent:/causeline/causeline-agent.jar=" -}}
+{{ printf `{{range .spec.template.spec.containers}}{{if eq .name %q}}{{range .env}}{{if and (eq .name %q) (ne (printf "%%.%dv" .value) %q)}}The container sets %s itself. Name another variable in the values.{{end}}{{end}}{{end}}{{end}}` (.container | default .name) $variable (len $ours) $ours $variable }}
+{{- end }}
+
+{{- define "causeline.addSysNice" -}}
+{{ printf `{"spec":{"template":{"spec":{"containers":[{"name":%[1]q,"securityContext":{"capabilities":{"add":[{{range .spec.template.spec.containers}}{{if eq .name %[1]q}}{{range .securityContext.capabilities.add}}{{if ne . "SYS_NICE"}}{{printf "%%q," .}}{{end}}{{end}}{{end}}{{end}}"SYS_NICE"]}}}]}}}}` (.container | default .name) }}
 {{- end }}
