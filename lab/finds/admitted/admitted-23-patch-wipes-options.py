@@ -7,6 +7,7 @@ A Deployment sets its heap and trust store in JAVA_TOOL_OPTIONS, and adds NET_BI
 `sysNice` and otherwise its defaults, is applied to it by `kubectl patch --local`. A JVM is then started with the
 patched container's variables. It must have the application's options and the agent, and the capability must be
 kept. CONTROL=1 has the options in JDK_JAVA_OPTIONS, and no `sysNice`.
+An argument names another variable for the options.
 It needs `helm` and `kubectl` on the PATH or in build/kubernetes/bin, and no cluster.
 """
 
@@ -26,7 +27,7 @@ os.environ["PATH"] += f":{ROOT}/build/kubernetes/bin"
 if not (shutil.which("helm") and shutil.which("kubectl")):
     give_up("helm or kubectl is missing")
 OWN = {
-    "name": "JDK_JAVA_OPTIONS" if CONTROL else "JAVA_TOOL_OPTIONS",
+    "name": "JDK_JAVA_OPTIONS" if CONTROL else (sys.argv[1:] or ["JAVA_TOOL_OPTIONS"])[0],
     "value": "-Xmx300m -Djavax.net.ssl.trustStore=/etc/trust.p12",
 }
 CONTAINER = {

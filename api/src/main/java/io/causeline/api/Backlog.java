@@ -167,7 +167,8 @@ final class Backlog {
 
   private boolean isWanted(Change change, StoredRules rules) {
     if (change.report() != null) {
-      return audience.wantsReport(change.report().rule(), change.report().triage(), rules);
+      return audience.wantsReport(
+          change.report().rule(), change.report().settledAt(), change.report().triage(), rules);
     } else if (change.suspect() != null) {
       return audience.wantsSuspect(change.suspect().rule(), change.suspect().settledAt(), rules);
     } else if (change.cleared() != null) {

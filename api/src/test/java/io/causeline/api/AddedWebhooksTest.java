@@ -77,6 +77,20 @@ class AddedWebhooksTest {
   }
 
   @Test
+  void aRuleThatMovesLeavesItsNewsWithTheSetOfThatTime() throws Exception {
+    Instant first = install(false);
+    suspect(1, first);
+    monitor.store(List.of(settled(2, first)));
+    Instant away = move("payments", "docks");
+    suspect(3, away);
+    monitor.store(List.of(settled(4, away)));
+    monitor.store(List.of(settled(5, move("docks", "payments"))));
+
+    assertThat(owed()).containsExactlyInAnyOrder("1", Samples.id(1), Samples.id(2), Samples.id(5));
+    assertThat(owedTo("docks")).containsExactlyInAnyOrder("3", Samples.id(3), Samples.id(4));
+  }
+
+  @Test
   void deletingWhatAWebhookWouldNotGetIsNoMiss() {
     install(false);
     monitor.store(List.of(Samples.report(1, "paid", "D"), Samples.report(2, "others", "D")));
@@ -150,11 +164,22 @@ class AddedWebhooksTest {
     return Times.instant(ledger.editSet(edit).join().appliedAt());
   }
 
+  private Instant move(String from, String to) {
+    ledger.editSet(new SetEdit(from, "", List.of(), Map.of(), Map.of())).join();
+    var rules = List.of(new StoredRules.Definition("paid", "f", List.of("c")));
+    var tags = Map.of("paid", new RuleTags(to, Map.of(), false));
+    return Times.instant(
+        ledger.editSet(new SetEdit(to, "text", rules, tags, Map.of())).join().appliedAt());
+  }
+
+  private static Report settled(int number, Instant at) {
+    ObjectNode json = Json.MAPPER.valueToTree(Samples.report(number, "paid", "D"));
+    return Json.MAPPER.convertValue(json.put("settledAt", at.toString()), Report.class);
+  }
+
   /** With a gap of that time, whose id is the number. */
   private void suspect(int number, Instant at) {
-    ObjectNode json = Json.MAPPER.valueToTree(Samples.report(number, "paid", "D"));
-    var suspects =
-        List.of(Json.MAPPER.convertValue(json.put("settledAt", at.toString()), Report.class));
+    var suspects = List.of(settled(number, at));
     String id = Integer.toString(number);
     monitor.store(List.of(), new Gap(id, List.of("paid"), at, at, id, null, null, null, suspects));
   }
@@ -166,7 +191,11 @@ class AddedWebhooksTest {
   }
 
   private List<String> owed() throws InterruptedException {
-    var receiver = new Receiver(new StoredWebhook("a1", url, "payments"));
+    return owedTo("payments");
+  }
+
+  private List<String> owedTo(String set) throws InterruptedException {
+    var receiver = new Receiver(new StoredWebhook("a1", url, set));
     return new Backlog(ledger, receiver.cursor(), receiver.audience())
         .next(99, 0).stream().map(News::id).toList();
   }

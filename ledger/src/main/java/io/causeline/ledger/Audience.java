@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record Audience(@Nullable String set) {
   public static final Audience ALL = new Audience(null);
 
-  public boolean wantsReport(String rule, @Nullable Triage triage, StoredRules rules) {
-    return isOwn(rules.tagsOf(rule)) && !Triage.isQuiet(triage);
+  public boolean wantsReport(
+      String rule, Instant settledAt, @Nullable Triage triage, StoredRules rules) {
+    long time = Times.micros(settledAt);
+    return isOwn(rules.tagsOf(rule), time, time) && !Triage.isQuiet(triage);
   }
 
   /** The same holds for its clearing. */
@@ -29,11 +31,12 @@ public record Audience(@Nullable String set) {
   }
 
   private boolean wants(RuleTags tags, Instant from, @Nullable Instant to) {
-    return isOwn(tags)
-        && tags.alertedWithin(Times.micros(from), to == null ? Long.MAX_VALUE : Times.micros(to));
+    long first = Times.micros(from);
+    long last = to == null ? Long.MAX_VALUE : Times.micros(to);
+    return isOwn(tags, first, last) && tags.alertedWithin(first, last);
   }
 
-  private boolean isOwn(RuleTags tags) {
-    return set == null || set.equals(tags.set());
+  private boolean isOwn(RuleTags tags, long from, long to) {
+    return set == null || tags.wasIn(set, from, to);
   }
 }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param hangsOn only in a suspect, and null in one that a release before 0.6.0 stored
  * @param noLossDiscounted true if it assumes {@link #HISTORY}, and no loss would leave it in doubt
  *     without that
+ * @param clauseFingerprint that of the {@link InstalledClause}; null in a report of a release
+ *     before 0.7.0
  * @param triage given by the ledger
  */
 public record Report(
@@ -57,6 +59,7 @@ public record Report(
     @Nullable String ruleText,
     @Nullable HangsOn hangsOn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
+    @Nullable String clauseFingerprint,
     @Nullable Triage triage) {
 
   /** The rule's history statement is true. */
@@ -160,6 +163,7 @@ public record Report(
         ruleText,
         null,
         false,
+        null,
         null);
   }
 
@@ -284,6 +288,7 @@ public record Report(
         ruleText,
         doubt,
         noLossDiscounted,
+        clauseFingerprint,
         triage);
   }
 }

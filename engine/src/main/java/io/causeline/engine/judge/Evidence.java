@@ -267,6 +267,7 @@ final class Evidence {
         check.rule.text(),
         null,
         assumptions.contains(Report.HISTORY) && !DiscountedLosses.any(key, trial),
+        check.rule.clauseFingerprints().get(clause.number() - 1),
         null);
   }
 

@@ -32,6 +32,11 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
+  /** Whether an edit ties marks to their clauses, and notes which rules change their set. */
+  public static boolean keepsAlertsThroughEdits(int entryFormat) {
+    return entryFormat >= 7;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

@@ -280,7 +280,7 @@ final class ArchiveReader implements StoredFindings {
         Layout.timeAt(first),
         Layout.timeAt(last),
         Layout.idAt(last),
-        GroupMarks.of(stored.rule(), reading).shown(id, this::now));
+        GroupMarks.of(stored.rule(), reading).shown(stored, this::now));
   }
 
   private long now() {

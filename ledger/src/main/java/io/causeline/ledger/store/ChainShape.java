@@ -83,10 +83,21 @@ final class ChainShape {
   static boolean mayGrow(Layout.StoredGroup from, Layout.StoredGroup to) {
     List<String> had = Objects.requireNonNullElse(from.matches(), List.of());
     List<String> has = Objects.requireNonNullElse(to.matches(), List.of());
-    return from.clause() == to.clause()
+    return isSameClause(from, to)
         && from.shape().equals(to.shape())
         && has.containsAll(had)
         && has.stream().allMatch(match -> had.contains(match) || match.endsWith(AFTER_IT));
+  }
+
+  static boolean isSameBug(Layout.StoredGroup one, Layout.StoredGroup other) {
+    return mayGrow(one, other) && mayGrow(other, one);
+  }
+
+  /** Of reports that have no fingerprint, only the clause's number is known. */
+  private static boolean isSameClause(Layout.StoredGroup one, Layout.StoredGroup other) {
+    return one.fingerprint() == null || other.fingerprint() == null
+        ? one.clause() == other.clause()
+        : one.fingerprint().equals(other.fingerprint());
   }
 
   static String groupId(Report report) {

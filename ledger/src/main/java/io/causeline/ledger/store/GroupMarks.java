@@ -2,7 +2,9 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.store.Layout.StoredGroup;
+import io.causeline.report.InstalledClause;
 import io.causeline.report.Times;
 import io.causeline.report.Triage;
 import java.util.ArrayList;
@@ -10,11 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The muted and resolved groups of one rule. They are stored together, so that a flood of reports
- * reads them once for each command. A mark outlasts the deletion of its group's reports.
+ * reads them once for each command. A mark outlasts the deletion of its group's reports. It holds
+ * for its own clause, whatever number an edit gives that.
  */
 record GroupMarks(List<Marked> all) {
   private static final GroupMarks NONE = new GroupMarks(List.of());
@@ -28,6 +32,23 @@ record GroupMarks(List<Marked> all) {
    */
   record Marked(
       String id, StoredGroup group, long since, long mutedUntil, String note, long returns) {
+    private boolean isAbout(StoredGroup other) {
+      return ChainShape.isSameBug(group, other);
+    }
+
+    private Marked with(StoredGroup newGroup, long newReturns) {
+      return new Marked(id, newGroup, since, mutedUntil, note, newReturns);
+    }
+
+    private Stream<Marked> tiedTo(List<InstalledClause> clauses) {
+      return group.fingerprint() != null
+          ? Stream.of(this)
+          : clauses.stream()
+              .skip(group.clause() - 1L)
+              .limit(1)
+              .map(clause -> with(group.ofClause(clause.fingerprint(), 0), returns));
+    }
+
     private boolean hasEnded(long now) {
       return mutedUntil != 0 && mutedUntil <= now;
     }
@@ -47,7 +68,7 @@ record GroupMarks(List<Marked> all) {
   static void mark(Command.MarkGroup wish, long now, Database.Writing writing) {
     StoredGroup group = find(wish.group(), writing);
     List<Marked> all = new ArrayList<>(of(group.rule(), writing).all);
-    all.removeIf(old -> old.id.equals(wish.group()) || old.hasEnded(now));
+    all.removeIf(old -> old.isAbout(group) || old.hasEnded(now));
     if (wish.state() != null) {
       if (all.size() == MOST) {
         throw new RefusedException(
@@ -58,10 +79,29 @@ record GroupMarks(List<Marked> all) {
       boolean muted = wish.state() == GroupMark.State.MUTED;
       all.add(new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0));
     }
-    if (all.isEmpty()) {
-      writing.delete(Layout.MARKS + group.rule());
+    store(group.rule(), all, writing);
+  }
+
+  /**
+   * A mark on reports with no fingerprint knows only its clause's number. So before an edit, it
+   * takes the fingerprint of the clause that has this number, and ends if none has.
+   */
+  static void tieToClauses(RuleBook before, Database.Writing writing) {
+    for (String rule : writing.keysUnder(Layout.MARKS)) {
+      List<InstalledClause> clauses = before.find(rule).map(Installed::clauses).orElse(List.of());
+      List<Marked> marks = of(rule, writing).all;
+      List<Marked> tied = marks.stream().flatMap(mark -> mark.tiedTo(clauses)).toList();
+      if (!tied.equals(marks)) {
+        store(rule, tied, writing);
+      }
+    }
+  }
+
+  private static void store(String rule, List<Marked> marks, Database.Writing writing) {
+    if (marks.isEmpty()) {
+      writing.delete(Layout.MARKS + rule);
     } else {
-      writing.put(Layout.MARKS + group.rule(), new GroupMarks(all));
+      writing.put(Layout.MARKS + rule, new GroupMarks(marks));
     }
   }
 
@@ -80,9 +120,13 @@ record GroupMarks(List<Marked> all) {
     return all.stream().filter(marked -> marked.id.equals(id)).findAny();
   }
 
+  private Optional<Marked> about(StoredGroup group) {
+    return all.stream().filter(marked -> marked.isAbout(group)).findAny();
+  }
+
   /** What a group's own mark makes of one of its reports. */
-  @Nullable Triage triage(String id, long settledAt, long now) {
-    return withId(id).map(marked -> marked.triage(settledAt, now)).orElse(null);
+  @Nullable Triage triage(StoredGroup group, long settledAt, long now) {
+    return about(group).map(marked -> marked.triage(settledAt, now)).orElse(null);
   }
 
   /** Whether a late match could move a report of this group to one in which it is quiet. */
@@ -94,21 +138,16 @@ record GroupMarks(List<Marked> all) {
                     && ChainShape.mayGrow(group, marked.group));
   }
 
-  GroupMarks plusReturns(String id, int reports) {
+  GroupMarks plusReturns(StoredGroup group, int reports) {
     return new GroupMarks(
         all.stream()
-            .map(
-                it ->
-                    it.id.equals(id)
-                        ? new Marked(
-                            id, it.group, it.since, it.mutedUntil, it.note, it.returns + reports)
-                        : it)
+            .map(it -> it.isAbout(group) ? it.with(it.group, it.returns + reports) : it)
             .toList());
   }
 
   /** Null for a group that has no mark, or whose mute has ended. */
-  @Nullable GroupMark shown(String id, LongSupplier now) {
-    Marked it = withId(id).orElse(null);
+  @Nullable GroupMark shown(StoredGroup group, LongSupplier now) {
+    Marked it = about(group).orElse(null);
     if (it == null || it.hasEnded(now.getAsLong())) {
       return null;
     }

@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.migration.OldHead;
@@ -138,19 +139,40 @@ public final class Layout {
 
   record KeyList(List<Map<String, Object>> keys) {}
 
+  /**
+   * The reports of one shape.
+   *
+   * @param matches null in a group that an early release stored
+   * @param fingerprint that of the clause of its latest report, if that has one. Earlier reports
+   *     may be of another clause that had the same number
+   * @param fingerprintAt when that report was settled, or 0
+   */
   record StoredGroup(
-      String rule, int clause, List<String> shape, @Nullable List<String> matches, long count) {
+      String rule,
+      int clause,
+      List<String> shape,
+      @Nullable List<String> matches,
+      long count,
+      @Nullable String fingerprint,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fingerprintAt) {
     static StoredGroup emptyLike(Report example) {
       return new StoredGroup(
           example.rule(),
           example.clause(),
           ChainShape.of(example),
           ChainShape.ofMatches(example),
+          0,
+          null,
           0);
     }
 
     StoredGroup plus(long reports) {
-      return new StoredGroup(rule, clause, shape, matches, count + reports);
+      return new StoredGroup(
+          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt);
+    }
+
+    StoredGroup ofClause(@Nullable String print, long at) {
+      return new StoredGroup(rule, clause, shape, matches, count, print, print == null ? 0 : at);
     }
   }
 

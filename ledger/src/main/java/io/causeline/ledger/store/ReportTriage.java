@@ -21,55 +21,56 @@ final class ReportTriage {
     this.writing = writing;
   }
 
-  /** For a report that is new. */
+  /** For a report that is new. Here and below, a group has the clause of that very report. */
   @Nullable Triage onJoining(StoredGroup group, PackedReport report) {
     if (rules.tagsOf(report.rule()).shadow()) {
       return Triage.SHADOW;
     }
-    GroupMarks marks = marksOf(report);
+    GroupMarks marks = marksOf(group);
     if (marks.all().isEmpty()) {
       return null;
-    } else if (!Triage.isQuiet(byOwnMark(report))
+    } else if (!Triage.isQuiet(byOwnMark(group, report))
         && marks.mayQuieten(group, report.settledAt(), now)) {
       WaitingReports.add(report.id(), now, writing);
       return Triage.WAITING;
     }
-    return afterWaiting(report);
+    return afterWaiting(group, report);
   }
 
   /** For one that a late match has moved to another group, and so shown to be another bug. */
-  @Nullable Triage onMoving(StoredReport old, StoredGroup group, PackedReport grown) {
+  @Nullable Triage onMoving(
+      StoredReport old, StoredGroup left, StoredGroup joined, PackedReport grown) {
     // If the group has been resolved again since, its count began anew without this report.
-    if (old.triage() == Triage.REGRESSED && byOwnMark(old.asPacked()) == Triage.REGRESSED) {
-      countReturns(old.asPacked(), -1);
+    if (old.triage() == Triage.REGRESSED && byOwnMark(left, old.asPacked()) == Triage.REGRESSED) {
+      countReturns(left, -1);
     }
     if (!Triage.isQuiet(old.triage())) {
       // It has paged, so it is still owed to a webhook that is behind, and must not page again.
-      Triage next = afterWaiting(grown);
+      Triage next = afterWaiting(joined, grown);
       return Triage.isQuiet(next) ? null : next;
     }
-    return old.triage() == Triage.SHADOW ? Triage.SHADOW : onJoining(group, grown);
+    return old.triage() == Triage.SHADOW ? Triage.SHADOW : onJoining(joined, grown);
   }
 
-  @Nullable Triage afterWaiting(PackedReport report) {
-    Triage triage = byOwnMark(report);
+  @Nullable Triage afterWaiting(StoredGroup group, PackedReport report) {
+    Triage triage = byOwnMark(group, report);
     if (triage == Triage.REGRESSED) {
-      countReturns(report, 1);
+      countReturns(group, 1);
     }
     return triage;
   }
 
-  private @Nullable Triage byOwnMark(PackedReport report) {
-    return marksOf(report).triage(report.group(), report.settledAt(), now);
+  private @Nullable Triage byOwnMark(StoredGroup group, PackedReport report) {
+    return marksOf(group).triage(group, report.settledAt(), now);
   }
 
-  private void countReturns(PackedReport report, int change) {
-    GroupMarks next = marksOf(report).plusReturns(report.group(), change);
-    marksByRule.put(report.rule(), next);
-    writing.put(Layout.MARKS + report.rule(), next);
+  private void countReturns(StoredGroup group, int change) {
+    GroupMarks next = marksOf(group).plusReturns(group, change);
+    marksByRule.put(group.rule(), next);
+    writing.put(Layout.MARKS + group.rule(), next);
   }
 
-  private GroupMarks marksOf(PackedReport report) {
-    return marksByRule.computeIfAbsent(report.rule(), rule -> GroupMarks.of(rule, writing));
+  private GroupMarks marksOf(StoredGroup group) {
+    return marksByRule.computeIfAbsent(group.rule(), rule -> GroupMarks.of(rule, writing));
   }
 }

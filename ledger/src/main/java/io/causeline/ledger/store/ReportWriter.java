@@ -6,6 +6,7 @@ import io.causeline.ledger.View;
 import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Report;
+import io.causeline.report.Times;
 import io.causeline.report.Triage;
 import java.util.Arrays;
 import java.util.List;
@@ -55,8 +56,9 @@ final class ReportWriter {
         Triage next = old.triage();
         if (!packed.group().equals(old.group())) {
           Layout.indexKeys(old).forEach(writing::delete);
+          StoredGroup left = groupOf(old);
           leaveGroup(old);
-          next = triage.onMoving(old, joinGroup(packed), packed);
+          next = triage.onMoving(old, left, joinGroup(packed), packed);
         }
         replace(old, packed, next);
       }
@@ -70,7 +72,7 @@ final class ReportWriter {
     for (String id : WaitingReports.takeDue(head.time, writing)) {
       StoredReport old = writing.get(Layout.report(id), StoredReport.class);
       if (old != null && old.triage() == Triage.WAITING) {
-        replace(old, old.asPacked(), triage.afterWaiting(old.asPacked()));
+        replace(old, old.asPacked(), triage.afterWaiting(groupOf(old), old.asPacked()));
       }
     }
   }
@@ -109,7 +111,10 @@ final class ReportWriter {
         old.settledMicros(),
         old.sequence(),
         new View.Missed(1, 0),
-        cursor -> byCursor.apply(cursor).wantsReport(rule, its, rules));
+        cursor ->
+            byCursor
+                .apply(cursor)
+                .wantsReport(rule, Times.instant(old.settledMicros()), its, rules));
     deleted.add(old.asPacked());
     head.reports--;
     head.reportBytes -= old.diskBytes();
@@ -120,8 +125,14 @@ final class ReportWriter {
     String key = Layout.GROUPS + report.group();
     StoredGroup group = writing.get(key, StoredGroup.class);
     StoredGroup joined = (group == null ? StoredGroup.emptyLike(report.unpack()) : group).plus(1);
-    writing.put(key, joined);
-    return joined;
+    StoredGroup own = joined.ofClause(report.clauseFingerprint(), report.settledAt());
+    writing.put(key, own.fingerprintAt() >= joined.fingerprintAt() ? own : joined);
+    return own;
+  }
+
+  private StoredGroup groupOf(StoredReport report) {
+    return Objects.requireNonNull(writing.get(Layout.GROUPS + report.group(), StoredGroup.class))
+        .ofClause(report.asPacked().clauseFingerprint(), report.settledMicros());
   }
 
   private void leaveGroup(StoredReport old) {

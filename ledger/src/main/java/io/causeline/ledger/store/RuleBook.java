@@ -38,7 +38,7 @@ public record RuleBook(
    *
    * @param setVersion the set's version, if its text changes
    */
-  RuleBook apply(SetEdit edit, int setVersion, long now) {
+  RuleBook apply(SetEdit edit, int setVersion, long now, boolean notesMoves) {
     if (!edit.others().equals(current.versionsBeside(edit.set()))) {
       throw new RefusedException(SetEdit.STALE);
     }
@@ -54,7 +54,7 @@ public record RuleBook(
     }
     List<NamedSet> sets = setsAfter(edit, setVersion, now);
     boolean same = sets.equals(current.sets()) && rules.equals(current.rules());
-    return same ? this : next(sets, rules, tagsAfter(edit, now), serial, now);
+    return same ? this : next(sets, rules, tagsAfter(edit, now, notesMoves), serial, now);
   }
 
   private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
@@ -70,12 +70,12 @@ public record RuleBook(
   }
 
   /** Installed rules come last, so that those which were removed longest ago go first. */
-  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now) {
+  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, boolean notesMoves) {
     Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
     for (StoredRules.Definition rule : edit.rules()) {
       RuleTags old = tags.remove(rule.name());
       RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
-      tags.put(rule.name(), old == null ? next : next.after(old, now));
+      tags.put(rule.name(), old == null ? next : next.after(old, now, notesMoves));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

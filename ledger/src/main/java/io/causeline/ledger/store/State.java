@@ -10,6 +10,7 @@ import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.View;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.migration.OldHead;
 import io.causeline.ledger.store.Head.Outcome;
 import io.causeline.report.Cause;
@@ -248,7 +249,11 @@ public final class State {
         set.equals(NamedSet.DEFAULT)
             ? rules.lastVersion() + 1
             : SetHistory.nextVersion(writing, set);
-    RuleBook next = rules.apply(edit, version, head.time);
+    boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
+    RuleBook next = rules.apply(edit, version, head.time, keepsAlerts);
+    if (keepsAlerts) {
+      GroupMarks.tieToClauses(rules, writing);
+    }
     if (!edit.text().equals(rules.current().textOf(set))) {
       List<String> names = next.current().rulesOf(set);
       SetHistory.add(

@@ -174,6 +174,80 @@ class QuietReportsTest {
     assertThat(meter().plainReports()).isEqualTo(2);
   }
 
+  @Test
+  void aMuteFollowsItsClauseAndPassesToNoOther() throws Exception {
+    installClauses("weighed", "paid");
+    add(breaking(1, "weighed"));
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    installClauses("paid", "weighed");
+    store.reopen();
+
+    assertThat(add(breaking(1, "paid"))).isNull();
+    assertThat(states()).isEmpty();
+    Report moved = breaking(2, "weighed");
+    assertThat(add(moved)).isEqualTo(Triage.MUTED);
+    assertThat(states()).containsExactly(GroupMark.State.MUTED);
+
+    mark(ChainShape.groupId(moved), null, 0);
+    assertThat(add(breaking(2, "weighed"))).isNull();
+  }
+
+  @Test
+  void aGroupWithReportsOfTwoClausesIsMarkedForItsLatest() {
+    Report checkedLate = breaking(1, "weighed");
+    add(breaking(1, "paid"));
+    add(checkedLate);
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+
+    assertThat(add(breaking(1, "weighed"))).isNull();
+    assertThat(add(breaking(1, "paid"))).isEqualTo(Triage.REGRESSED);
+  }
+
+  @Test
+  void noReportWaitsForTheMuteOfAnotherClause() {
+    add(grown(breaking(1, "weighed")));
+    mark(LATE, GroupMark.State.MUTED, 0);
+
+    assertThat(add(breaking(1, "paid"))).isNull();
+    assertThat(add(breaking(2, "weighed"))).isEqualTo(Triage.WAITING);
+  }
+
+  @Test
+  void aMuteOfReportsWithNoFingerprintStaysWithTheClauseThatHadItsNumber() {
+    installClauses("weighed", "paid");
+    add(missing());
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    assertThat(add(breaking(1, "weighed"))).isEqualTo(Triage.MUTED);
+    assertThat(add(breaking(2, "paid"))).isNull();
+
+    installClauses("paid", "weighed");
+
+    assertThat(add(breaking(1, "paid"))).isNull();
+    assertThat(add(breaking(2, "weighed"))).isEqualTo(Triage.MUTED);
+  }
+
+  @Test
+  void suchAMuteEndsIfNoClauseHasItsNumber() {
+    add(missing());
+    mark(NEVER, GroupMark.State.MUTED, 0);
+
+    installClauses("paid");
+
+    assertThat(add(breaking(1, "paid"))).isNull();
+  }
+
+  private void installClauses(String... clauses) {
+    String text = String.join(" ", clauses);
+    var rule = new StoredRules.Definition("even", text, List.of(clauses));
+    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet(text, List.of(rule))))).isNull();
+  }
+
+  private Report breaking(int clause, String fingerprint) {
+    ObjectNode json = Json.MAPPER.valueToTree(missing());
+    json.put("clause", clause).put("clauseFingerprint", fingerprint);
+    return Json.MAPPER.convertValue(json, Report.class);
+  }
+
   private void install(boolean shadow) {
     var rules = List.of(new StoredRules.Definition("even", "f", List.of("c")));
     var tags = Map.of("even", new RuleTags("docks", Map.of(), shadow));
