@@ -23,6 +23,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The first audit of the divided design](decisions/audit-of-the-divided-design.md)
 - [Batches as packed columns](decisions/batches-as-columns.md)
 - [Agents send two slices at a time](decisions/batches-in-rounds.md)
+- [Bounded work between two looks at a budget](decisions/bounded-work.md)
 - [Linking by slice or by node](decisions/by-slice-or-by-node.md)
 - [The engine against the cache](decisions/cache-misses.md)
 - [A request and its response belong together](decisions/calls-kept-together.md)
@@ -30,6 +31,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Catching up after a failure](decisions/catching-up.md)
 - [Deciding happened-before exactly](decisions/causality.md)
 - [The Helm chart and the Grafana dashboard](decisions/chart-and-dashboard.md)
+- [Which classes the agent's caches may keep loaded](decisions/classes-that-come-and-go.md)
 - [How clients read the cluster](decisions/clients-and-the-page.md)
 - [A clock error for each node](decisions/clock-error-by-node.md)
 - [Searches are widened only where a clock may have fallen](decisions/clock-falls.md)
@@ -49,6 +51,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Earlier measurements](decisions/earlier-measurements.md)
 - [A clause, and not a rule, is what keeps its state](decisions/editing-rules.md)
 - [An element's causes in a stream](decisions/elements-in-streams.md)
+- [Only one who has accounted for a node's records may end it](decisions/ending-dead-nodes.md)
 - [Fault tests from the outside](decisions/fault-tests.md)
 - [Faults on the new data path](decisions/faults-on-the-new-data-path.md)
 - [What the file cache costs](decisions/file-cache.md)
@@ -127,6 +130,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
+- [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Totals, less often](decisions/totals-less-often.md)
 - [From a report to its trace](decisions/trace-ids.md)
@@ -136,6 +140,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Order without a message](decisions/waits-and-streams.md)
 - [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
+- [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
@@ -162,6 +167,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received](bugs/actors/hooks-6b-late-stashes.md)
 - [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
 - [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
+- [kin-1: a group router's dead letter does not follow its last routee's end](bugs/actors/kin-1-last-routee-gone.md)
 - [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
 - [mix-1 and mix-2: finding an actor gone was not after its end](bugs/actors/mix-1-actor-found-gone.md)
 - [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
@@ -172,24 +178,38 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
 - [What an actor did under `TestActorRef.receive` was missed](bugs/actors/test-actor-ref-receive.md)
 - [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
+- [Two living actors of one entity in one actor system passed for one (judge-1)](bugs/actors/twins-in-one-actor-system.md)
 - [A persistent actor started twice](bugs/actors/verdicts-5-second-start.md)
 
 ### Agent
 
+- [A rule with `[]` used up a collection (admitted-2)](bugs/agent/a-collection-used-up.md)
+- [One failure under `thenCombine` filled the heap (jvm-1)](bugs/agent/a-failure-under-then-combine.md)
+- [`causeline spool` kept a dead node's files from the agents that could ship them](bugs/agent/admin-14-locks-kept-with-no-monitor.md)
+- [A successor deleted a killed container's ring to make room that it did not need](bugs/agent/admin-4-room-before-shipping.md)
+- [A finder ended a node whose ring it could not see](bugs/agent/admin-9-ended-without-its-ring.md)
+- [admitted-23: the chart's patch wiped out the application's options](bugs/agent/admitted-23-patch-wipes-options.md)
 - [A scheduled task never ran on a pool with a priority queue (agent-10)](bugs/agent/agent-10-scheduled-task-replaced.md)
 - [An application that waits for its children never exits (agent-17)](bugs/agent/agent-17-child-wait.md)
 - [Complete futures kept their sources (agent-2, agent-9, agent-11a)](bugs/agent/agent-2-futures-keep-their-sources.md)
 - [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
+- [A hole lay between a dead process's node and the next](bugs/agent/chaos-2-hole-between-two-nodes.md)
+- [The agent kept every class that it had met (jvm-2)](bugs/agent/classes-never-unloaded.md)
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
+- [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
 - [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
+- [In a journal's outage, each actor that stopped cost more than the last (jvm-13)](bugs/agent/writes-left-in-a-journals-outage.md)
 
 ### Alerts
 
 - [K9: a webhook gave up items that its receiver would have taken](bugs/alerts/K9-webhook-gives-up.md)
+- [api-1: a mute passed to another clause](bugs/alerts/api-1-mute-passes-to-another-clause.md)
+- [api-4: a rule that moved to another set lost its waiting alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md)
+- [api-9, libs-5: one cluster silenced another's alerts](bugs/alerts/api-9-two-clusters-in-one-prometheus.md)
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
 - [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
@@ -230,6 +250,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A growing clock error made sequence rules pass over events (record-1)](bugs/clocks/record-1-growing-clock-error.md)
 - [A fast clock pushed a healthy node's clock ahead (record-3)](bugs/clocks/record-3-pushed-clock.md)
 - [One slow node blurred every later history's end](bugs/clocks/record-lead-old-clock-error.md)
+- [One monitor's slewed clock moves every deadline (skew-1)](bugs/clocks/skew-1-slewed-leader-moves-deadlines.md)
+- [A new leader keeps its doubt of the time for many minutes (skew-2)](bugs/clocks/skew-2-new-leader-keeps-its-doubt.md)
+- [An outage has no gap if the wall clocks are behind cluster time (skew-3)](bugs/clocks/skew-3-outage-of-no-length.md)
+- [A spool that another agent ships keeps its stale times (skew-4)](bugs/clocks/skew-4-spool-keeps-stale-times.md)
+- [A stepped wall clock makes a recent write look old (skew-5)](bugs/clocks/skew-5-stepped-clock-ages-a-write.md)
+- [A suspend before joining shortens the gap for the time unheard (skew-6)](bugs/clocks/skew-6-frozen-before-joining.md)
+- [A story hides the events of a wrong clock (skew-8)](bugs/clocks/skew-8-story-hides-misdated-events.md)
 
 ### Futures
 
@@ -260,6 +287,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K18, in part: an old loss left new keys unchecked for as long as its actors lived](bugs/gaps/K18-old-loss-doubts-new-keys.md)
 - [K4: gaps came for time that `checkedThrough` had long passed (open, in part)](bugs/gaps/K4-gap-for-the-past.md)
 - [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
+- [A gap whose late checking an upgrade had ended was called checked (admin-11)](bugs/gaps/admin-11-upgrade-ends-a-late-check.md)
+- [A silence that outlasted the log was called checked (admin-12)](bugs/gaps/admin-12-silence-longer-than-the-log.md)
+- [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
+- [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
+- [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
@@ -270,6 +302,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
+- [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
@@ -278,6 +311,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
 - [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
+- [A JVM that exits after a freeze ends too early (skew-7)](bugs/gaps/skew-7-exit-after-a-freeze.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
@@ -346,6 +380,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
 - [soak-3: a report left out a matching event that came too late (fixed)](bugs/order/soak-3-late-stop-left-out.md)
+- [A window charged an actor with the steps of an earlier one of its name (judge-2)](bugs/order/steps-of-a-namesake.md)
 - [`through` mistook which records are a persistent actor's own (strain-1, strain-1b)](bugs/order/strain-1-own-actors.md)
 - [untidy-3 and untidy-4: what 90,000 more untidy cases found](bugs/order/untidy-3-twin-under-a-new-hash.md)
 - [Untidy lives in the property test, and the two bugs that they showed (untidy-1, untidy-2)](bugs/order/untidy-lives.md)
@@ -360,6 +395,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
 - [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
+- [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [judge-4: three messages stalled four monitors](bugs/overload/one-trigger-stalls-a-monitor.md)
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
@@ -368,6 +405,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Searches for correct flows kept a flood going for ever](bugs/overload/searches-prolong-a-flood.md)
 - [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
 - [soak-2: a replay waited for each slice that it had dropped](bugs/overload/soak-2-replay-waits-for-a-dropped-slice.md)
+- [api-5: one small story ran three monitors out of heap](bugs/overload/story-holds-every-gap.md)
+- [api-12 and press-5: the story of an actor with large messages ran three monitors out of heap](bugs/overload/story-of-large-events.md)
 - [stress-1: after an overload, monitors ran out of heap, and state found no room](bugs/overload/stress-1-room-never-came-back.md)
 - [stress-3, rules-7: one costly rule put the others under gaps](bugs/overload/stress-3-costly-rule.md)
 - [stress-4: a full log dropped batches that were confirmed and not yet checked](bugs/overload/stress-4-newest-batches-dropped.md)
@@ -376,6 +415,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Recovery
 
+- [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
+- [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
+- [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
@@ -388,6 +430,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Rules
 
+- [api-2: a set that was accepted, and that no monitor could compile](bugs/rules/accepted-set-did-not-compile.md)
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
@@ -406,6 +449,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
+- [`caused by` took an unreadable element for a non-match (judge-3)](bugs/rules/unreadable-element-of-a-cause.md)
 
 ### Security
 
@@ -424,6 +468,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
+- [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
 
 ### Stores
 
@@ -446,6 +491,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Upgrades
 
+- [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
 - [Switching on a rule that 0.1.0 stored put its whole past under a gap (tools-4)](bugs/upgrades/tools-4-old-rule-switched-on.md)
@@ -454,6 +500,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 | Id | Entries |
 |---|---|
+| `admin-3` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
+| `admin-4` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
+| `admin-9` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
+| `admin-11` | [admin-11-upgrade-ends-a-late-check](bugs/gaps/admin-11-upgrade-ends-a-late-check.md) |
+| `admin-12` | [admin-12-silence-longer-than-the-log](bugs/gaps/admin-12-silence-longer-than-the-log.md) |
+| `admin-14` | [admin-14-locks-kept-with-no-monitor](bugs/agent/admin-14-locks-kept-with-no-monitor.md) |
+| `admitted-2` | [a-collection-used-up](bugs/agent/a-collection-used-up.md) |
+| `admitted-23` | [admitted-23-patch-wipes-options](bugs/agent/admitted-23-patch-wipes-options.md) |
+| `admitted-32` | [admitted-32-run-that-never-joined](bugs/gaps/admitted-32-run-that-never-joined.md) |
 | `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
 | `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
 | `agent-2` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
@@ -478,6 +533,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md) |
+| `api-1` | [api-1-mute-passes-to-another-clause](bugs/alerts/api-1-mute-passes-to-another-clause.md) |
+| `api-2` | [accepted-set-did-not-compile](bugs/rules/accepted-set-did-not-compile.md) |
+| `api-4` | [api-4-moved-rule-loses-its-alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md) |
+| `api-5` | [story-holds-every-gap](bugs/overload/story-holds-every-gap.md) |
+| `api-9` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
+| `api-12` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
 | `apps-1` | [apps-1-fsm-stash-and-state-timeout](bugs/actors/apps-1-fsm-stash-and-state-timeout.md) |
 | `apps-2` | [apps-2-virtual-thread-executor](bugs/futures/apps-2-virtual-thread-executor.md) |
 | `apps-3` | [apps-3-enumeration-name](bugs/rules/apps-3-enumeration-name.md) |
@@ -495,6 +556,17 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-5` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-8` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-12` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
+| `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
+| `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
+| `chaos-4` | [chaos-4-rules-of-a-past-loss](bugs/gaps/chaos-4-rules-of-a-past-loss.md) |
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
@@ -539,6 +611,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
+| `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `early-read-wait` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
 | `edge-1` | [edge-1-supervisors-decision](bugs/actors/edge-1-supervisors-decision.md) |
@@ -584,6 +658,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
+| `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
+| `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
+| `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
+| `judge-4` | [one-trigger-stalls-a-monitor](bugs/overload/one-trigger-stalls-a-monitor.md) |
+| `jvm-1` | [a-failure-under-then-combine](bugs/agent/a-failure-under-then-combine.md) |
+| `jvm-2` | [classes-never-unloaded](bugs/agent/classes-never-unloaded.md) |
+| `jvm-13` | [writes-left-in-a-journals-outage](bugs/agent/writes-left-in-a-journals-outage.md) |
 | `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
 | `K2` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
 | `K3` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [K3-counts-under-overload](bugs/overload/K3-counts-under-overload.md) |
@@ -621,6 +702,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-number` | [killed-containers](decisions/killed-containers.md) |
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [killed-containers](decisions/killed-containers.md) |
+| `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
 | `last-1` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `late-1` | [late-1-gate-ends-first](bugs/gate/late-1-gate-ends-first.md) |
@@ -635,6 +717,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `leads-7` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md), [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
 | `leads-8` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md), [verdicts-leads](bugs/order/verdicts-leads.md) |
 | `leads-9` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
+| `libs-1` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
+| `libs-2` | [libs-1-witness-ends-too-early](bugs/gaps/libs-1-witness-ends-too-early.md) |
+| `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
+| `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
+| `libs-5` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
+| `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
@@ -642,7 +730,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
-| `old-agents` | [store-3-upgrade-drops-state](bugs/upgrades/store-3-upgrade-drops-state.md) |
+| `old-agents` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -688,6 +776,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-19` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
+| `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
+| `press-5` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
 | `public-1` | [public-1-fatal-errors](bugs/actors/public-1-fatal-errors.md) |
 | `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
 | `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
@@ -729,13 +819,18 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-100000002512` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000007465` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008579` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008863` | [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010085852` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-140030007698` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -758,6 +853,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `shift-5` | [shift-5-skip-blames-another-jvm](bugs/stores/shift-5-skip-blames-another-jvm.md) |
 | `shift-6` | [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
 | `shift-7` | [shift-7-takeover-through-an-outage](bugs/membership/shift-7-takeover-through-an-outage.md) |
+| `skew-1` | [skew-1-slewed-leader-moves-deadlines](bugs/clocks/skew-1-slewed-leader-moves-deadlines.md) |
+| `skew-2` | [skew-2-new-leader-keeps-its-doubt](bugs/clocks/skew-2-new-leader-keeps-its-doubt.md) |
+| `skew-3` | [skew-3-outage-of-no-length](bugs/clocks/skew-3-outage-of-no-length.md) |
+| `skew-4` | [skew-4-spool-keeps-stale-times](bugs/clocks/skew-4-spool-keeps-stale-times.md) |
+| `skew-5` | [skew-5-stepped-clock-ages-a-write](bugs/clocks/skew-5-stepped-clock-ages-a-write.md) |
+| `skew-6` | [skew-6-frozen-before-joining](bugs/clocks/skew-6-frozen-before-joining.md) |
+| `skew-7` | [skew-7-exit-after-a-freeze](bugs/gaps/skew-7-exit-after-a-freeze.md) |
+| `skew-8` | [skew-8-story-hides-misdated-events](bugs/clocks/skew-8-story-hides-misdated-events.md) |
 | `slack-1` | [one-controller](decisions/one-controller.md) |
 | `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
@@ -840,6 +943,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `verdicts-8` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-9` | [verdicts-9-late-checking-with-silent-nodes](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md) |
 | `verdicts-10` | [verdicts-2-restarted-agent-process](bugs/gaps/verdicts-2-restarted-agent-process.md) |
+| `waits-add-up` | [three-checks-restored](decisions/three-checks-restored.md) |
 | `wary-1` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-2` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |

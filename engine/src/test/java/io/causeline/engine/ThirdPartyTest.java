@@ -38,15 +38,22 @@ class ThirdPartyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"before, true", "after, false", "never, false"})
-  void aRequestThatWasAnsweredIsNoLaterEntrance(String answered, boolean reported) {
+  @CsvSource({
+    "before, true, true",
+    "before, false, false",
+    "after, true, false",
+    "never, true, false"
+  })
+  void aRequestThatWasAnsweredIsNoLaterEntrance(
+      String answered, boolean callIsKnown, boolean reported) {
     Strand caller = scene.east.task(ack);
     Sent request = caller.exits(HTTP_REQUEST, 0);
     if (answered.equals("before")) {
       caller.hasAnswerTo(request);
     }
     scene.pass(ofMillis(300));
-    Strand entered = scene.east.thread("(http)").enters(HTTP_REQUEST, 0);
+    long came = callIsKnown ? Stamp.clock(ack.bits()) + 300_000 : 0;
+    Strand entered = scene.east.thread("(http)").enters(HTTP_REQUEST, came);
     if (answered.equals("after")) {
       caller.hasAnswerTo(request);
     }

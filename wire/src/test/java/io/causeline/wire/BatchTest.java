@@ -121,11 +121,15 @@ class BatchTest {
 
   @Test
   void aBatchIsReadWithoutTheOneBefore() {
-    assertIsSecondBatch(HexFormat.of().parseHex(FORMAT_2));
+    assertIsSecondBatch(HexFormat.of().parseHex(FORMAT_2), OldFormats.withoutCollections(RELEASE));
     assertIsSecondBatch(HexFormat.of().parseHex(FORMAT_5));
   }
 
   private static void assertIsSecondBatch(byte[] batch) {
+    assertIsSecondBatch(batch, RELEASE);
+  }
+
+  private static void assertIsSecondBatch(byte[] batch, Shape release) {
     BatchReader reader = new BatchReader();
 
     assertThat(reader.open(batch))
@@ -149,7 +153,7 @@ class BatchTest {
     assertThat(reader.values().get(reader.idPlace(reader.actor(0)))).isEqualTo("D-1");
     assertThat(List.of(reader.clock(0), reader.previous(0), reader.cause(0), reader.step(0)))
         .containsExactly(100_010L, Stamp.record(7, 0), Stamp.record(2, 300), 1L);
-    assertThat(reader.shape(1)).isEqualTo(RELEASE);
+    assertThat(reader.shape(1)).isEqualTo(release);
     assertThat(reader.values().get(reader.fieldsPlace(1))).isEqualTo(4711L);
   }
 
