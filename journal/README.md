@@ -845,6 +845,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
 | `services-load` | [cold-monitors](decisions/cold-monitors.md) |
+| `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
 | `shift-1` | [shift-1-absence-forgets-writes](bugs/stores/shift-1-absence-forgets-writes.md) |
 | `shift-2` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |

@@ -12,7 +12,7 @@
 
 A library of calls that cannot be hooked now makes its node a gap.
 
-**Cost.** Callers of third parties get more suspects. The share has not been measured anew.
+**Cost.** Callers of third parties get more suspects. services-notifying and services-overlapping fail after the fix, and are open. The share has not been measured anew.
 
 **Tests.** `CrossingsTest`, `SpoiltCrossingsTest`, `UnknownLibraryIT` and `KafkaIT`. Three rows of `CrossingsTest` had demanded the false reports.
 `ThirdPartyTest` gave its entrance no call and demanded a report, so it failed. It now demands the report with the call, and a suspect without.
