@@ -589,6 +589,14 @@ final class Scene {
       return this;
     }
 
+    /** The first part of a request, which dates its call. */
+    Strand takesRequest() {
+      now++;
+      Read request = Read.ofCall(Transport.HTTP_REQUEST, null, 0).within(now);
+      recorder.crossings().read(own, request, true);
+      return this;
+    }
+
     void hasAnswerTo(Sent request) {
       now++;
       recorder.crossings().answered(own, request.id(), request.bits(), true);

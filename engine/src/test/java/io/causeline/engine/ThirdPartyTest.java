@@ -52,8 +52,8 @@ class ThirdPartyTest {
       caller.hasAnswerTo(request);
     }
     scene.pass(ofMillis(300));
-    long came = callIsKnown ? Stamp.clock(ack.bits()) + 300_000 : 0;
-    Strand entered = scene.east.thread("(http)").enters(HTTP_REQUEST, came);
+    Strand server = scene.east.thread("(http)");
+    Strand entered = callIsKnown ? server.takesRequest() : server.enters(HTTP_REQUEST, 0);
     if (answered.equals("after")) {
       caller.hasAnswerTo(request);
     }
