@@ -73,7 +73,7 @@ function showHealth(status) {
     idle
       ? badge(idle, late ? "bad" : "doubt")
       : badge(
-          typeof lag === "number" ? `Checked up to ${duration(lag)} ago` : "Nothing checked yet",
+          typeof lag === "number" ? `Checked up to ${duration(lag)} ago` : "Not caught up",
           late ? "bad" : partly ? "doubt" : "good",
         ),
   ]);

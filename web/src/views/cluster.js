@@ -30,8 +30,12 @@ export function clusterView() {
     ),
     async refresh(status) {
       const { monitor, warning, off } = status;
-      rules.update({ rules: status.rules, off, neverRules: status.neverRules });
       monitors.update({ monitors: status.monitors, monitor, warning });
+      if (!status.checkedThrough) {
+        // This monitor has not caught up, so it does not know the rules or the nodes.
+        return;
+      }
+      rules.update({ rules: status.rules, off, neverRules: status.neverRules });
       nodes.update({ nodes: status.nodes, off });
       if (fileVersion !== status.rulesVersion) {
         file.update(await get("rules"));

@@ -31,6 +31,7 @@ public final class ApiServer implements AutoCloseable {
             pages::origins,
             backend.ledger()::known,
             routes -> {
+              routes.beforeMatched(KnownParameters.ROOT + "*", KnownParameters::require);
               new ReadRoutes(backend, pages).addTo(routes);
               new WriteRoutes(backend).addTo(routes, config.webhooks());
               routes.get("/metrics", http -> Metrics.write(http, backend, webhooks));

@@ -42,6 +42,9 @@ final class Backlog {
   /** Stays behind the gaps that are held back too, since any of them may yet be set aside. */
   private static final String GAPS_ASIDE = GAPS + ASIDE;
 
+  /** Not a position but a count, which the ledger keeps as it keeps the cursors. */
+  private static final String GIVEN_UP = "-given-up";
+
   private final Ledger ledger;
   private final Audience audience;
   private final String lineage;
@@ -52,6 +55,7 @@ final class Backlog {
   private final Deque<News> aside = new ArrayDeque<>();
   private final long reportsPosted;
   private long read;
+  private long givenUp;
 
   Backlog(Ledger ledger, String cursor, Audience audience) {
     this.audience = audience;
@@ -70,12 +74,19 @@ final class Backlog {
             cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
             cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
     read = Math.min(gapsPosted, reportsPosted);
+    givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
-  /** How many reports and gaps were deleted before the receiver with this cursor had taken them. */
+  /** How many things the receiver with this cursor refused for good, or were deleted first. */
   static long missed(Ledger ledger, String cursor) {
-    View.Storage storage = ledger.view().storage();
-    return storage.missedBy(cursor).reports() + storage.missedBy(cursor + GAPS).gaps();
+    View view = ledger.view();
+    return view.storage().missedBy(cursor).reports()
+        + view.storage().missedBy(cursor + GAPS).gaps()
+        + view.cursors().getOrDefault(cursor + GIVEN_UP, 0L);
+  }
+
+  void countGivenUp() {
+    givenUp++;
   }
 
   /** Whether the ledger has been recovered from older data, with its own cursors, since. */
@@ -143,6 +154,10 @@ final class Backlog {
   void storeCursors() throws InterruptedException, ExecutionException, TimeoutException {
     long reports = before(waiting.stream().mapToLong(News::position), read);
     long gaps = before(lasting.heldPositions(), reports);
+    // The count goes first, so that no crash leaves a thing passed and uncounted.
+    if (givenUp > 0) {
+      advance(reportCursor + GIVEN_UP, givenUp);
+    }
     advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));
     advance(reportCursor + GAPS_ASIDE, before(aside.stream().mapToLong(News::position), gaps));
     advance(gapCursor, gaps);
@@ -171,6 +186,9 @@ final class Backlog {
           change.report().rule(), change.report().settledAt(), change.report().triage(), rules);
     } else if (change.suspect() != null) {
       return audience.wantsSuspect(change.suspect().rule(), change.suspect().settledAt(), rules);
+    } else if (change.confirmed() != null) {
+      StoredFindings.Cleared suspect = change.confirmed().suspect();
+      return audience.wantsSuspect(suspect.rule(), suspect.settledAt(), rules);
     } else if (change.cleared() != null) {
       return audience.wantsSuspect(change.cleared().rule(), change.cleared().settledAt(), rules);
     }
@@ -184,6 +202,8 @@ final class Backlog {
       waiting.add(News.OfSuspect.of(change.position(), change.suspect()));
     } else if (change.cleared() != null && change.position() > reportsPosted) {
       waiting.add(new News.OfCleared(change.position(), change.cleared().id()));
+    } else if (change.confirmed() != null && change.position() > reportsPosted) {
+      waiting.add(new News.OfConfirmed(change.position(), change.confirmed().suspect().id()));
     } else if (change.gap() != null) {
       News.OfGap gap = News.OfGap.of(change.position(), change.gap());
       if (lasting.admit(gap, nanos)) {

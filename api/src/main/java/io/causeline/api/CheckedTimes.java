@@ -2,7 +2,6 @@ package io.causeline.api;
 
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
-import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import java.time.Instant;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * When there was anything to check, and any rule to check it. Outside these times nothing was
  * checked, and yet there is no gap.
  *
- * @param running the times in which some application node ran, earliest first
+ * @param running the times in which some node ran that has not been deleted, earliest first
  * @param removed by rule, the latest few times for which it was installed and then removed
  */
 record CheckedTimes(List<Span> running, Map<String, List<Span>> removed) {
@@ -35,14 +34,11 @@ record CheckedTimes(List<Span> running, Map<String, List<Span>> removed) {
           .computeIfAbsent(rule.name(), none -> new ArrayList<>())
           .add(Span.of(rule.installedAt(), rule.removedAt()));
     }
-    return new CheckedTimes(running(view.roster(), view.storage().forgottenNodes()), removed);
+    return new CheckedTimes(running(view.roster()), removed);
   }
 
-  static List<Span> running(List<NodeState> roster, ForgottenNodes forgotten) {
+  static List<Span> running(List<NodeState> roster) {
     NavigableMap<Long, Long> ends = new TreeMap<>();
-    if (!forgotten.equals(ForgottenNodes.NONE)) {
-      ends.put(forgotten.firstJoin(), forgotten.lastEnd());
-    }
     for (NodeState node : roster) {
       boolean ended =
           node.status() == NodeState.Status.EXITED || node.status() == NodeState.Status.GONE;

@@ -81,11 +81,6 @@ final class Metrics {
 
   private void addCluster(Status status) {
     gauge("ready", "1 if this monitor can acknowledge", status.problem() == null ? 1 : 0);
-    gauge("reports", "Stored reports", status.reports());
-    gauge("gaps", "Stored gaps, with one incident's parts as one", status.gaps());
-    gauge("open_gaps", "Gaps that have not ended", status.openGaps());
-    gauge("rules_version", "Version of the installed rules", status.rulesVersion());
-    gauge("switches_off", "Rules, nodes or the fleet switched off", status.off().size());
     gauge("monitors", "Members of the cluster", status.monitors().size());
     gauge(
         "monitors_up",
@@ -94,12 +89,22 @@ final class Metrics {
     if (status.checkedThrough() != null) {
       double seconds = secondsBetween(status.checkedThrough(), status.now());
       gauge("checked_lag_seconds", "How far checkedThrough is behind", seconds, Labels.EMPTY);
+      addStored(status);
     }
     gauge(
         "wall_clock_distance_seconds",
         "How far cluster time is ahead of this machine's clock",
         secondsBetween(Instant.now(), status.now()),
         Labels.EMPTY);
+  }
+
+  /** A monitor knows these only once it has caught up. */
+  private void addStored(Status status) {
+    gauge("reports", "Stored reports", status.reports());
+    gauge("gaps", "Stored gaps, with one incident's parts as one", status.gaps());
+    gauge("open_gaps", "Gaps that have not ended", status.openGaps());
+    gauge("rules_version", "Version of the installed rules", status.rulesVersion());
+    gauge("switches_off", "Rules, nodes or the fleet switched off", status.off().size());
     for (String state : List.of("live", "silent", "exited", "gone")) {
       long nodes = status.nodes().stream().filter(node -> node.state().equals(state)).count();
       gauge("nodes", "Runs of application JVMs", (double) nodes, Labels.of("state", state));

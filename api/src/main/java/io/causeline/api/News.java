@@ -58,6 +58,9 @@ sealed interface News {
   /** A suspect that has proved to be no violation. */
   record OfCleared(long position, String id) implements News {}
 
+  /** A suspect that has become a quiet report. */
+  record OfConfirmed(long position, String id) implements News {}
+
   /** A gap, without its suspects and keys. */
   record OfGap(long position, Gap gap) implements News {
     static OfGap of(long position, Gap gap) {

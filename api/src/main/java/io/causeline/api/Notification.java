@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text the whole in a few lines, for a person
  * @param cleared the ids of suspects that have proved to be no violations
+ * @param confirmed the ids of suspects that have become quiet reports
  */
 record Notification(
     int version,
@@ -25,7 +26,8 @@ record Notification(
     List<Group> reports,
     List<Gap> gaps,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Group> suspects,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cleared) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cleared,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> confirmed) {
   private static final int VERSION = 1;
   private static final int TEXT_LINES = 10;
 
@@ -71,6 +73,7 @@ record Notification(
     Map<Kind, Map<String, News.OfReport>> reports = new LinkedHashMap<>();
     Map<Kind, Map<String, News.OfReport>> suspects = new LinkedHashMap<>();
     List<String> cleared = new ArrayList<>();
+    List<String> confirmed = new ArrayList<>();
     Map<String, Gap> gaps = new LinkedHashMap<>();
     for (News item : news) {
       if (item instanceof News.OfReport report) {
@@ -79,6 +82,8 @@ record Notification(
         addTo(suspects, suspect.report());
       } else if (item instanceof News.OfCleared) {
         cleared.add(item.id());
+      } else if (item instanceof News.OfConfirmed) {
+        confirmed.add(item.id());
       } else if (item instanceof News.OfGap gap) {
         gaps.put(item.id(), gap.gap());
       }
@@ -88,7 +93,8 @@ record Notification(
                 lines(reports),
                 Incident.of(gaps.values()).stream().map(Notification::line),
                 lines(suspects),
-                Stream.of("suspects cleared: " + cleared.size()).filter(it -> !cleared.isEmpty()))
+                count("suspects cleared", cleared),
+                count("suspects that became quiet reports", confirmed))
             .flatMap(some -> some)
             .toList();
     int shown = Math.min(lines.size(), TEXT_LINES);
@@ -99,7 +105,12 @@ record Notification(
         groups(reports, withValues, rules),
         List.copyOf(gaps.values()),
         groups(suspects, withValues, rules),
-        cleared);
+        cleared,
+        confirmed);
+  }
+
+  private static Stream<String> count(String what, List<String> ids) {
+    return ids.isEmpty() ? Stream.empty() : Stream.of(what + ": " + ids.size());
   }
 
   private static void addTo(Map<Kind, Map<String, News.OfReport>> byKind, News.OfReport report) {
@@ -121,7 +132,13 @@ record Notification(
   static Notification ofRefused(String what, int status) {
     String text = "This receiver refused %s with HTTP %d. The leader's log has its id.";
     return new Notification(
-        VERSION, text.formatted(what, status), List.of(), List.of(), List.of(), List.of());
+        VERSION,
+        text.formatted(what, status),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   private static Group group(List<News.OfReport> reports, boolean withValues, StoredRules rules) {

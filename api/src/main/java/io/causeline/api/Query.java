@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -81,7 +83,12 @@ final class Query {
 
   /** An empty one is a value like any other. Without it the search would find more. */
   private static @Nullable String filter(Context http, String name) {
-    List<String> values = new ArrayList<>();
+    return all(http).get(name);
+  }
+
+  static Map<String, String> all(Context http) {
+    Map<String, String> values = new LinkedHashMap<>();
+    List<String> repeated = new ArrayList<>();
     String query = Objects.requireNonNullElse(http.queryString(), "");
     try {
       // Javalin would drop a parameter that it cannot decode, and the search would find more.
@@ -89,9 +96,9 @@ final class Query {
           query,
           0,
           query.length(),
-          (key, value) -> {
-            if (key.equals(name)) {
-              values.add(value);
+          (name, value) -> {
+            if (values.put(name, value) != null) {
+              repeated.add(name);
             }
           },
           false,
@@ -100,10 +107,18 @@ final class Query {
     } catch (IllegalArgumentException e) {
       throw Refusal.badInput("the query is not percent-encoded UTF-8; write % as %25");
     }
-    if (values.size() > 1) {
-      throw Refusal.badInput(name + " is given more than once");
+    if (!repeated.isEmpty()) {
+      throw Refusal.badInput(repeated.get(0) + " is given more than once");
     }
-    return values.isEmpty() ? null : values.get(0);
+    return values;
+  }
+
+  static boolean flag(Context http, String name, boolean usual) {
+    String value = Objects.requireNonNullElse(text(http, name), String.valueOf(usual));
+    if (!value.equals("true") && !value.equals("false")) {
+      throw Refusal.badInput(name + " must be true or false");
+    }
+    return value.equals("true");
   }
 
   static int limit(Context http, int usual, int most) {

@@ -168,7 +168,7 @@ final class ReadRoutes {
   private void gaps(Context http) {
     int limit = Query.limit(http, PAGE_USUAL, PAGE_MOST);
     Page page = listing(Query.text(http, "key"), feed(http, after(http)).gaps(limit));
-    answer(http, "false".equals(http.queryParam("keys")) ? withoutKeys(page) : page);
+    answer(http, Query.flag(http, "keys", true) ? page : withoutKeys(page));
   }
 
   /** Only the gaps that list a key with this value, if one is given. */
@@ -296,11 +296,7 @@ final class ReadRoutes {
 
   /** A list needs no chains, and they can be a thousand times the size of the rest. */
   private static void answer(Context http, Object body) {
-    if ("false".equals(http.queryParam("chains"))) {
-      http.json(WITHOUT_CHAINS.valueToTree(body));
-    } else {
-      http.json(body);
-    }
+    http.json(Query.flag(http, "chains", true) ? body : WITHOUT_CHAINS.valueToTree(body));
   }
 
   @JsonIgnoreProperties({"events", "links"})

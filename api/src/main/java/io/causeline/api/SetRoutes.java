@@ -14,7 +14,6 @@ import io.javalin.http.Context;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -158,11 +157,7 @@ final class SetRoutes {
   }
 
   private static boolean restartOthers(Context http) {
-    String value = Objects.requireNonNullElse(Query.text(http, "restartOthers"), "false");
-    if (!value.matches("true|false")) {
-      throw Refusal.badInput("restartOthers must be true or false");
-    }
-    return Boolean.parseBoolean(value);
+    return Query.flag(http, "restartOthers", false);
   }
 
   private void refuseToPostTwice(String url, @Nullable String set) {

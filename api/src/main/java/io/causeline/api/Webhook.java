@@ -3,7 +3,9 @@ package io.causeline.api;
 import io.causeline.ledger.View;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +34,6 @@ final class Webhook implements Runnable {
   private final Receiver receiver;
   private final Backend backend;
   private final LongSupplier nanos;
-  private final AtomicLong givenUp = new AtomicLong();
   private final AtomicLong missed = new AtomicLong();
   private volatile boolean failing;
 
@@ -51,8 +52,11 @@ final class Webhook implements Runnable {
 
   private boolean noticeTaken;
 
-  /** The status that the receiver took a notice of in the latest call, or 0. */
-  private int justNoticed;
+  /** Whether the latest call was a notice that the receiver took. */
+  private boolean justNoticed;
+
+  /** The statuses with which the receiver has refused the first item, sent alone. */
+  private final Set<Integer> refusedWith = new HashSet<>();
 
   /** When an item that was set aside is next offered. */
   private long asideDueAt;
@@ -70,15 +74,10 @@ final class Webhook implements Runnable {
     return failing || hasAside;
   }
 
-  /** Without what the ledger counts. */
-  long givenUpHere() {
-    return givenUp.get();
-  }
-
   long givenUp() {
     // The ledger forgets its count when the webhook is removed.
     long stored = Backlog.missed(backend.ledger(), receiver.cursor());
-    return givenUp.get() + missed.accumulateAndGet(stored, Math::max);
+    return missed.accumulateAndGet(stored, Math::max);
   }
 
   @Override
@@ -115,8 +114,8 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     List<News> news = from.next(limit, nanos.getAsLong());
     News aside = from.oldestAside();
-    int noticed = justNoticed;
-    justNoticed = 0;
+    boolean noticed = justNoticed;
+    justNoticed = false;
     if (aside != null && nanos.getAsLong() - asideDueAt >= 0) {
       offerAgain(aside, from);
     } else if (news.isEmpty()) {
@@ -129,11 +128,14 @@ final class Webhook implements Runnable {
         from.remove(news.size());
         succeed();
       } else if (!answer.mayBlameTheBody()
-          || !(answer.isOwnFault() ? noticeTaken : answer.status() == noticed)) {
+          || !(answer.isOwnFault()
+              ? noticeTaken
+              : noticed && refusedWith.contains(answer.status()))) {
         refused(news.size(), answer);
       } else if (!answer.isOwnFault()) {
         giveUp(news.get(0), answer);
         from.remove(1);
+        from.countGivenUp();
       } else if (from.setAside()) {
         asideDueAt = aside == null ? nanos.getAsLong() + PAUSE_LONGEST.toNanos() : asideDueAt;
         startAfresh();
@@ -147,7 +149,7 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     if (from.isDeleted(item)) {
       from.triedAside(true);
-      givenUp.incrementAndGet();
+      from.countGivenUp();
       return;
     }
     asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();
@@ -171,6 +173,9 @@ final class Webhook implements Runnable {
 
   private void refused(int count, Receiver.Answer answer) {
     if (answer.mayBlameTheBody()) {
+      if (count == 1) {
+        refusedWith.add(answer.status());
+      }
       boolean believed = ++refusals >= REFUSALS_BELIEVED;
       if (count > 1 && (believed || answer.tooLarge())) {
         limit = count / 2;
@@ -190,11 +195,10 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     Notification notice = Notification.ofRefused(kindOf(item), noticeDue);
     LOG.warn("the webhook on {} refuses {}, {}", receiver.host(), kindOf(item), item.id());
-    int refusal = noticeDue;
     noticeDue = 0;
     Receiver.Answer answer = receiver.post(notice);
     noticeTaken = answer.accepted();
-    justNoticed = noticeTaken ? refusal : 0;
+    justNoticed = noticeTaken;
     if (!noticeTaken) {
       fail("HTTP " + answer.status(), answer.retryAfter());
     }
@@ -207,7 +211,6 @@ final class Webhook implements Runnable {
         item.id(),
         receiver.host(),
         answer.status());
-    givenUp.incrementAndGet();
     startAfresh();
   }
 
@@ -231,7 +234,8 @@ final class Webhook implements Runnable {
     refusals = 0;
     noticeDue = 0;
     noticeTaken = false;
-    justNoticed = 0;
+    justNoticed = false;
+    refusedWith.clear();
   }
 
   private void fail(String cause, Duration retryAfter) {

@@ -59,7 +59,7 @@ final class Webhooks implements AutoCloseable {
         Webhook old = each.getValue().webhook();
         // If only its #values has changed, its successor goes on with the ledger's count.
         boolean goesOn = wanted.stream().anyMatch(it -> it.id().equals(each.getKey().id()));
-        givenUpByRemoved += goesOn ? old.givenUpHere() : old.givenUp();
+        givenUpByRemoved += goesOn ? 0 : old.givenUp();
         running.remove(added.remove(each.getKey()));
       }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.CheckedTimes.Span;
 import io.causeline.ledger.StoredRules;
-import io.causeline.report.ForgottenNodes;
 import io.causeline.report.Json;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -24,8 +23,8 @@ class CoverageTest {
             new NodeState(2, "b", 20, Status.GONE, 40),
             new NodeState(3, "c", 50, Status.SILENT, 60));
 
-    assertThat(CheckedTimes.running(roster, new ForgottenNodes(1, 5)))
-        .containsExactly(Span.of(1, 5), Span.of(10, 40), Span.of(50, Long.MAX_VALUE));
+    assertThat(CheckedTimes.running(roster))
+        .containsExactly(Span.of(10, 40), Span.of(50, Long.MAX_VALUE));
   }
 
   @Test

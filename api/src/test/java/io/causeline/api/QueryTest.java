@@ -42,6 +42,19 @@ class QueryTest {
     }
   }
 
+  @Test
+  void aParameterThatItsPathDoesNotTakeIsRefusedByName(@TempDir Path dir) throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      for (String path : List.of("reports", "suspects/groups", "changes", "trace", "sets/a")) {
+        assertThat(get(server, path + "?until=1")).as(path).contains(" 400 ", "until");
+      }
+      assertThat(get(server, "gaps?rule=paid")).contains(" 400 ", "rule");
+      assertThat(get(server, "reports?chains=no")).contains(" 400 ", "chains");
+      assertThat(get(server, "reports?_=17&")).contains(" 200 ");
+    }
+  }
+
   /** By hand, because the JDK's client sends no bad escape. */
   private static String get(ApiServer server, String path) throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {

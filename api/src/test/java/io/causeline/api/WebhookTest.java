@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Ledger;
+import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.View;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterAll;
@@ -158,6 +161,41 @@ class WebhookTest {
     assertThat(taken).filteredOn(it -> it.text().contains("refused a report")).hasSize(1);
     assertThat(webhook.givenUp()).isEqualTo(1);
     assertThat(webhook.isFailing()).isFalse();
+    assertThat(newLeader("").givenUp()).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "{0} statuses in turn")
+  @ValueSource(ints = {2, 5})
+  void aReportThatIsRefusedInSeveralWaysBlocksNoOther(int ways) {
+    int first = 58_000 + 10 * ways;
+    int[] refusals = {400, 422, 403, 409, 415};
+    var calls = new AtomicInteger();
+    status =
+        body -> body.contains(Samples.id(first)) ? refusals[calls.getAndIncrement() % ways] : 204;
+    monitor.store(Samples.reports(first, 4, "refused"));
+    run(150);
+
+    assertThat(ids()).hasSize(3);
+    assertThat(webhook.givenUp()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuspectThatBecomesAQuietReportGetsItsEnd() {
+    Report known = Samples.report(7_200, "muted", "ada");
+    monitor.store(List.of(known));
+    var ofRule = new ReportSearch("muted", null, null, null, null, null);
+    String group = monitor.ledger().archive().groupsOf(ofRule).get(0).id();
+    monitor.ledger().markGroup(group, GroupMark.State.MUTED, 0, "").join();
+    Report proved = Samples.report(7_201, "muted", "ada");
+    Report suspect = proved.hangingOn(new HangsOn("slow", "it hangs", "west", Samples.START, null));
+    monitor.store(
+        List.of(), Samples.gap("slow", false, List.of("muted")).withSuspects(List.of(suspect)));
+    run(1);
+    monitor.store(List.of(proved));
+    run(1);
+
+    assertThat(ids()).containsExactly(known.id());
+    assertThat(bodies).last().asString().contains("\"confirmed\":[\"" + proved.id() + "\"]");
   }
 
   @ParameterizedTest(name = "another leader takes over: {0}")

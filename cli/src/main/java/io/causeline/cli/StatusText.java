@@ -31,8 +31,10 @@ final class StatusText {
     StatusText text = new StatusText(status);
     text.summary();
     text.monitors();
-    text.nodes();
-    text.rules();
+    if (status.checkedThrough() != null) {
+      text.nodes();
+      text.rules();
+    }
     return String.join("\n", text.lines);
   }
 
@@ -66,10 +68,11 @@ final class StatusText {
               .formatted(Math.abs(secondsBehind), secondsBehind > 0 ? "behind" : "ahead of"));
     }
     Instant through = status.checkedThrough();
-    say(
-        through == null
-            ? "Nothing is checked yet"
-            : "Checked through " + through + " (" + ago(through) + ")");
+    if (through == null) {
+      say("Reports, gaps, nodes and rules are not known until this monitor has caught up");
+      return;
+    }
+    say("Checked through " + through + " (" + ago(through) + ")");
     say(
         "%s, %s (%d open)"
             .formatted(

@@ -23,6 +23,18 @@ class StatusTest {
   }
 
   @Test
+  void aMonitorThatHasNotOpenedTheLedgerDeniesNothing() throws IOException {
+    String json =
+        """
+        {"monitor": "m", "now": "%s", "off": [], "monitors": [], "nodes": [], "rules": []}
+        """;
+
+    assertThat(StatusText.of(Json.MAPPER.readValue(json.formatted(ENDED), Status.class)))
+        .contains("not known")
+        .doesNotContain("0 reports", "No application", "No rules", "Nothing is checked");
+  }
+
+  @Test
   void showsWhatARuleCosts() throws IOException {
     assertThat(StatusText.of(status(ENDED, 0, 1, "exited")))
         .containsPattern("cpu +state +questions\n.* 1.25 s +34 MB +56$");

@@ -52,6 +52,11 @@ public record RuleTags(
         List.copyOf(all.subList(Math.max(0, all.size() - MOVES_KEPT), all.size())));
   }
 
+  /** Whether these tags alert somebody whom the old ones did not. */
+  public boolean alertsOthersThan(RuleTags old) {
+    return !shadow && (old.shadow || !set.equals(old.set));
+  }
+
   /** Whether the rule was that set's at any moment of a time. A removed rule stays its set's. */
   boolean wasIn(String wanted, long from, long to) {
     for (Move move : moves) {

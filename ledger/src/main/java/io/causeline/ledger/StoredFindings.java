@@ -95,6 +95,9 @@ public interface StoredFindings {
   /** A suspect that has proved to be no violation. */
   record Cleared(String id, String rule, String group, Instant settledAt) {}
 
+  /** The end of a suspect that has become a quiet report. */
+  record Confirmed(Cleared suspect) {}
+
   /** A change as JSON, on one line. */
   record Written(Kind kind, String json) {
     public static final Set<Kind> REPORTS_AND_GAPS = Set.of(Kind.REPORT, Kind.GAP);
@@ -104,7 +107,8 @@ public interface StoredFindings {
       REPORT,
       GAP,
       SUSPECT,
-      CLEARED;
+      CLEARED,
+      CONFIRMED;
 
       /** As the API spells it. */
       public String word() {
@@ -119,6 +123,7 @@ public interface StoredFindings {
         case GAP -> Codec.read(bytes, Gap.class);
         case SUSPECT -> new Suspect(Codec.read(bytes, Report.class));
         case CLEARED -> Codec.read(bytes, Cleared.class);
+        case CONFIRMED -> Codec.read(bytes, Confirmed.class);
       };
     }
   }

@@ -70,6 +70,22 @@ class RetentionTest {
   }
 
   @Test
+  void aGapThatEndsInTheFutureKeepsNoOther() throws Exception {
+    try (TestCluster cluster = start()) {
+      Ledger ledger = cluster.get(0);
+      var lasting = Samples.gap("lasting", Samples.START.plusSeconds(100 * HOUR_SECONDS));
+      var old = Samples.gap("old", Samples.START);
+      ledger.submit(Samples.findings(List.of(), List.of(lasting, old))).get();
+      passTo(ledger, START + 2 * HOUR_SECONDS * 1_000_000);
+
+      ledger.retain(new Retention(0, 0, HOUR_SECONDS, 0)).get();
+
+      cluster.await("a gap goes", () -> ledger.archive().gap("old").isEmpty());
+      assertThat(ledger.archive().gap("lasting")).isPresent();
+    }
+  }
+
+  @Test
   void onlyGapsAndNodesThatHaveEndedGo() throws Exception {
     try (TestCluster cluster = start()) {
       Ledger ledger = cluster.get(0);

@@ -32,7 +32,7 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
-  /** Whether an edit ties marks to their clauses, and notes which rules change their set. */
+  /** Whether marks, and what webhooks are owed, follow an edit of the rules or a mute. */
   public static boolean keepsAlertsThroughEdits(int entryFormat) {
     return entryFormat >= 7;
   }

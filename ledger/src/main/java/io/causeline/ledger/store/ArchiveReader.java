@@ -92,6 +92,9 @@ final class ArchiveReader implements StoredFindings {
     if (kinds.contains(Written.Kind.SUSPECT)) {
       all.addAll(after(Layout.SUSPECT_CHANGES, sequence, limit, this::suspectAsJson));
     }
+    if (kinds.contains(Written.Kind.CONFIRMED)) {
+      all.addAll(after(Layout.CONFIRMATIONS, sequence, limit, this::confirmationAsJson));
+    }
     return load(
         all.stream().sorted(Comparator.comparingLong(Change::sequence)).limit(limit).toList());
   }
@@ -102,6 +105,10 @@ final class ArchiveReader implements StoredFindings {
 
   private Optional<Written> suspectAsJson(String id) {
     return Optional.of(SuspectFeed.read(reading, suspects, id));
+  }
+
+  private Optional<Written> confirmationAsJson(String id) {
+    return Optional.of(SuspectFeed.readConfirmation(reading, id));
   }
 
   private Optional<Written> gapAsJson(String id) {

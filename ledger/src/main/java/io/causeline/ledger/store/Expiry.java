@@ -65,7 +65,7 @@ final class Expiry {
     return ids;
   }
 
-  /** Gaps are in the order of their last change, so the search ends at a recent closed one. */
+  /** Gaps are in the order of their last change, so the search ends at a recent change. */
   private static List<String> gaps(Database.Reading stored, long cutOff) {
     List<String> ids = new ArrayList<>();
     if (cutOff != Long.MIN_VALUE) {
@@ -77,10 +77,13 @@ final class Expiry {
             StoredGap gap = Objects.requireNonNull(stored.get(Layout.gap(id), StoredGap.class));
             Instant end = gap.gap().to();
             // A gap for old triggers, as of a long window, can be new.
-            return end == null
-                || (Math.max(Times.micros(end), gap.changedAt()) < cutOff
-                    && ids.add(id)
-                    && ids.size() < IDS_MAX);
+            if (gap.changedAt() >= cutOff) {
+              return false;
+            }
+            if (end != null && Times.micros(end) < cutOff) {
+              ids.add(id);
+            }
+            return ids.size() < IDS_MAX;
           });
     }
     return ids;

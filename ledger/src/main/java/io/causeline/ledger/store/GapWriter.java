@@ -67,6 +67,24 @@ public final class GapWriter {
     return proves() ? stored.trusted() : stored.gap();
   }
 
+  /** Moves these rules' unended gaps to the feed's end, for webhooks that had passed them over. */
+  void repeatUnended(List<String> rules) {
+    for (StoredGap stored : UnendedGaps.all(head.time, writing)) {
+      if (!Collections.disjoint(stored.gap().rules(), rules)) {
+        store(stored, asKnown(stored), stored.keyLists());
+      }
+    }
+  }
+
+  /** Ends any suspect with the id of this report, which no webhook will get. */
+  void confirmQuietly(PackedReport report) {
+    List<String> gaps = writing.texts(Layout.gapsOf(report.id()));
+    dropSuspect(report.id());
+    if (!gaps.isEmpty()) {
+      feed.confirm(report, gaps.get(0));
+    }
+  }
+
   void clear(String suspect) {
     writing.mark(Layout.cleared(suspect));
     List<String> gaps = writing.texts(Layout.gapsOf(suspect));
@@ -98,6 +116,7 @@ public final class GapWriter {
     old.keyLists().forEach(list -> writing.delete(Layout.keysOf(id) + list));
     writing.delete(Layout.GAP_CHANGES + Layout.sortable(old.sequence()));
     writing.delete(Layout.gap(id));
+    UnendedGaps.forget(id, writing);
     head.deleted(
         old.gap().rules(),
         Times.micros(old.gap().to()),
@@ -133,6 +152,9 @@ public final class GapWriter {
     writing.put(
         Layout.gap(gap.id()), new StoredGap(++head.sequence, gap, keyLists, head.time, proves()));
     writing.put(Layout.GAP_CHANGES + Layout.sortable(head.sequence), gap.id());
+    if (OldEntries.keepsAlertsThroughEdits(head.entryFormat)) {
+      UnendedGaps.note(gap, head.time, writing);
+    }
   }
 
   private boolean addKeys(String gap, List<Map<String, Object>> keys, List<String> keyLists) {

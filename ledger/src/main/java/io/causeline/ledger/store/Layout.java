@@ -32,7 +32,13 @@ public final class Layout {
 
   static final String GAP_CHANGES = "change/gap/";
   static final String SUSPECT_CHANGES = "change/suspect/";
+  static final String CONFIRMATIONS = "change/confirmed/";
   static final String GROUPS = "group/";
+
+  /** By id, the {@link UnendedGaps}. */
+  static final String UNENDED = "unended/";
+
+  static final String UNENDED_IS_WHOLE = "unended-is-whole";
 
   /** By rule, its {@link GroupMarks}. */
   static final String MARKS = "marks/";

@@ -1,8 +1,10 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
+import io.causeline.report.Times;
 import io.causeline.report.Triage;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,9 +25,17 @@ final class ReportTriage {
 
   /** For a report that is new. Here and below, a group has the clause of that very report. */
   @Nullable Triage onJoining(StoredGroup group, PackedReport report) {
-    if (rules.tagsOf(report.rule()).shadow()) {
-      return Triage.SHADOW;
-    }
+    return rules.tagsOf(report.rule()).shadow() ? Triage.SHADOW : byMarks(group, report);
+  }
+
+  /** For one that was a suspect. If that has alerted, the rule was no shadow rule at its time. */
+  @Nullable Triage onProving(StoredGroup group, PackedReport report) {
+    return Audience.ALL.wantsSuspect(report.rule(), Times.instant(report.settledAt()), rules)
+        ? byMarks(group, report)
+        : onJoining(group, report);
+  }
+
+  private @Nullable Triage byMarks(StoredGroup group, PackedReport report) {
     GroupMarks marks = marksOf(group);
     if (marks.all().isEmpty()) {
       return null;

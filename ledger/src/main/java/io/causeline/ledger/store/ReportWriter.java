@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.View;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Report;
@@ -40,11 +41,7 @@ final class ReportWriter {
     if (old == null && deleted.mayHave(report)) {
       gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
     } else if (old == null) {
-      Triage first = triage.onJoining(joinGroup(report), report);
-      head.reports++;
-      CountWriter.addReport(report, Triage.isQuiet(first), head);
-      store(report, head.time, first);
-      gaps.dropSuspect(report.id());
+      addNew(report);
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
       Report known = old.whole();
       Report stated = report.unpack();
@@ -62,6 +59,22 @@ final class ReportWriter {
         }
         replace(old, packed, next);
       }
+    }
+  }
+
+  private void addNew(PackedReport report) {
+    boolean wasSuspect =
+        OldEntries.keepsAlertsThroughEdits(head.entryFormat)
+            && writing.has(Layout.gapsOf(report.id()));
+    StoredGroup group = joinGroup(report);
+    Triage first = wasSuspect ? triage.onProving(group, report) : triage.onJoining(group, report);
+    head.reports++;
+    CountWriter.addReport(report, Triage.isQuiet(first), head);
+    store(report, head.time, first);
+    if (wasSuspect && Triage.isQuiet(first)) {
+      gaps.confirmQuietly(report);
+    } else {
+      gaps.dropSuspect(report.id());
     }
   }
 

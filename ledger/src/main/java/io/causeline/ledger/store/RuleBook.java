@@ -38,7 +38,7 @@ public record RuleBook(
    *
    * @param setVersion the set's version, if its text changes
    */
-  RuleBook apply(SetEdit edit, int setVersion, long now, boolean notesMoves) {
+  RuleBook apply(SetEdit edit, int setVersion, long now, boolean keepsAlerts) {
     if (!edit.others().equals(current.versionsBeside(edit.set()))) {
       throw new RefusedException(SetEdit.STALE);
     }
@@ -54,7 +54,7 @@ public record RuleBook(
     }
     List<NamedSet> sets = setsAfter(edit, setVersion, now);
     boolean same = sets.equals(current.sets()) && rules.equals(current.rules());
-    return same ? this : next(sets, rules, tagsAfter(edit, now, notesMoves), serial, now);
+    return same ? this : next(sets, rules, tagsAfter(edit, now, keepsAlerts), serial, now);
   }
 
   private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
@@ -70,12 +70,16 @@ public record RuleBook(
   }
 
   /** Installed rules come last, so that those which were removed longest ago go first. */
-  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, boolean notesMoves) {
+  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, boolean keepsAlerts) {
     Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
     for (StoredRules.Definition rule : edit.rules()) {
       RuleTags old = tags.remove(rule.name());
+      // A rule that a release before 0.6.0 installed has no tags, and has alerted all along.
+      if (old == null && keepsAlerts && find(rule.name()).isPresent()) {
+        old = RuleTags.NONE;
+      }
       RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
-      tags.put(rule.name(), old == null ? next : next.after(old, now, notesMoves));
+      tags.put(rule.name(), old == null ? next : next.after(old, now, keepsAlerts));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

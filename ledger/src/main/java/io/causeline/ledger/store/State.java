@@ -259,7 +259,15 @@ public final class State {
       SetHistory.add(
           writing, set, new SetVersion(version, Times.instant(head.time), names, edit.text()));
     }
+    List<String> newlyHeard =
+        next.current().rules().stream()
+            .map(Installed::name)
+            .filter(it -> next.current().tagsOf(it).alertsOthersThan(rules.current().tagsOf(it)))
+            .toList();
     install(next, gaps, writing);
+    if (keepsAlerts && !newlyHeard.isEmpty()) {
+      gaps.repeatUnended(newlyHeard);
+    }
   }
 
   private void install(RuleBook next, GapWriter gaps, Database.Writing writing) {

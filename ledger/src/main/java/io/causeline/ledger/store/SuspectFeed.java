@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each suspect a place among the changes. One that is cleared moves to the end, and stays
- * there until its gap is deleted. One that becomes a report leaves, since the report has its id.
+ * there until its gap is deleted. One that becomes a report leaves, since the report has its id. If
+ * that report is quiet, a confirmation takes its place for the webhooks.
  */
 final class SuspectFeed {
   private final Head head;
@@ -27,12 +28,27 @@ final class SuspectFeed {
         : new Written(Written.Kind.SUSPECT, suspects.json(id));
   }
 
+  static Written readConfirmation(Database.Reading reading, String id) {
+    var change = Objects.requireNonNull(reading.get(Layout.suspectChange(id), SuspectChange.class));
+    var confirmed = new StoredFindings.Confirmed(Objects.requireNonNull(change.cleared()));
+    return new Written(Written.Kind.CONFIRMED, Codec.text(confirmed));
+  }
+
   void add(String id) {
-    append(id, null);
+    append(Layout.SUSPECT_CHANGES, id, null);
   }
 
   void clear(PackedReport suspect, String gap) {
+    end(Layout.SUSPECT_CHANGES, suspect, gap);
+  }
+
+  void confirm(PackedReport report, String gap) {
+    end(Layout.CONFIRMATIONS, report, gap);
+  }
+
+  private void end(String changes, PackedReport suspect, String gap) {
     append(
+        changes,
         suspect.id(),
         new StoredFindings.Cleared(
             suspect.id(), suspect.rule(), suspect.group(), Times.instant(suspect.settledAt())));
@@ -44,6 +60,7 @@ final class SuspectFeed {
     if (old != null) {
       writing.delete(Layout.suspectChange(id));
       writing.delete(Layout.SUSPECT_CHANGES + Layout.sortable(old.sequence()));
+      writing.delete(Layout.CONFIRMATIONS + Layout.sortable(old.sequence()));
     }
   }
 
@@ -54,8 +71,8 @@ final class SuspectFeed {
     }
   }
 
-  private void append(String id, StoredFindings.@Nullable Cleared cleared) {
+  private void append(String changes, String id, StoredFindings.@Nullable Cleared cleared) {
     writing.put(Layout.suspectChange(id), new SuspectChange(++head.sequence, cleared));
-    writing.put(Layout.SUSPECT_CHANGES + Layout.sortable(head.sequence), id);
+    writing.put(changes + Layout.sortable(head.sequence), id);
   }
 }

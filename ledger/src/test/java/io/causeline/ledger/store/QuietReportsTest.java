@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.causeline.ledger.Format;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.RuleTags;
@@ -12,6 +13,7 @@ import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.report.Event;
+import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.Standing;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuietReportsTest {
   private static final long SECOND = 1_000_000;
@@ -135,6 +139,55 @@ class QuietReportsTest {
     assertThat(add(grown(early))).isEqualTo(Triage.SHADOW);
     assertThat(add(missing())).isNull();
     assertThat(meter().plainReports()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuspectThatHasAlertedBecomesAReportThatAlerts() {
+    install(false);
+    Report posted = missing();
+    store.now += SECOND;
+    install(true);
+    Report quiet = missing();
+    submit(Samples.gap("slow", null, posted, quiet));
+
+    assertThat(add(posted)).isNull();
+    assertThat(add(quiet)).isEqualTo(Triage.SHADOW);
+  }
+
+  @ParameterizedTest(name = "stored in format {0}")
+  @ValueSource(ints = {6, Format.CURRENT})
+  void aPromotionMovesTheGapsThatStillLastToTheFeedsEnd(int format) {
+    store.format = format;
+    install(true);
+    submit(Samples.gap("open", null));
+    submit(Samples.gap("over", Samples.START));
+    submit(Samples.gap("window", Samples.START.plusSeconds(3_600)));
+    long read = store.view().sequence();
+    store.format = Format.CURRENT;
+
+    install(false);
+
+    assertThat(gapsAfter(read)).containsExactly("open", "window");
+
+    install(true);
+    submit(Samples.gap("open", Samples.START));
+    submit(Samples.gap("later", null));
+    read = store.view().sequence();
+    install(false);
+
+    assertThat(gapsAfter(read)).containsExactly("later", "window");
+  }
+
+  @Test
+  void aRuleFromBeforeTagsHadAlertedUntilItBecameAShadow() {
+    install(false);
+    StoredRules tagged = store.view().rules();
+    var untagged = new StoredRules(tagged.version(), tagged.appliedAt(), "", tagged.rules(), 0);
+    var book = new RuleBook(untagged, List.of(), tagged.version(), 1);
+
+    RuleTags tags = book.apply(edit(true), 1, store.now, true).current().tagsOf("even");
+
+    assertThat(tags.demotedAt()).isEqualTo(store.now);
   }
 
   @Test
@@ -248,10 +301,24 @@ class QuietReportsTest {
     return Json.MAPPER.convertValue(json, Report.class);
   }
 
+  private void submit(Gap gap) {
+    store.apply(new Command.Submit(Samples.findings(List.of(), List.of(gap))));
+  }
+
+  private List<String> gapsAfter(long position) {
+    return store.query(archive -> archive.gapsAfter(position, 9)).stream()
+        .map(change -> change.value().id())
+        .toList();
+  }
+
   private void install(boolean shadow) {
+    store.apply(new Command.EditSet(edit(shadow)));
+  }
+
+  private static SetEdit edit(boolean shadow) {
     var rules = List.of(new StoredRules.Definition("even", "f", List.of("c")));
     var tags = Map.of("even", new RuleTags("docks", Map.of(), shadow));
-    store.apply(new Command.EditSet(new SetEdit("docks", "" + shadow, rules, tags, Map.of())));
+    return new SetEdit("docks", "" + shadow, rules, tags, Map.of());
   }
 
   /** A report of the rule "even" with no match, which is settled a second on. */
