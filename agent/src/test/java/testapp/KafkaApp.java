@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +16,13 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.record.CompressionRatioEstimator;
+import org.apache.kafka.common.record.CompressionType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.pekko.actor.ActorSystem;
@@ -56,24 +60,30 @@ public final class KafkaApp {
             app.connector();
             app.failures();
             app.transaction();
+            app.splitBatch();
+            app.interceptors();
+            app.pollWithinPoll();
+            app.lateReaders();
+            app.waits();
             app.sameNames();
           }
         });
   }
 
   private void batch() {
-    try (var producer = producer()) {
-      write(producer, "batch", "first");
-      Errand.run(
-          system,
-          "write second",
-          () -> {
-            var unused =
-                producer.send(
-                    new ProducerRecord<>("batch", "secret key", "second"),
-                    (metadata, failure) -> Errand.run(system, "called back"));
-          });
-    }
+    var producer = producer();
+    write(producer, "batch", "first");
+    Errand.run(
+        system,
+        "write second",
+        () -> {
+          var unused =
+              producer.send(
+                  new ProducerRecord<>("batch", "secret key", "second"),
+                  (metadata, failure) -> Errand.run(system, "called back"));
+        });
+    // Whoever closes it comes after the callback, and so after both writes.
+    Errand.run(system, "close", producer::close);
     Errand.run(system, "iterate", () -> poll("batch").forEach(record -> read("", record)));
     Errand.run(
         system,
@@ -176,6 +186,114 @@ public final class KafkaApp {
     }
   }
 
+  /** The client expects the records to shrink, so it puts both into a batch with room for one. */
+  private void splitBatch() {
+    CompressionRatioEstimator.setEstimation("split", CompressionType.GZIP, 0.01f);
+    broker.refuseNextBatch("split");
+    try (var producer =
+        producer("transactional.id", "s", "compression.type", "gzip", "batch.size", "1500")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (String value : List.of("head", "tail")) {
+        write(producer, new ProducerRecord<>("split", "k".repeat(1000), value));
+      }
+      Errand.run(system, "commit", producer::commitTransaction);
+    }
+    var records = poll(IN, "split", 1, "isolation.level", "read_committed");
+    Errand.run(system, "poll split", () -> records.forEach(record -> read("split ", record)));
+  }
+
+  private void interceptors() {
+    try (var producer =
+        producer("interceptor.classes", KafkaInterceptors.Reroutes.class.getName())) {
+      write(producer, "routed", "rerouted");
+    }
+    Errand.run(system, "poll routed", () -> poll("eu.routed").forEach(it -> read("", it)));
+    intercept("metered", KafkaInterceptors.Passes.class, it -> Errand.run(system, "counted"));
+    intercept("traced", KafkaInterceptors.Passes.class, ConsumerRecord::headers);
+    intercept("audited", KafkaInterceptors.Passes.class, it -> read("inside ", it));
+    intercept("renamed", KafkaInterceptors.Renames.class, it -> {});
+  }
+
+  private void intercept(String how, Class<?> interceptor, KafkaInterceptors.Action action) {
+    KafkaInterceptors.action = action;
+    Errand.run(
+        system,
+        "poll " + how,
+        () ->
+            poll("batch", "interceptor.classes", interceptor.getName())
+                .forEach(it -> read(how + " ", it)));
+  }
+
+  private void pollWithinPoll() {
+    var polling =
+        new StringDeserializer() {
+          @Override
+          public String deserialize(String topic, Headers headers, ByteBuffer data) {
+            poll("atomic");
+            return IN.deserialize(topic, headers, data);
+          }
+        };
+    Errand.run(system, "nest", () -> poll(polling, "batch", 0).forEach(it -> read("outer ", it)));
+  }
+
+  /** Each reader begins after the poll, and nothing that is recorded brings it the record. */
+  private void lateReaders() {
+    BlockingQueue<ConsumerRecord<String, String>> queue = new LinkedBlockingQueue<>();
+    Errand.run(system, "fill early", () -> poll("batch").forEach(queue::add));
+    Errand.run(system, "take", () -> read("by an actor ", queue.remove()));
+    Semaphore done = new Semaphore(0);
+    Runnable work =
+        () -> {
+          read("by a new thread ", queue.remove());
+          done.release();
+        };
+    Errand.run(system, "start", () -> new Thread(work).start());
+    Errand.await(done, 1);
+  }
+
+  private void waits() {
+    waitBy("get", (producer, sent) -> sent.get());
+    waitBy("timed get", (producer, sent) -> sent.get(1, TimeUnit.MINUTES));
+    waitBy("flush", (producer, sent) -> producer.flush());
+    waitBy(
+        "second flush",
+        (producer, sent) -> {
+          Errand.run(system, "first flush", producer::flush);
+          producer.flush();
+        });
+    waitBy("commit", (producer, sent) -> producer.commitTransaction());
+    waitBy("abort", (producer, sent) -> producer.abortTransaction());
+    waitBy("close", (producer, sent) -> producer.close(Duration.ZERO));
+    waitBy(
+        "another send",
+        (producer, sent) -> producer.send(new ProducerRecord<>("awaited", "")).get());
+  }
+
+  private interface Wait {
+    void on(KafkaProducer<String, String> producer, Future<?> sent) throws Exception;
+  }
+
+  /** The callback's message makes the step "callback before X". The wait precedes "after X". */
+  private void waitBy(String way, Wait wait) {
+    try (var producer = new KafkaProducer<>(settings("transactional.id", way), OUT, OUT)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      Callback callback = (metadata, failure) -> Errand.run(system, "callback before " + way);
+      Errand.run(
+          system,
+          "wait by " + way,
+          () -> {
+            try {
+              wait.on(producer, producer.send(new ProducerRecord<>("awaited", way), callback));
+            } catch (Exception e) {
+              throw new AssertionError(e);
+            }
+            Errand.run(system, "after " + way);
+          });
+    }
+  }
+
   /** All three records are the first of a topic of one name. Two have one timestamp as well. */
   private void sameNames() throws Exception {
     writeAndRead("old", 5);
@@ -215,10 +333,15 @@ public final class KafkaApp {
   }
 
   private ConsumerRecords<String, String> poll(String topic, String... settings) {
-    try (var consumer = new KafkaConsumer<>(settings(settings), IN, IN)) {
+    return poll(IN, topic, 0, settings);
+  }
+
+  private ConsumerRecords<String, String> poll(
+      StringDeserializer values, String topic, long offset, String... settings) {
+    try (var consumer = new KafkaConsumer<>(settings(settings), IN, values)) {
       var partition = new TopicPartition(topic, 0);
       consumer.assign(List.of(partition));
-      consumer.seek(partition, 0);
+      consumer.seek(partition, offset);
       return consumer.poll(Duration.ofSeconds(60));
     }
   }

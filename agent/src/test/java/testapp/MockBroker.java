@@ -48,6 +48,7 @@ final class MockBroker {
   private final Map<String, List<MutableRecordBatch>> topics = new HashMap<>();
   private final String clusterId;
   private final Set<String> failing = new HashSet<>();
+  private final Set<String> narrow = new HashSet<>();
   private long producers;
 
   MockBroker(String clusterId) throws IOException {
@@ -66,6 +67,11 @@ final class MockBroker {
   /** The topic's next batch is stored, but its producer is told to try again. */
   synchronized void failNextAnswer(String topic) {
     failing.add(topic);
+  }
+
+  /** The topic's next batch is refused as too large. */
+  synchronized void refuseNextBatch(String topic) {
+    narrow.add(topic);
   }
 
   private void serveNext() {
@@ -159,10 +165,14 @@ final class MockBroker {
       var batch =
           ((MemoryRecords) topic.partitionData().get(0).records()).batches().iterator().next();
       batch.setLastOffset(next + batch.lastOffset());
-      log.add(batch);
       var stored = new ProduceResponseData.PartitionProduceResponse().setBaseOffset(next);
-      stored.setErrorCode(
-          (failing.remove(topic.name()) ? Errors.REQUEST_TIMED_OUT : Errors.NONE).code());
+      if (narrow.remove(topic.name())) {
+        stored.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+      } else {
+        log.add(batch);
+        stored.setErrorCode(
+            (failing.remove(topic.name()) ? Errors.REQUEST_TIMED_OUT : Errors.NONE).code());
+      }
       var result = new ProduceResponseData.TopicProduceResponse().setName(topic.name());
       answer.responses().add(result.setPartitionResponses(List.of(stored)));
     }

@@ -10,6 +10,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
@@ -50,6 +51,16 @@ class KafkaIT {
     "streamed 1, write early + write late",
     "read committed flushed, write flushed + commit",
     "read uncommitted lingering, write flushed + write lingering",
+    "read split tail, write tail + commit",
+    "read rerouted, write rerouted",
+    "read metered first, write first",
+    "read traced first, write first",
+    "read traced second, write first + write second",
+    "read inside first, write first",
+    "read outer first, write first",
+    "read outer second, write first + write second",
+    "read by an actor first, write first",
+    "read by a new thread second, write second",
     "read old, write old",
     "read new, write new",
     "read far, write far"
@@ -62,6 +73,8 @@ class KafkaIT {
   @CsvSource({
     "batch, ONCE, 2",
     "atomic, ONCE, 4",
+    "split, ONCE, 4",
+    "eu.routed, ONCE, 1",
     "unacknowledged, UNKNOWN, 1",
     "retried, AT_LEAST_ONCE, 1",
     "refused, NEVER, 0"
@@ -72,6 +85,28 @@ class KafkaIT {
         .allSatisfy(
             it -> assertThat(it.fields()).containsEntry("outcome", (long) outcome.ordinal()));
     assertThat(run.marked(Mark.PLACED)).hasSameSizeAs(run.marked(Mark.WRITE));
+  }
+
+  @Test
+  void anInterceptorsCopyEntersFromTheTopicThatWasFetched() {
+    assertThat(readsBefore(run, "read renamed first")).containsExactly(List.of("batch", 0L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "get, true",
+    "timed get, true",
+    "flush, true",
+    "second flush, true",
+    "commit, true",
+    "abort, true",
+    "close, true",
+    "another send, false"
+  })
+  void aWaitForASendFollowsItsCallback(String way, boolean follows) {
+    List<Entry> ofCallback = run.before("callback before " + way);
+
+    assertThat(run.before("after " + way).containsAll(ofCallback)).isEqualTo(follows);
   }
 
   @Test
@@ -102,12 +137,16 @@ class KafkaIT {
           .containsOnlyOnce("order through kafka-clients is unknown: " + warning);
       Positions patched = new Positions(monitor.records());
       assertThat(monitor.records().losses()).isEmpty();
-      assertThat(patched.before("read first"))
-          .filteredOn(entry -> entry.message().equals("(read)"))
-          .map(read -> Positions.values(read, "place", "position"))
-          .containsExactly(List.of("batch", 0L));
+      assertThat(readsBefore(patched, "read first")).containsExactly(List.of("batch", 0L));
       return patched;
     }
+  }
+
+  private static List<List<@Nullable Object>> readsBefore(Positions run, String step) {
+    return run.before(step).stream()
+        .filter(entry -> entry.message().equals("(read)"))
+        .map(read -> Positions.values(read, "place", "position"))
+        .toList();
   }
 
   private static List<Entry> placements(Positions run, String topic) {

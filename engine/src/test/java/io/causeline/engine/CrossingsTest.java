@@ -31,6 +31,7 @@ import io.causeline.engine.Scene.Strand;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.ElementCauses;
+import io.causeline.recorder.Read;
 import io.causeline.recorder.Recorder;
 import io.causeline.report.Outage;
 import io.causeline.report.RuleCounts;
@@ -121,6 +122,56 @@ class CrossingsTest {
     }
     scene.pass(ofSeconds(15));
     assertThat(verdicts()).isEqualTo("VVVVV");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "queue, 17, HVHVH",
+    "queue, 16, VVVVV",
+    "message, 17, HHHHH",
+    "stranger, 17, HHHHV",
+    "state, 17, HVHV?"
+  })
+  void aRepeatedReadOrdersButSkipsNobodyWhoPassedTheRecordOn(
+      String way, long offset, String verdicts) throws RuleException {
+    begin("sends");
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    Strand poller = scene.west.thread("poller");
+    Read read = record("paid", offset, PROOF);
+    poller.records(reads(read));
+    Entity dock = scene.west.start("Dock", 1);
+    if (way.equals("message")) {
+      dock.receives(poller.sends("record"));
+    } else if (!way.equals("queue")) {
+      Entity stranger = scene.west.start("Clerk", 1);
+      stranger.receives(poller.sends("record")).records(readsAgain(read));
+      dock.receives(stranger.sends("record"));
+    }
+    if (way.equals("queue") || way.equals("state")) {
+      dock.wakes();
+    }
+    dock.records(readsAgain(read));
+    dock.sends(new Release(7));
+    assertVerdicts(verdicts);
+  }
+
+  @Test
+  void aForbiddenOrderShowsItsRepeatedRead() throws RuleException {
+    scene = new Scene(Freight.PAID.replace("must be", "must not be"));
+    payment = scene.east.start("Payment", 7);
+    scene.east.thread("producer").records(placed(acks(publishes("paid")), 17, ONCE));
+    Entity dock = scene.west.start("Dock", 1);
+    dock.wakes().records(readsAgain(record("paid", 17, PROOF)));
+    dock.sends(new Release(7));
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(chain(scene.reports().get(0)))
+        .contains("Shipment/7 SEND (Kafka record)", "Dock/1 RECEIVE (Kafka record)");
+  }
+
+  private static BiConsumer<Recorder, Context> readsAgain(Read read) {
+    return (recorder, in) -> recorder.crossings().readAgain(in, read);
   }
 
   @Test

@@ -48,6 +48,12 @@ public final class CrossingRecorder {
     leaveStamp(context, activity);
   }
 
+  /** Puts what follows after the write of an element that this node has read before. No cause. */
+  public void readAgain(Context context, Read read) {
+    Activity activity = recorder.entered(context);
+    recordWriter.take(context, activity, RecordKind.WAIT, new Taken(read, true), Stamp.NONE, 0);
+  }
+
   /** Records that something has come in that may bring order from outside, by no crossing. */
   public void outside(Context context) {
     recordWriter.take(context, recorder.entered(context), RecordKind.WAIT, OUTSIDE, Stamp.NONE, 0);

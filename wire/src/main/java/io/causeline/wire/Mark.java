@@ -35,7 +35,8 @@ public enum Mark {
    * A receive from a crossing, which causes what follows. It follows the write that has the same
    * position and proof. A call's has no position, and has a cause only if a stamp came with it. The
    * age is in milliseconds. A response gives a clock from before its request left. A call's offset
-   * is the clock that its {@link #WRITE}s give, if that is sure.
+   * is the clock that its {@link #WRITE}s give, if that is sure. As a wait, it repeats an earlier
+   * read of its node, and causes nothing.
    */
   READ(
       "read",

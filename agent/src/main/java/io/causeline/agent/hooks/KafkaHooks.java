@@ -2,15 +2,16 @@ package io.causeline.agent.hooks;
 
 import static io.causeline.agent.trace.services.Library.KAFKA;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.Element;
 import io.causeline.agent.trace.services.Handed;
 import io.causeline.agent.trace.services.KafkaAnswer;
 import io.causeline.agent.trace.services.KafkaPoll;
+import io.causeline.agent.trace.services.KafkaProducerState;
+import io.causeline.agent.trace.services.KafkaProducerState.Callbacks;
 import io.causeline.agent.trace.services.KafkaSend;
-import io.causeline.agent.trace.services.KafkaTransaction;
+import io.causeline.agent.trace.services.KafkaWrite;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -19,10 +20,12 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import java.util.Iterator;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -56,16 +59,21 @@ public final class KafkaHooks {
     }
   }
 
+  /** It gets its state before two threads can race to give it one. */
+  @Hook(in = PRODUCER, method = Hook.CONSTRUCTOR, library = KAFKA)
+  public static final class MakeProducer {
+    @OnMethodExit
+    public static void exit(@This Holder producer) {
+      KafkaProducerState.of(producer);
+    }
+  }
+
   @Hook(in = PRODUCER, method = "send", arity = 2)
   public static final class Produce {
     @OnMethodEnter
     public static @Nullable KafkaSend enter(
-        @This Holder producer,
-        @Argument(0) @Nullable Object record,
-        @Argument(1) @Nullable Object callback) {
-      return record == null
-          ? null
-          : KafkaSend.begin(producer, (String) Reflect.call(record, "topic"), callback != null);
+        @This Holder producer, @Argument(0) @Nullable Object record) {
+      return record == null ? null : KafkaSend.begin(producer, record);
     }
 
     @OnMethodExit(onThrow = true)
@@ -82,10 +90,10 @@ public final class KafkaHooks {
     @OnMethodExit
     public static void exit(
         @Argument(4) @Nullable Object callback,
-        @FieldValue("recordCount") int records,
+        @FieldValue("topicPartition") Object partition,
         @Return @Nullable Object future) {
-      if (future != null && callback instanceof Holder holder) {
-        KafkaSend.appended(holder, records == 1);
+      if (future instanceof Holder result && callback instanceof Holder holder) {
+        KafkaSend.appended((String) Reflect.call(partition, "topic"), holder, result);
       }
     }
   }
@@ -115,13 +123,53 @@ public final class KafkaHooks {
       in = {PRODUCER + "$AppendCallbacks", PRODUCER + "$InterceptorCallback"},
       method = "onCompletion",
       library = KAFKA)
-  public static final class Acknowledge extends Leaves {
+  public static final class Acknowledge {
     @OnMethodEnter
-    public static @Nullable Frame enter(
+    public static @Nullable KafkaWrite enter(
         @This Holder callback,
         @Argument(0) @Nullable Object metadata,
         @Argument(1) @Nullable Object failure) {
       return KafkaAnswer.complete(callback, failure == null ? metadata : null);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Enter @Nullable KafkaWrite write) {
+      if (write != null) {
+        write.endCallback();
+      }
+    }
+  }
+
+  @Hook(in = PRODUCING + "internals.FutureRecordMetadata", method = "get", library = KAFKA)
+  public static final class AwaitSend {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Holder future, @Thrown @Nullable Throwable thrown) {
+      if ((thrown == null || thrown instanceof ExecutionException)
+          && future.causelineHeld() instanceof KafkaWrite write) {
+        write.awaited();
+      }
+    }
+  }
+
+  /** Each returns only after the callbacks of all earlier sends, unless a callback calls it. */
+  @Hook(
+      in = PRODUCER,
+      method = {"flush", "commitTransaction", "abortTransaction", "close"},
+      library = KAFKA)
+  public static final class AwaitAllSends {
+    @OnMethodEnter
+    public static @Nullable Callbacks enter(
+        @This Holder producer, @FieldValue("ioThread") @Nullable Object callingBack) {
+      return callingBack == Thread.currentThread()
+          ? null
+          : KafkaProducerState.of(producer).beginFlush();
+    }
+
+    @OnMethodExit
+    public static void exit(@Enter @Nullable Callbacks callbacks) {
+      if (callbacks != null) {
+        callbacks.awaited();
+      }
     }
   }
 
@@ -129,7 +177,7 @@ public final class KafkaHooks {
   public static final class BeginTransaction {
     @OnMethodExit
     public static void exit(@This Holder producer) {
-      producer.causelineHold(new KafkaTransaction());
+      KafkaProducerState.of(producer).beginTransaction();
     }
   }
 
@@ -137,10 +185,7 @@ public final class KafkaHooks {
   public static final class Commit {
     @OnMethodEnter
     public static void enter(@This Holder producer) {
-      if (producer.causelineHeld() instanceof KafkaTransaction transaction) {
-        producer.causelineHold(null);
-        transaction.commit();
-      }
+      KafkaProducerState.of(producer).commit();
     }
   }
 
@@ -150,13 +195,15 @@ public final class KafkaHooks {
       arity = 1)
   public static final class Consume {
     @OnMethodEnter
-    public static void enter() {
-      KafkaPoll.begin();
+    public static KafkaPoll enter() {
+      return KafkaPoll.begin();
     }
 
     @OnMethodExit(onThrow = true)
-    public static void exit() {
-      KafkaPoll.end();
+    public static void exit(@Enter @Nullable KafkaPoll poll, @Return @Nullable Object records) {
+      if (poll != null) {
+        poll.end(records);
+      }
     }
   }
 

@@ -72,6 +72,9 @@ public final class Frame extends OwnCarrier {
   /** The end of a periodic task's earlier run, until this one's first record has named it. */
   private @Nullable Completion earlierRun;
 
+  /** See {@link #beforeNextRecord}. */
+  private @Nullable Runnable deferred;
+
   /** The message of the timer that is being started. */
   public @Nullable Object timerMessage;
 
@@ -531,6 +534,18 @@ public final class Frame extends OwnCarrier {
     if (earlierRun != null) {
       recordEarlierRun(earlierRun);
     }
+    Runnable due = deferred;
+    if (due != null) {
+      deferred = null;
+      due.run();
+    }
+  }
+
+  /** Puts off some records until this frame sends or waits again, which it may never do. */
+  public void beforeNextRecord(Runnable records) {
+    open();
+    shareSetUp(null);
+    deferred = records;
   }
 
   @DontInline
@@ -563,6 +578,7 @@ public final class Frame extends OwnCarrier {
     turn = 0;
     onOwnStrand = false;
     earlierRun = null;
+    deferred = null;
     lastSetUp = null;
   }
 

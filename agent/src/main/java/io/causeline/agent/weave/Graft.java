@@ -86,6 +86,7 @@ enum Graft {
       "org.apache.kafka.clients.producer.KafkaProducer",
       "org.apache.kafka.clients.producer.KafkaProducer$AppendCallbacks",
       "org.apache.kafka.clients.producer.KafkaProducer$InterceptorCallback",
+      "org.apache.kafka.clients.producer.internals.FutureRecordMetadata",
       "org.apache.kafka.clients.consumer.ConsumerRecord",
       "org.apache.kafka.clients.consumer.internals.CompletedFetch",
       "org.apache.kafka.clients.consumer.internals.Fetcher$CompletedFetch"),

@@ -439,7 +439,7 @@ public final class ChainBuilder {
   }
 
   private boolean crosses(long earlier, Vertex later) {
-    Vertex write = CrossingRecord.isRead(later.type) ? find(earlier) : null;
+    Vertex write = CrossingRecord.isAnyRead(later.type) ? find(earlier) : null;
     return write != null && CrossingRecord.crosses(write, later);
   }
 
@@ -519,7 +519,7 @@ public final class ChainBuilder {
         shape != null
             ? shape.name()
             : kind == Event.Kind.SEND && message.kind() == RecordKind.START ? "(spawn)" : null;
-    if (CrossingRecord.isWrite(message.type) || CrossingRecord.isRead(message.type)) {
+    if (CrossingRecord.isWrite(message.type) || CrossingRecord.isAnyRead(message.type)) {
       name = CrossingFields.nameOf(message);
       fields = CrossingFields.of(message);
     }

@@ -13,7 +13,7 @@ final class CrossingFields {
 
   static Map<String, @Nullable Object> of(Vertex record) {
     CrossingRecord crossing = new CrossingRecord(record);
-    boolean placed = crossing.position != 0 && CrossingRecord.isRead(record.type);
+    boolean placed = crossing.position != 0 && CrossingRecord.isAnyRead(record.type);
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     switch (crossing.transport) {
       case JOURNAL -> {

@@ -2,6 +2,7 @@ package io.causeline.engine.order;
 
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.protocol.Cell;
+import io.causeline.engine.protocol.CrossingRecord;
 import io.causeline.engine.protocol.Vertex;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.wire.EventKind;
@@ -45,7 +46,9 @@ public final class Effects {
     }
 
     private void reach(Vertex read, Reached.Visit write) {
-      if (read.clock <= until && cone.reached.of(read.id) == null) {
+      if (read.clock <= until
+          && !CrossingRecord.isRepeatedRead(read.type)
+          && cone.reached.of(read.id) == null) {
         cone.add(read, write);
       }
     }

@@ -106,7 +106,7 @@ final class PositionJoin {
    */
   private LongStream keysOfOlderWrite(CrossingRecord one) {
     long by = one.record.clock + skew;
-    return CrossingRecord.isRead(one.record.type)
+    return CrossingRecord.isAnyRead(one.record.type)
             && one.position != 0
             && (mayHavePartner(one) || use.wasWritten(one.channel(), earlier(), by))
             && !isLinked(one)
@@ -267,7 +267,8 @@ final class PositionJoin {
         .boxed()
         .flatMap(this::found)
         .filter(
-            read -> read.transport == write.transport && CrossingRecord.isRead(read.record.type));
+            read ->
+                read.transport == write.transport && CrossingRecord.isAnyRead(read.record.type));
   }
 
   /** Whether a write that a read may have read is soon to learn its position. */

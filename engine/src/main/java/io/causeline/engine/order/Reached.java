@@ -59,7 +59,7 @@ final class Reached {
   /** Whether a step back from one record to another takes a crossing. */
   static boolean crossesBack(Vertex later, Vertex earlier) {
     return earlier.type.mark() == Mark.WRITE
-        && CrossingRecord.isUnstampedRead(later)
+        && (CrossingRecord.isUnstampedRead(later) || CrossingRecord.isRepeatedRead(later.type))
         && later.previous != earlier.id;
   }
 

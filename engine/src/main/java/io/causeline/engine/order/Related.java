@@ -61,7 +61,7 @@ public final class Related {
     future = relation.forward() ? new Cone(graph, event, walk(), to, 2, any -> true) : null;
     reached = future != null ? future.reached : new Reached(-1);
     crossings =
-        new SearchCrossings(graph, from, to, this::reach, (write, read) -> links.add(write));
+        new SearchCrossings(graph, from, to, this::reachRead, (write, read) -> links.add(write));
     if (future == null) {
       reached.add(event, null);
     } else {
@@ -184,13 +184,16 @@ public final class Related {
       if (read.transport == Transport.JOURNAL) {
         journalReads.add(read);
       }
+    } else if (CrossingRecord.isRepeatedRead(record.type) && !relation.causal()) {
+      crossings.noteIfRead(visit);
     } else if (record.type.mark() == Mark.AWAITED_WRITING && !relation.causal()) {
       awaitedWrites.add(new CrossingRecord(record));
     }
     if (future != null || (relation.causal() && record.type.hidesCauses())) {
       return;
     }
-    boolean first = record.id == event.id;
+    // A repeated read has no cause of its own, so its causes are its step's.
+    boolean first = record.id == event.id && !CrossingRecord.isRepeatedRead(record.type);
     if (relation.causal()
         ? first || record.kind() != RecordKind.WAIT
         : record.receivesMessage() || record.cause == Stamp.UNKNOWN) {
@@ -220,6 +223,12 @@ public final class Related {
     if (reached.size() == before && !elsewhere.isEmpty()) {
       graph.fetch(elsewhere, walk(), from, FETCHED_WITH_ONE);
       throw NotYet.INSTANCE;
+    }
+  }
+
+  private void reachRead(Vertex read, Reached.Visit write) {
+    if (!relation.causal() || !CrossingRecord.isRepeatedRead(read.type)) {
+      reach(read, write);
     }
   }
 

@@ -52,12 +52,13 @@ public final class Search {
   private static final int LIMIT_MAX = 4096;
   private static final int ROUNDS_MAX = 400;
 
-  private record Key(long a, long b, @Nullable Through through, OwnActors own) {}
+  private record Key(
+      long a, long b, @Nullable Through through, OwnActors own, RepeatedReads reads) {}
 
   /** A record that the backward side has yet to reach, from one that it has. */
   record Link(long record, Reached.Visit from, boolean crosses) {
     Link(long record, Reached.Visit from) {
-      this(record, from, from.record.cause == record && CrossingRecord.isRead(from.record.type));
+      this(record, from, from.record.cause == record && CrossingRecord.isAnyRead(from.record.type));
     }
   }
 
@@ -84,6 +85,7 @@ public final class Search {
   private final boolean old;
   private final Persisted persisted;
   private final SearchCrossings crossings;
+  private final RepeatedReads repeated;
   private final Passage passage;
   private final ElementPaths elements;
   private final ThreadStretches stretches;
@@ -122,8 +124,15 @@ public final class Search {
   private boolean extended;
   private @Nullable Order result;
 
-  private Search(Graph graph, Vertex from, Vertex to, @Nullable Through through, OwnActors own) {
+  private Search(
+      Graph graph,
+      Vertex from,
+      Vertex to,
+      @Nullable Through through,
+      OwnActors own,
+      RepeatedReads repeated) {
     this.graph = graph;
+    this.repeated = repeated;
     this.from = from;
     this.to = to;
     persisted = Persisted.of(graph, from);
@@ -184,8 +193,14 @@ public final class Search {
     if (begins > later.clock + graph.fallSince(later.clock) || isBeforeFirst(graph, a, later)) {
       return Order.NO;
     }
-    return ThroughCrossings.decide(
-        graph, a, later, through, false, way -> prove(graph, a, later, way));
+    return RepeatedReads.decide(
+        graph,
+        a,
+        later,
+        through,
+        reads ->
+            ThroughCrossings.decide(
+                graph, a, later, through, false, way -> prove(graph, a, later, way, reads)));
   }
 
   /** Whether their own nodes' clocks show that a record cannot follow the first event. */
@@ -198,7 +213,8 @@ public final class Search {
         && one.clock + graph.handOffs.skewBetween(one, other) < other.clock;
   }
 
-  private static Order prove(Graph graph, Vertex a, Vertex later, @Nullable Through through) {
+  private static Order prove(
+      Graph graph, Vertex a, Vertex later, @Nullable Through through, RepeatedReads reads) {
     return OwnActors.prove(
         graph,
         a,
@@ -207,8 +223,8 @@ public final class Search {
         own ->
             graph
                 .resume(
-                    new Key(a.id, later.id, through, own),
-                    () -> new Search(graph, a, later, through, own))
+                    new Key(a.id, later.id, through, own, reads),
+                    () -> new Search(graph, a, later, through, own, reads))
                 .run());
   }
 
@@ -276,7 +292,9 @@ public final class Search {
   private void goOnFrom(Reached.Visit visit) {
     Vertex record = visit.record;
     meet(visit, forward.reached, false);
-    crossings.noteIfRead(visit);
+    if (repeated.letsCrossAt(record)) {
+      crossings.noteIfRead(visit);
+    }
     if (record.takesOverSince(since)) {
       takingOver.add(record);
       edges.add(visit);
@@ -355,7 +373,8 @@ public final class Search {
     if (start.clock <= to.clock + fall
         && forward.reached.of(start.id) == null
         && !isSurelyEarlier(graph, to, start)
-        && admitsForward(start, CrossingRecord.isRead(start.type))) {
+        && repeated.letsCrossAt(start)
+        && admitsForward(start, CrossingRecord.isAnyRead(start.type))) {
       forward.add(start, stop);
     }
   }

@@ -94,7 +94,8 @@ final class SearchCrossings {
   }
 
   void noteIfRead(Reached.Visit visit) {
-    if (CrossingRecord.isUnstampedRead(visit.record)) {
+    if (CrossingRecord.isUnstampedRead(visit.record)
+        || CrossingRecord.isRepeatedRead(visit.record.type)) {
       CrossingRecord read = new CrossingRecord(visit.record);
       metJournalRead |= read.transport == Transport.JOURNAL;
       unasked.add(new End(visit, read, false));

@@ -57,7 +57,7 @@ final class ThroughCrossings {
             causal ? Relation.CAUSED_BY : Relation.PRECEDED_BY,
             since,
             until,
-            record -> CrossingRecord.isRead(record.type))) {
+            record -> CrossingRecord.isAnyRead(record.type))) {
       return strict;
     }
     // A search that passes all keeps one way to each record, and so can rule more guesses out.

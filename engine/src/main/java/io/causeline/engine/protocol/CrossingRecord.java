@@ -5,6 +5,7 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.JournalAge;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
+import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
 import io.causeline.wire.WriteOutcome;
@@ -44,7 +45,17 @@ public final class CrossingRecord {
     return type.mark() == Mark.WRITE || type.mark().writesJournal();
   }
 
+  /** Whether it is a read that may cause what follows. */
   public static boolean isRead(RecordType type) {
+    return isAnyRead(type) && type.kind != RecordKind.WAIT;
+  }
+
+  /** Whether it is a look into an element that its node has read before. That is only a wait. */
+  public static boolean isRepeatedRead(RecordType type) {
+    return isAnyRead(type) && type.kind == RecordKind.WAIT;
+  }
+
+  public static boolean isAnyRead(RecordType type) {
     return type.mark() == Mark.READ || type.mark() == Mark.READ_UNTRACED;
   }
 
@@ -64,7 +75,7 @@ public final class CrossingRecord {
             && !earlier.onStrand
             && !later.onStrand
             && Vertex.BY_CLOCK.compare(earlier, later) < 0;
-    return isRead(later.type)
+    return isAnyRead(later.type)
         && (isWrite(earlier.type) || earlier.type.event() == EventKind.PERSIST)
         && later.previous != earlier.id
         && !oneActor;
@@ -98,7 +109,7 @@ public final class CrossingRecord {
 
   /** Whether it is a read from Kafka with no position, which any write to its topic may fit. */
   public boolean isUnplacedRead() {
-    return isRead(record.type) && transport == Transport.KAFKA && position == 0;
+    return isAnyRead(record.type) && transport == Transport.KAFKA && position == 0;
   }
 
   public long writeClock() {
@@ -135,7 +146,7 @@ public final class CrossingRecord {
 
   /** Adds the keys by which a question may find it. */
   public void addKeys(LongList keys) {
-    boolean read = isUnstampedRead(record);
+    boolean read = isUnstampedRead(record) || isRepeatedRead(record.type);
     if (position != 0 && (read || mark == Mark.PLACED || mark == Mark.CONFIRMED)) {
       keys.add(positionKey(position));
     }

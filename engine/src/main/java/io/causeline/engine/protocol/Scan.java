@@ -60,7 +60,7 @@ public record Scan(
     }
     // A crossing's offset or sequence number is no key.
     return kind.isEmpty()
-        && !CrossingRecord.isRead(type)
+        && !CrossingRecord.isAnyRead(type)
         && !CrossingRecord.isWrite(type)
         && (field.isEmpty() || field.equals(type.fields().get(place - 1)));
   }

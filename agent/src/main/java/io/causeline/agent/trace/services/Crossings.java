@@ -1,6 +1,7 @@
 package io.causeline.agent.trace.services;
 
 import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -17,25 +18,44 @@ final class Crossings {
   /** Records a write, and puts its stamp on {@code out}. */
   static void write(
       Frame frame, Transport transport, @Nullable String place, long requestClock, OwnCarrier out) {
-    Context context = frame.context;
     if (frame.isRecorded()) {
       frame.untouchedRequest = false;
       frame.open();
+      Context context = frame.context;
       Node.recorder().crossings().write(context, transport, place, requestClock);
+      out.causelineCarry(context.stampId(), context.stampBits(), null);
     } else {
       // The framework's own actor has no records, so a strand takes on the past of what it does.
       frame.sendBuiltIn(BuiltIn.REQUEST, out);
-      context.push();
-      try {
-        if (!Stamps.hasNoPast(out.record, out.tick)) {
-          Node.recorder().strand(context, null, BuiltIn.REQUEST, out.record, out.tick);
-        }
-        Node.recorder().crossings().write(context, transport, place, requestClock);
-      } finally {
-        context.pop();
+      writeAfter(out, transport, place, requestClock, out);
+    }
+  }
+
+  /** The same on a strand of its own, which receives a send of {@link BuiltIn#REQUEST}. */
+  static void writeAfter(
+      OwnCarrier send,
+      Transport transport,
+      @Nullable String place,
+      long requestClock,
+      OwnCarrier out) {
+    Context context = Frames.current().context;
+    context.push();
+    try {
+      if (!Stamps.hasNoPast(send.record, send.tick)) {
+        Node.recorder().strand(context, null, BuiltIn.REQUEST, send.record, send.tick);
       }
+      Node.recorder().crossings().write(context, transport, place, requestClock);
+    } finally {
+      context.pop();
     }
     out.causelineCarry(context.stampId(), context.stampBits(), null);
+  }
+
+  /** Records that a frame, which is recorded, has an element that another has read. */
+  static void readAgain(Frame frame, Read read) {
+    frame.untouchedRequest = false;
+    frame.open();
+    Node.recorder().crossings().readAgain(frame.context, read);
   }
 
   /**

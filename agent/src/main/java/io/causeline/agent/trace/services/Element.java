@@ -10,6 +10,7 @@ import io.causeline.agent.trace.tasks.Continuation;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Stamp;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public final class Element {
 
   private long turn;
 
+  /** The turn that has read it again last. */
+  private long laterTurn;
+
+  /** The call that has made it, if it is a Kafka record. */
+  @Nullable KafkaPoll poll;
+
   /** The clock of its first read, or 0 before that. */
   long firstReadAt;
 
@@ -44,7 +51,9 @@ public final class Element {
 
   /** Notes that the application or its stream is handed this, which may be anything. */
   public static void handOver(@Nullable Object thing) {
-    if (thing instanceof Holder holder && holder.causelineHeld() instanceof Element element) {
+    if (thing instanceof Holder holder
+        && holder.causelineHeld() instanceof Element element
+        && !element.isInsidePoll()) {
       element.readIn(Frames.current().top(), false);
     }
   }
@@ -82,15 +91,22 @@ public final class Element {
   }
 
   /**
-   * Notes that the running code looks inside a record. That is a read too, if the record may have
-   * come to it unseen, as by the application's own queue between two threads.
+   * Notes that the running code looks inside a record, and so comes after its write. Whether
+   * messages have brought the record, or the application's own queue, only the monitors can tell.
    */
   public static void lookAt(Holder holder) {
-    if (holder.causelineHeld() instanceof Element element) {
-      Frame frame = Frames.current().top();
-      if (element.turn == 0 || element.mayHaveComeUnseenTo(frame)) {
-        element.readIn(frame, false);
-      }
+    if (!(holder.causelineHeld() instanceof Element element)) {
+      return;
+    }
+    Frame frame = Frames.current().top();
+    if (!canRead(frame)) {
+      return;
+    } else if (element.isInsidePoll()) {
+      Objects.requireNonNull(element.poll).noteLook(element, frame);
+    } else if (element.turn == 0 || element.hasComeUnseenTo(frame)) {
+      element.readIn(frame, false);
+    } else {
+      element.readAgainIn(frame);
     }
   }
 
@@ -103,7 +119,12 @@ public final class Element {
     return read;
   }
 
-  private boolean mayHaveComeUnseenTo(Frame frame) {
+  private boolean isInsidePoll() {
+    return poll != null && poll.isRunningHere();
+  }
+
+  /** Whether no message or set-up can have brought it, so that a queue must have. */
+  private boolean hasComeUnseenTo(Frame frame) {
     Continuation run = frame.continuation;
     return frame.mode == Frame.Mode.THREAD
         || (frame.mode == Frame.Mode.STRAND
@@ -115,10 +136,8 @@ public final class Element {
    *
    * @param isCause whether that is known to cause what the frame goes on to do
    */
-  private boolean readIn(Frame frame, boolean isCause) {
-    if (!frame.isRecorded()
-        || (!isCause && (turn == frame.turn() || (stream != null && stream == frame.traced)))
-        || frame.context.isReadingFields()) {
+  boolean readIn(Frame frame, boolean isCause) {
+    if (!canRead(frame) || (!isCause && wasReadBy(frame))) {
       return false;
     }
     turn = frame.turn();
@@ -132,5 +151,24 @@ public final class Element {
       firstReadAt = Stamp.clock(frame.context.stampBits());
     }
     return true;
+  }
+
+  private void readAgainIn(Frame frame) {
+    if (laterTurn == frame.turn() || wasReadBy(frame)) {
+      return;
+    }
+    laterTurn = frame.turn();
+    if (commit != null) {
+      commit.readAgainIn(frame);
+    }
+    Crossings.readAgain(frame, read.withAge(ageOf(writtenAt)));
+  }
+
+  private boolean wasReadBy(Frame frame) {
+    return turn == frame.turn() || (stream != null && stream == frame.traced);
+  }
+
+  private static boolean canRead(Frame frame) {
+    return frame.isRecorded() && !frame.context.isReadingFields();
   }
 }

@@ -1,10 +1,8 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.KafkaWrite.Placement;
-import io.causeline.agent.trace.tasks.Continuation;
 import io.causeline.wire.WriteOutcome;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +13,7 @@ public final class KafkaAnswer {
   private final long cluster;
   private final Object batch;
   private boolean retried = true;
+  private boolean hasPlacedRecord;
 
   private KafkaAnswer(long cluster, Object batch) {
     this.cluster = cluster;
@@ -40,22 +39,38 @@ public final class KafkaAnswer {
   }
 
   /**
-   * Records where a record went, and enters the application's callback if it has one.
+   * Records where a record went, and enters its callback.
    *
    * @param metadata null if the send has failed, which may be after the broker has stored it
    */
-  public static @Nullable Frame complete(Holder callback, @Nullable Object metadata) {
+  public static @Nullable KafkaWrite complete(Holder callback, @Nullable Object metadata) {
     if (!(callback.causelineHeld() instanceof KafkaWrite write)) {
       return null;
     }
     callback.causelineHold(null);
     KafkaAnswer answer = CURRENT.get();
-    if (answer == null || metadata == null) {
-      write.complete(Placement.UNKNOWN, null);
-    } else {
-      write.complete(answer.placement(write.topic, metadata), answer.batch);
+    Placement placement =
+        answer == null || metadata == null
+            ? Placement.UNKNOWN
+            : answer.placement(write.topic, metadata);
+    KafkaWrite.place(write, placement);
+    if (write.transaction != null && metadata != null) {
+      if (answer == null) {
+        write.transaction.stored(write.topic, Placement.UNKNOWN);
+      } else if (!answer.hasPlacedRecord) {
+        answer.hasPlacedRecord = true;
+        write.transaction.stored(write.topic, answer.commitOf(placement));
+      }
     }
-    return write.callback == null ? null : Continuation.begin(write.callback);
+    write.beginCallback();
+    return write;
+  }
+
+  private Placement commitOf(Placement first) {
+    return new Placement(
+        KafkaCodes.commitPosition(first.position()),
+        KafkaCodes.commitProof(batch),
+        first.outcome());
   }
 
   private Placement placement(String topic, Object metadata) {

@@ -1,9 +1,12 @@
 package io.causeline.agent.trace.services;
 
+import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Transport;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaPoll {
   private static final ThreadLocal<@Nullable KafkaPoll> CURRENT = new ThreadLocal<>();
 
+  /** A listener, a deserializer or an interceptor may poll another consumer. */
+  private final @Nullable KafkaPoll outer = CURRENT.get();
+
+  /** Null once the call has returned. Its records keep this object. */
+  private @Nullable Thread thread = Thread.currentThread();
+
+  /** The records that an interceptor has looked into, and has not acted on so far. */
+  private @Nullable Set<Element> lookedAt;
+
   private boolean fetched;
+
+  /** The topic of the last record that came from a broker. */
+  private @Nullable String fetchedTopic;
+
+  private boolean hasSeveralTopics;
 
   /** 0 unless the client is making records from a broker's answer. An interceptor's have none. */
   private long cluster;
@@ -27,12 +44,43 @@ public final class KafkaPoll {
 
   private KafkaPoll() {}
 
-  public static void begin() {
-    CURRENT.set(new KafkaPoll());
+  public static KafkaPoll begin() {
+    KafkaPoll poll = new KafkaPoll();
+    CURRENT.set(poll);
+    return poll;
   }
 
-  public static void end() {
-    CURRENT.set(null);
+  /** Ends the call, which has returned these records, or has thrown. */
+  public void end(@Nullable Object records) {
+    CURRENT.set(outer);
+    thread = null;
+    lookedAt = null;
+    batch = null;
+    if (!fetched && records != null && (Integer) Reflect.call(records, "count") > 0) {
+      Library.KAFKA.hookIsSilent("Fetch");
+    }
+  }
+
+  /** Whether the running code is inside this call, which has then handed nothing over yet. */
+  boolean isRunningHere() {
+    return thread == Thread.currentThread();
+  }
+
+  /** Notes that an interceptor looks into a record. That is a read only if it goes on to act. */
+  void noteLook(Element element, Frame frame) {
+    if (lookedAt == null) {
+      frame.beforeNextRecord(() -> readLookedAt(frame));
+      lookedAt = new LinkedHashSet<>();
+    }
+    lookedAt.add(element);
+  }
+
+  private void readLookedAt(Frame frame) {
+    Set<Element> elements = lookedAt;
+    lookedAt = null;
+    if (elements != null) {
+      elements.forEach(element -> element.readIn(frame, false));
+    }
   }
 
   /** Notes that the client begins on the records of one partition, or with null, has ended. */
@@ -77,15 +125,26 @@ public final class KafkaPoll {
     KafkaPoll poll = CURRENT.get();
     if (poll == null || record.causelineHeld() != null) {
       return;
-    } else if (!poll.fetched) {
-      Library.KAFKA.hookIsSilent("Fetch");
     }
     long position = KafkaCodes.position(poll.cluster, topic, partition, offset);
     long proof = position == 0 ? 0 : poll.proof;
     poll.proof = 0;
-    Read read = new Read(Transport.KAFKA, topic, position, proof, partition, offset, 0, 0);
+    Read read =
+        new Read(Transport.KAFKA, poll.sourceOf(topic), position, proof, partition, offset, 0, 0);
     Element commit = position == 0 ? null : poll.commitOf(topic, partition);
-    record.causelineHold(new Element(read, byBroker ? timestamp : 0, commit));
+    Element element = new Element(read, byBroker ? timestamp : 0, commit);
+    element.poll = poll;
+    record.causelineHold(element);
+  }
+
+  /** The topic that a new record comes from, or null. An interceptor's copy may name another. */
+  private @Nullable String sourceOf(String named) {
+    if (cluster != 0) {
+      hasSeveralTopics |= fetchedTopic != null && !fetchedTopic.equals(named);
+      fetchedTopic = named;
+      return named;
+    }
+    return fetchedTopic == null ? named : hasSeveralTopics ? null : fetchedTopic;
   }
 
   private @Nullable Element commitOf(String topic, int partition) {

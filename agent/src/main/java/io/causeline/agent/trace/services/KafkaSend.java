@@ -1,10 +1,9 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
-import io.causeline.agent.trace.tasks.SetUp;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.wire.LossCause;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +15,21 @@ public final class KafkaSend {
   private final @Nullable KafkaSend outer = CURRENT.get();
 
   private final Holder producer;
-  private final String topic;
-  private final boolean callsBack;
-  private boolean recorded;
 
-  private KafkaSend(Holder producer, String topic, boolean callsBack) {
+  /** The topic of the exit that a client gets if it is not understood. */
+  private @Nullable String exitedTo;
+
+  private boolean appended;
+
+  private KafkaSend(Holder producer) {
     this.producer = producer;
-    this.topic = topic;
-    this.callsBack = callsBack;
   }
 
-  public static KafkaSend begin(Holder producer, String topic, boolean callsBack) {
-    KafkaSend send = new KafkaSend(producer, topic, callsBack);
+  public static KafkaSend begin(Holder producer, Object record) {
+    KafkaSend send = new KafkaSend(producer);
     if (!Library.KAFKA.isUnderstood()) {
-      send.recordExit();
+      send.exitedTo = (String) Reflect.call(record, "topic");
+      recordExit(send.exitedTo);
     }
     CURRENT.set(send);
     return send;
@@ -38,37 +38,38 @@ public final class KafkaSend {
   /**
    * Notes that the record is in a batch, which cannot leave before this returns.
    *
+   * @param topic the batch's. An interceptor may have changed the one that the caller named
    * @param callback the client's own, which it will tell where the record went
    */
-  public static void appended(Holder callback, boolean beginsBatch) {
+  public static void appended(String topic, Holder callback, Holder future) {
     KafkaSend send = CURRENT.get();
-    if (send == null || send.recorded) {
+    if (send == null || send.appended) {
       return;
     }
-    send.recorded = true;
-    Frame frame = Frames.current().top();
-    var transaction = beginsBatch ? (KafkaTransaction) send.producer.causelineHeld() : null;
-    KafkaWrite write = new KafkaWrite(frame, send.topic, transaction != null);
-    write.callback = send.callsBack ? SetUp.callback() : null;
-    callback.causelineHold(write);
-    if (transaction != null) {
-      transaction.add(write);
+    send.appended = true;
+    if (send.exitedTo == null) {
+      KafkaWrite write = new KafkaWrite(topic, KafkaProducerState.of(send.producer));
+      callback.causelineHold(write);
+      future.causelineHold(write);
+    } else if (!send.exitedTo.equals(topic)) {
+      recordExit(topic);
     }
   }
 
   /** Ends the call, which has returned this future, or has thrown. */
   public void end(@Nullable Object future) {
     CURRENT.set(outer);
-    if (!recorded && future != null && !future.getClass().getName().endsWith("$FutureFailure")) {
+    if (appended || future == null || future.getClass().getName().endsWith("$FutureFailure")) {
+      return;
+    } else if (exitedTo == null) {
       Library.KAFKA.hookIsSilent("Append");
       Node.recorder()
           .loss(LossCause.Kind.NOT_FOLLOWED, "a Kafka record may have left before it was recorded");
-      recordExit();
     }
+    recordExit(null);
   }
 
-  private void recordExit() {
-    recorded = true;
-    KafkaWrite.exit(Frames.current().top(), topic);
+  private static void recordExit(@Nullable String topic) {
+    KafkaWrite.record(Frames.current().top(), topic, KafkaWrite.Placement.UNKNOWN);
   }
 }

@@ -4,69 +4,80 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.tasks.Continuation;
+import io.causeline.agent.trace.tasks.Pools;
 import io.causeline.agent.trace.tasks.SetUp;
 import io.causeline.wire.Transport;
 import io.causeline.wire.WriteOutcome;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One record that a producer has taken. As a carrier, it holds the stamp of its write. */
-final class KafkaWrite extends OwnCarrier {
+public final class KafkaWrite extends OwnCarrier {
   record Placement(long position, long proof, WriteOutcome outcome) {
     static final Placement UNKNOWN = new Placement(0, 0, WriteOutcome.UNKNOWN);
   }
 
   final String topic;
+  final @Nullable KafkaTransaction transaction;
 
-  /** The set-up of the application's callback, if it gave one. */
-  @Nullable SetUp callback;
+  /** That of the callback, which runs the interceptors and the application's own. */
+  private final SetUp setUp;
+
+  private final Pools.Work forFlush;
+
+  /** The callback's frame, while it runs. */
+  private @Nullable Frame callback;
+
+  /** Null unless the callback has ended, and has sent or waited. */
+  private volatile Pools.@Nullable Work callbackEnd;
+
+  KafkaWrite(String topic, KafkaProducerState producer) {
+    this.topic = topic;
+    transaction = producer.transaction;
+    forFlush = producer.callbackEnds();
+    Crossings.write(Frames.current().top(), Transport.KAFKA, topic, 0, this);
+    setUp = SetUp.callback();
+  }
+
+  /** Records a write whose placement is known already. With no topic, it may be to any. */
+  static void record(Frame frame, @Nullable String topic, Placement at) {
+    OwnCarrier write = new OwnCarrier();
+    Crossings.write(frame, Transport.KAFKA, topic, 0, write);
+    place(write, at);
+  }
+
+  void beginCallback() {
+    callback = Continuation.begin(setUp);
+  }
 
   /**
-   * For the first record of a transaction's batch: the commit's write or its placement, whichever
-   * has come first. They come on two threads.
+   * A callback that has done nothing orders nothing, so senders that share a producer stay apart.
    */
-  private final @Nullable AtomicReference<@Nullable Object> commit;
-
-  KafkaWrite(Frame frame, String topic, boolean awaitsCommit) {
-    this.topic = topic;
-    commit = awaitsCommit ? new AtomicReference<>() : null;
-    Crossings.write(frame, Transport.KAFKA, topic, 0, this);
-  }
-
-  /** Records a write that no read can be linked to. With no topic, it may be to any. */
-  static void exit(Frame frame, @Nullable String topic) {
-    OwnCarrier write = new OwnCarrier();
-    Crossings.write(frame, Transport.KAFKA, topic, 0, write);
-    place(write, Placement.UNKNOWN);
-  }
-
-  /** Records where the broker has put it, as part of this batch. */
-  void complete(Placement placement, @Nullable Object batch) {
-    place(this, placement);
-    if (commit != null) {
-      Placement ofCommit =
-          batch == null || placement.position == 0
-              ? Placement.UNKNOWN
-              : new Placement(
-                  KafkaCodes.commitPosition(placement.position),
-                  KafkaCodes.commitProof(batch),
-                  placement.outcome);
-      if (commit.getAndSet(ofCommit) instanceof OwnCarrier write) {
-        place(write, ofCommit);
+  public void endCallback() {
+    Frame frame = Objects.requireNonNull(callback);
+    callback = null;
+    try {
+      if (frame.continuation.pastUnlessOpen() == null || frame.isOnOwnStrand()) {
+        Pools.Work end = new Pools.Work();
+        end.add(frame);
+        forFlush.addAll(end);
+        callbackEnd = end;
       }
+    } finally {
+      Frame.leave(frame);
     }
   }
 
-  /** Records that the running code commits the batch that this record begins. */
-  void commit(Frame frame) {
-    OwnCarrier write = new OwnCarrier();
-    Crossings.write(frame, Transport.KAFKA, topic, 0, write);
-    if (commit != null && commit.getAndSet(write) instanceof Placement placement) {
-      place(write, placement);
+  /** Notes that the running code has the send's result, which comes only after the callback. */
+  public void awaited() {
+    Pools.Work end = callbackEnd;
+    if (end != null) {
+      end.awaited();
     }
   }
 
-  private static void place(OwnCarrier write, Placement at) {
+  static void place(OwnCarrier write, Placement at) {
     Node.recorder()
         .crossings()
         .placed(

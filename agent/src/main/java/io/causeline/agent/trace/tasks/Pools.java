@@ -37,6 +37,23 @@ public final class Pools {
       }
     }
 
+    /** Takes over what has ended in another. */
+    public void addAll(Work other) {
+      for (Completion send = other.fold(); send != null; send = send.also) {
+        add(send.record, send.tick);
+      }
+    }
+
+    /** Notes that the running code has waited for all that has ended. */
+    public void awaited() {
+      Frame frame = Frames.current().top();
+      for (Completion send = frame.isRecorded() ? fold() : null; send != null; send = send.also) {
+        if (Waits.isNews(frame, send.record, send.tick, false)) {
+          Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+        }
+      }
+    }
+
     private void add(long record, long tick) {
       int count = full ? 0 : push(record, tick);
       if (count == 0 || count % STAMPS_MAX != 0) {
@@ -112,12 +129,9 @@ public final class Pools {
 
   /** Notes that the running code has found all of a pool's tasks ended. */
   public static void awaited(Object pool) {
-    Frame frame = Frames.current().top();
-    Work work = frame.isRecorded() ? WORK.get(pool) : null;
-    for (Completion send = work == null ? null : work.fold(); send != null; send = send.also) {
-      if (Waits.isNews(frame, send.record, send.tick, false)) {
-        Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
-      }
+    Work work = WORK.get(pool);
+    if (work != null) {
+      work.awaited();
     }
   }
 
