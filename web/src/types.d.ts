@@ -54,6 +54,7 @@ interface Violation {
   assumptions?: string[];
   neverMatched?: boolean;
   noLossDiscounted?: boolean;
+  noRootBetween?: boolean;
   triage?: string;
   ruleText?: string;
   hangsOn?: { gap: string; reason: string; node?: string; lostFrom?: string };

@@ -27,3 +27,4 @@ We went through each way in which a report can rest on an absence.
 
 An order can also enter where no root shows it, as when a handler reads a database, or a request reaches an actor whose steps a window counts. Every absence of an order would then need the label, and it would say nothing.
 Those reports are true by the rules' own meaning of "before", which is by messages, and the manual lists such causality as unseen.
+We later reversed this for order between a trigger and its matches: see [admitted-3](admitted-3-order-in-mid-flow.md).

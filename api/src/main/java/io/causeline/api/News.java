@@ -31,6 +31,7 @@ sealed interface News {
               report.assumptions(),
               report.neverMatched(),
               report.noLossDiscounted(),
+              report.noRootBetween(),
               report.triage() == Triage.REGRESSED,
               suspected,
               doubt == null ? null : doubt.gap());

@@ -38,6 +38,7 @@ record Notification(
       List<String> assumptions,
       boolean neverMatched,
       boolean noLossDiscounted,
+      boolean noRootBetween,
       boolean regressed,
       boolean suspected,
       @Nullable String gap) {}
@@ -58,6 +59,7 @@ record Notification(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> assumptions,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean neverMatched,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRootBetween,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean regressed,
       @Nullable String ruleText,
       @Nullable String gap,
@@ -154,6 +156,7 @@ record Notification(
         kind.assumptions(),
         kind.neverMatched(),
         kind.noLossDiscounted(),
+        kind.noRootBetween(),
         kind.regressed(),
         withValues ? first.ruleText() : null,
         kind.gap(),

@@ -85,7 +85,8 @@ final class ReportText {
           "the rule's history statement"
               + (report.noLossDiscounted() ? ", which discounted no loss" : "");
       case Report.NO_OUTSIDE_ORDER ->
-          "no outside order: nothing unseen, such as a database, ordered the events";
+          "no outside order: nothing unseen, such as a database, ordered the events"
+              + (report.noRootBetween() ? " in mid-flow" : "");
       case Report.SINGLE_INCARNATION ->
           "a single incarnation: the entity did not also run on a node whose records are missing";
       default -> assumption;

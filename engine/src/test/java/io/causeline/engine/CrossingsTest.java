@@ -255,7 +255,7 @@ class CrossingsTest {
   }
 
   @Test
-  void aRaceShowsItsCrossingAndAssumesNothing() throws RuleException {
+  void aRaceShowsItsCrossingAndPages() throws RuleException {
     begin("sends");
     Sent write = payment.wakes().records(publishes("paid"));
     scene.east.thread("producer").records(placed(write, 17, ONCE));
@@ -275,7 +275,7 @@ class CrossingsTest {
         .anyMatch(
             it -> it.fields().equals(Map.of("topic", "paid", "partition", 1L, "offset", 17L)));
     assertThat(report.complete()).isTrue();
-    assertThat(report.assumptions()).isEmpty();
+    assertThat(report.pages()).isTrue();
   }
 
   @ParameterizedTest

@@ -153,16 +153,43 @@ class ReportContentTest {
       dock.sends(new Release(7));
     }
 
-    assertThat(onlyReport(scene).assumptions()).hasSize(fromOutside.equals("neither") ? 0 : 1);
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+    assertThat(onlyReport(scene).pages()).isEqualTo(fromOutside.equals("neither"));
   }
 
   @Test
-  void aRootEarlierThanTheMatchAssumesNothing() throws RuleException {
+  void anOrderThatMayEnterInMidFlowIsNamedAndStillPages() throws RuleException {
     Scene scene = new Scene(PAID);
     Sent arrival = scene.fromOutside("arrive");
     scene.pass(ofSeconds(1));
     scene.west.start("Payment", 7).wakes().sends(new Ack(7));
     scene.east.start("Dock", 1).receives(arrival).sends(new Release(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+    assertThat(onlyReport(scene).pages()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"must be followed by", "must not be concurrent with"})
+  void soIsOneThatMayLeadFromTheTrigger(String relation) throws RuleException {
+    Scene scene =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s) %s any sends Ack(shipment: s) within 1s }"
+                .formatted(relation));
+    Sent request = scene.fromOutside("pay");
+    scene.pass(ofSeconds(1));
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.west.start("Payment", 7).receives(request).sends(new Ack(7));
+
+    assertThat(onlyReport(scene).assumptions()).containsExactly("no outside order");
+    assertThat(onlyReport(scene).pages()).isTrue();
+  }
+
+  @Test
+  void aMatchThatIsLaterByTheClocksAssumesNothing() throws RuleException {
+    Scene scene = new Scene(PAID);
+    scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    scene.east.start("Payment", 7).wakes().sends(new Ack(7));
 
     assertThat(onlyReport(scene).assumptions()).isEmpty();
     assertThat(scene.counts("paid").assumed()).isZero();

@@ -10,7 +10,6 @@ import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.Scene.Strand;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A release comes out of a stream, later than an ack that nothing orders before it. */
@@ -33,39 +32,40 @@ class StreamSourcesTest {
     return stream.takes(early);
   }
 
-  private List<String> assumptionsOfAReleaseBy(Strand last) {
+  private boolean pagesForAReleaseBy(Strand last) {
     scene.east.start("Dock", 1).receives(last.sends("go")).sends(new Release(7));
     scene.pass(ofSeconds(3));
     assertThat(scene.reports()).hasSize(1);
-    return scene.reports().get(0).assumptions();
+    assertThat(scene.reports().get(0).assumptions()).containsExactly(Report.NO_OUTSIDE_ORDER);
+    return scene.reports().get(0).pages();
   }
 
   @Test
-  void aStreamThatOnlyActorsFeedAssumesNothing() {
+  void aStreamThatOnlyActorsFeedIsNoRoot() {
     acknowledge();
-    assertThat(assumptionsOfAReleaseBy(feed())).isEmpty();
+    assertThat(pagesForAReleaseBy(feed())).isTrue();
   }
 
   @Test
   void aSourceMayHavePolledAfterItsStepBegan() {
     feed().pollsTheOutside();
     acknowledge();
-    assertThat(assumptionsOfAReleaseBy(stream)).containsExactly(Report.NO_OUTSIDE_ORDER);
+    assertThat(pagesForAReleaseBy(stream)).isFalse();
   }
 
   @Test
-  void aPollThatEndedBeforeTheMatchAssumesNothing() {
+  void aPollThatEndedBeforeTheMatchIsNoRoot() {
     feed().pollsTheOutside();
     feed();
     acknowledge();
-    assertThat(assumptionsOfAReleaseBy(feed())).isEmpty();
+    assertThat(pagesForAReleaseBy(feed())).isTrue();
   }
 
   @Test
   void aRootsElementMayHaveWaitedInABuffer() {
     acknowledge();
     stream.takes(scene.fromOutside("row"));
-    assertThat(assumptionsOfAReleaseBy(feed())).containsExactly(Report.NO_OUTSIDE_ORDER);
+    assertThat(pagesForAReleaseBy(feed())).isFalse();
   }
 
   @Test
@@ -75,7 +75,7 @@ class StreamSourcesTest {
     for (int element = 0; element < 50; element++) {
       feed();
     }
-    assertThat(assumptionsOfAReleaseBy(stream)).containsExactly(Report.NO_OUTSIDE_ORDER);
+    assertThat(pagesForAReleaseBy(stream)).isFalse();
   }
 
   @Test
@@ -83,6 +83,6 @@ class StreamSourcesTest {
     Strand downstream = scene.east.streamStep();
     acknowledge();
     downstream.takes(feed().pollsTheOutside().sends("element"));
-    assertThat(assumptionsOfAReleaseBy(downstream)).containsExactly(Report.NO_OUTSIDE_ORDER);
+    assertThat(pagesForAReleaseBy(downstream)).isFalse();
   }
 }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param hangsOn only in a suspect, and null in one that a release before 0.6.0 stored
  * @param noLossDiscounted true if it assumes {@link #HISTORY}, and no loss would leave it in doubt
  *     without that
+ * @param noRootBetween true if it assumes {@link #NO_OUTSIDE_ORDER}, and that order could only have
+ *     entered in the middle of a flow, as when a handler reads a table
  * @param clauseFingerprint that of the {@link InstalledClause}; null in a report of a release
  *     before 0.7.0
  * @param triage given by the ledger
@@ -59,6 +61,7 @@ public record Report(
     @Nullable String ruleText,
     @Nullable HangsOn hangsOn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noLossDiscounted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRootBetween,
     @Nullable String clauseFingerprint,
     @Nullable Triage triage) {
 
@@ -163,13 +166,18 @@ public record Report(
         ruleText,
         null,
         false,
+        false,
         null,
         null);
   }
 
   /** Whether it is sure enough to wake somebody for. */
   public boolean pages() {
-    return assumptions.isEmpty() || (noLossDiscounted && assumptions.equals(List.of(HISTORY)));
+    return assumptions.stream()
+        .allMatch(
+            it ->
+                (noLossDiscounted && it.equals(HISTORY))
+                    || (noRootBetween && it.equals(NO_OUTSIDE_ORDER)));
   }
 
   public Report hangingOn(HangsOn doubt) {
@@ -288,6 +296,7 @@ public record Report(
         ruleText,
         doubt,
         noLossDiscounted,
+        noRootBetween,
         clauseFingerprint,
         triage);
   }

@@ -13,7 +13,6 @@ import io.causeline.engine.order.Through;
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.plan.Check;
 import io.causeline.engine.plan.Route;
-import io.causeline.engine.plan.Slot;
 import io.causeline.engine.protocol.Walk;
 import io.causeline.engine.state.Row;
 import io.causeline.report.Event;
@@ -38,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** Makes a violation's report from the records that show it. */
 final class Evidence {
   private static final int MATCHES_SHOWN = 3;
-  private static final int TRIED_BEFORE_A_ROOT = 64;
 
   private final Key key;
   private final Row row;
@@ -120,7 +118,7 @@ final class Evidence {
             .forEach(shown::add);
       }
     } else {
-      IntArrayList others = matching(trial, ruling.settledAt);
+      IntArrayList others = matching(key, trial, ruling.settledAt);
       others.removeAll(shown);
       // One that is related but does not count gets a place only if it is free.
       others.sort(
@@ -213,7 +211,13 @@ final class Evidence {
     Ways.Way way =
         check.relation.forward() && !clause.negated() ? ways.toActor(trial, ruling) : null;
     ChainBuilder triggersCauses = matches.isEmpty() ? newChain(trial) : causesOf(trial.cell, trial);
-    List<String> assumptions = assumptions(trial, ruling, matches, triggersCauses.latestRoot());
+    var outside = new OutsideOrder(key, orders, trial, ruling, matches);
+    boolean atRoot =
+        !clause.isNever()
+            && outside.mayEnterAtRoot(
+                cell -> (cell == trial.cell ? triggersCauses : causesOf(cell, trial)).latestRoot());
+    boolean inMidFlow = !clause.isNever() && !atRoot && outside.mayEnterAnywhere();
+    List<String> assumptions = assumptions(trial, atRoot || inMidFlow);
 
     ChainBuilder chain = newChain(trial);
     chain.recall(key.recalled(trial.use));
@@ -267,6 +271,7 @@ final class Evidence {
         check.rule.text(),
         null,
         assumptions.contains(Report.HISTORY) && !DiscountedLosses.any(key, trial),
+        inMidFlow,
         check.rule.clauseFingerprints().get(clause.number() - 1),
         null);
   }
@@ -343,8 +348,7 @@ final class Evidence {
         && paths.stream().noneMatch(LongArrayList::isEmpty);
   }
 
-  private List<String> assumptions(
-      Trial trial, Ruling ruling, IntArrayList matches, long triggersRoot) {
+  private static List<String> assumptions(Trial trial, boolean mayBeOrderedOutside) {
     Check check = trial.check;
     boolean negated = check.clause.negated();
     List<String> assumptions = new ArrayList<>();
@@ -355,65 +359,10 @@ final class Evidence {
         || (!negated && check.historyFrom != null && check.relation.backward())) {
       assumptions.add(Report.HISTORY);
     }
-    if (!negated || check.relation == Relation.CONCURRENT_WITH
-        ? mayBeOrderedOutside(trial, ruling, matches, check.relation.forward() ? 0 : triggersRoot)
-        : mayBeInterruptedOutside(trial, ruling)) {
+    if (mayBeOrderedOutside) {
       assumptions.add(Report.NO_OUTSIDE_ORDER);
     }
     return assumptions;
-  }
-
-  /**
-   * Whether a match and the trigger are unordered, but one has a root that the other could prompt.
-   */
-  private boolean mayBeOrderedOutside(
-      Trial trial, Ruling ruling, IntArrayList shown, long triggersRoot) {
-    Relation relation = trial.check.relation;
-    BusyKeyIndex busyIndex = key.busyIndex(trial.check);
-    IntArrayList matches =
-        !relation.backward()
-            ? shown
-            : busyIndex == null
-                ? matching(trial, ruling.settledAt)
-                : busyIndex.nearest(
-                    trial, triggersRoot, TRIED_BEFORE_A_ROOT, 0, triggersRoot - 1, cell -> false);
-    for (int match : matches) {
-      if ((row.clock(match) < triggersRoot
-              && orders.before(trial, match, trial.cell, null) != Answer.YES)
-          || (!relation.backward()
-              && trial.clock < causesOf(match, trial).latestRoot()
-              && orders.before(trial, trial.cell, match, null) != Answer.YES)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether an event of the {@code unless} would lie between, if one before a root prompted it. */
-  private boolean mayBeInterruptedOutside(Trial trial, Ruling ruling) {
-    Slot unless = trial.check.unless;
-    for (int at = 0; unless != null && at < ruling.counted.size(); at++) {
-      boolean backward = trial.check.relation.backward();
-      int first = backward ? ruling.counted.getInt(at) : trial.cell;
-      int last = backward ? trial.cell : ruling.counted.getInt(at);
-      for (int use = 0; use < row.useCount; use++) {
-        int cell = row.cellOf(use);
-        if (key.isOf(use, unless)
-            && row.clock(first) <= row.clock(cell)
-            && row.clock(cell) <= row.clock(last)
-            && key.matches(trial.check, use, ruling.countedWith.get(at)) == Answer.YES
-            && mayLeadTo(trial, cell, last)
-            && mayLeadTo(trial, first, cell)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean mayLeadTo(Trial trial, int earlier, int later) {
-    return orders.before(trial, earlier, later, null) == Answer.YES
-        || row.clock(earlier) < causesOf(later, trial).latestRoot();
   }
 
   private ChainBuilder newChain(Trial trial) {
@@ -458,7 +407,8 @@ final class Evidence {
   }
 
   /** The events that match the clause's pattern in any order, until a report stops growing. */
-  private IntArrayList matching(Trial trial, long settledAt) {
+  static IntArrayList matching(Key key, Trial trial, long settledAt) {
+    Row row = key.row;
     IntArrayList cells = new IntArrayList();
     for (int use = 0; use < row.useCount; use++) {
       int cell = row.cellOf(use);

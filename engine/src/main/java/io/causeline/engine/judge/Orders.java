@@ -61,8 +61,7 @@ final class Orders {
 
   /** Whether the event of cell {@code a} happened before that of {@code b}. */
   Answer before(Trial asker, int a, int b, @Nullable Through through) {
-    boolean mayBeLater = row.clock(a) > row.clock(b) || isLaterOnNode(a, b);
-    if (mayBeLater && isSurelyLater(asker, a, b, key.fallSince(row.clock(b)))) {
+    if (isLaterByClocks(asker, a, b)) {
       return Answer.NO;
     }
     boolean shown = witnesses.showOrder(a, b, through);
@@ -271,6 +270,12 @@ final class Orders {
       id = record.cause;
     }
     return false;
+  }
+
+  /** Whether the clocks rule out that {@code a} happened before {@code b}, by whatever way. */
+  boolean isLaterByClocks(Trial asker, int a, int b) {
+    boolean mayBeLater = row.clock(a) > row.clock(b) || isLaterOnNode(a, b);
+    return mayBeLater && isSurelyLater(asker, a, b, key.fallSince(row.clock(b)));
   }
 
   private boolean isSurelyLater(Trial asker, int a, int b, long anyFall) {

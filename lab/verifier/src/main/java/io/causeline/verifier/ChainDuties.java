@@ -177,10 +177,12 @@ final class ChainDuties {
         && inquiry.plan.targets().matcher.test(event, inquiry.trigger.bindings()) == Answer.YES;
   }
 
-  /** Something outside the process may have ordered a match before a root that came after it. */
+  /**
+   * Something outside the process may have ordered an earlier match before the trigger. If a root
+   * came after that match, the report must not page either.
+   */
   private void requireAssumption(int[] unordered, IntSet causesOfTrigger) {
-    if (inquiry.plan.clause().relation() != Relation.PRECEDED_BY
-        || report.assumptions().contains("no outside order")) {
+    if (inquiry.plan.clause().relation() != Relation.PRECEDED_BY) {
       return;
     }
     long latestRoot =
@@ -195,12 +197,14 @@ final class ChainDuties {
             .mapToLong(run::time)
             .max()
             .orElse(Long.MIN_VALUE);
+    boolean isNamed = report.assumptions().contains("no outside order");
     for (int event : unordered) {
       if (chain.holds(event)
-          && run.time(event) + desk.tolerance() < latestRoot
+          && (!isNamed || report.pages())
+          && run.time(event) + desk.tolerance() < (isNamed ? latestRoot : run.time(trigger))
           && !mayBeLost.test(run.time(event))
           && !desk.order().before(event, trigger)) {
-        lack(event, "the assumption that nothing outside ordered a root after");
+        lack(event, "the assumption that nothing outside ordered the trigger after");
         return;
       }
     }
