@@ -97,6 +97,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [One harness for the finds](decisions/one-harness-for-the-finds.md)
 - [An open gap keeps the ten seconds under overload](decisions/open-gap-under-overload.md)
 - [Which outages are gaps, and for whom](decisions/outage-gaps.md)
+- [Naming `no outside order` without ending the pages](decisions/outside-order-and-paging.md)
 - [What to give up under overload](decisions/overload.md)
 - [Packed checkpoints](decisions/packed-checkpoints.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
@@ -110,6 +111,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The recorder: one ring for all threads](decisions/recorder-ring.md)
 - [The recorder's spool and its monitor](decisions/recorder-spool.md)
 - [A workload whose every violation is planted](decisions/reference-workload.md)
+- [Repeated reads of a Kafka record](decisions/repeated-reads.md)
 - [Replicated matchers, or checkpoint and replay](decisions/replicas-or-checkpoints.md)
 - [Reports use spare time](decisions/report-floods.md)
 - [Reports that explain themselves](decisions/reports-that-explain.md)
@@ -207,7 +209,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Alerts
 
 - [K9: a webhook gave up items that its receiver would have taken](bugs/alerts/K9-webhook-gives-up.md)
+- [admin-8: a rule of 0.5.0 that became a shadow lost its gaps' ends](bugs/alerts/admin-8-old-rule-made-shadow.md)
+- [admitted-28: a restart erased the count of what a webhook gave up](bugs/alerts/admitted-28-given-up-count-restarts.md)
+- [admitted-29: a report that was refused with two statuses in turn stopped its webhook](bugs/alerts/admitted-29-changing-refusals.md)
 - [api-1: a mute passed to another clause](bugs/alerts/api-1-mute-passes-to-another-clause.md)
+- [api-13: a promoted rule's open gap was not posted](bugs/alerts/api-13-promoted-rules-open-gap.md)
+- [api-14: a posted suspect got no end if its report was quiet](bugs/alerts/api-14-posted-suspect-never-ends.md)
 - [api-4: a rule that moved to another set lost its waiting alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md)
 - [api-9, libs-5: one cluster silenced another's alerts](bugs/alerts/api-9-two-clusters-in-one-prometheus.md)
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
@@ -224,6 +231,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Clients
 
+- [admin-13: `status` said that a waiting cluster had no reports, nodes or rules](bugs/clients/admin-13-status-denies-the-data.md)
+- [admin-15: coverage showed an application in the pauses between deleted nodes](bugs/clients/admin-15-forgotten-nodes-fill-coverage.md)
+- [admitted-26: a misspelt filter gave every report](bugs/clients/admitted-26-unknown-parameter.md)
 - [apps-7: `reports --groups` left out whole bugs](bugs/clients/apps-7-groups-cut-short.md)
 - [clients-10 and page-2: a reader kept its place in another cluster's feed](bugs/clients/clients-10-place-in-the-feed.md)
 - [clients-11: a filter that could not be decoded was dropped](bugs/clients/clients-11-dropped-filter.md)
@@ -299,6 +309,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
+- [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
+- [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
+- [keep-5: a full disk or a damaged note hides a run that never joined](bugs/gaps/keep-5-lost-note-hides-a-run.md)
 - [kept-3: a race with a JVM that ran only in an outage was missed](bugs/gaps/kept-3-race-beside-an-outage.md)
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
@@ -335,6 +348,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [With two monitors cut off, the other three were slow to elect](bugs/ledger/K15-slow-elections.md)
 - [K17: a hung disk held the other monitors up](bugs/ledger/K17-hung-disk.md)
+- [admin-7: one gap that ended in the future stopped the retention of all later gaps](bugs/ledger/admin-7-future-gap-stops-retention.md)
 - [audit-3: `checkedThrough` was 10.1 s old with two slow disks (open)](bugs/ledger/audit-3-two-slow-disks.md)
 - [A failed change came back, and undid later ones](bugs/ledger/history-1-late-changes.md)
 - [A monitor that had left the ledger kept its agents](bugs/ledger/history-2-old-orders.md)
@@ -376,6 +390,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A report left out that it assumed no outside order](bugs/order/K6a-assumption-left-out.md)
 - [The assumption of a single incarnation is withdrawn](bugs/order/K6a-single-incarnation.md)
 - [K6b: a report that assumes `history` or `no outside order` can be false (open)](bugs/order/K6b-what-a-report-takes-on-trust.md)
+- [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
@@ -418,6 +433,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
+- [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
@@ -464,8 +480,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What a stream sent while it started was reported (agent-4)](bugs/services/agent-4-stream-start.md)
 - [A request with a late body came after earlier requests (agent-6)](bugs/services/agent-6-http-body.md)
 - [apps-8: requests to a handler of one connection were put in order](bugs/services/apps-8-http-connection-handlers.md)
+- [A consumer's interceptor made the thread read its whole batch (bridge-10)](bugs/services/bridge-10-interceptor-read-the-batch.md)
+- [A record that came by the application's queue was not read (bridge-14, admitted-10)](bugs/services/bridge-14-records-by-a-queue.md)
+- [A poll within a poll left the outer records unread (bridge-2)](bugs/services/bridge-2-poll-within-poll.md)
+- [A record whose topic an interceptor changed was cut from its write (bridge-7, outside-9)](bugs/services/bridge-7-rerouted-topic.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
+- [A wait for a Kafka send did not follow its callback (outside-1)](bugs/services/outside-1-waits-for-a-send.md)
+- [The later parts of a split batch lost their commit (outside-5)](bugs/services/outside-5-split-batch.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
@@ -491,6 +513,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Upgrades
 
+- [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
@@ -502,12 +525,21 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 |---|---|
 | `admin-3` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `admin-4` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
+| `admin-7` | [admin-7-future-gap-stops-retention](bugs/ledger/admin-7-future-gap-stops-retention.md) |
+| `admin-8` | [admin-8-old-rule-made-shadow](bugs/alerts/admin-8-old-rule-made-shadow.md) |
 | `admin-9` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
 | `admin-11` | [admin-11-upgrade-ends-a-late-check](bugs/gaps/admin-11-upgrade-ends-a-late-check.md) |
 | `admin-12` | [admin-12-silence-longer-than-the-log](bugs/gaps/admin-12-silence-longer-than-the-log.md) |
+| `admin-13` | [admin-13-status-denies-the-data](bugs/clients/admin-13-status-denies-the-data.md) |
 | `admin-14` | [admin-14-locks-kept-with-no-monitor](bugs/agent/admin-14-locks-kept-with-no-monitor.md) |
+| `admin-15` | [admin-15-forgotten-nodes-fill-coverage](bugs/clients/admin-15-forgotten-nodes-fill-coverage.md) |
 | `admitted-2` | [a-collection-used-up](bugs/agent/a-collection-used-up.md) |
+| `admitted-3` | [admitted-3-order-in-mid-flow](bugs/order/admitted-3-order-in-mid-flow.md) |
+| `admitted-10` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
 | `admitted-23` | [admitted-23-patch-wipes-options](bugs/agent/admitted-23-patch-wipes-options.md) |
+| `admitted-26` | [admitted-26-unknown-parameter](bugs/clients/admitted-26-unknown-parameter.md) |
+| `admitted-28` | [admitted-28-given-up-count-restarts](bugs/alerts/admitted-28-given-up-count-restarts.md) |
+| `admitted-29` | [admitted-29-changing-refusals](bugs/alerts/admitted-29-changing-refusals.md) |
 | `admitted-32` | [admitted-32-run-that-never-joined](bugs/gaps/admitted-32-run-that-never-joined.md) |
 | `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
 | `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
@@ -539,6 +571,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `api-5` | [story-holds-every-gap](bugs/overload/story-holds-every-gap.md) |
 | `api-9` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
 | `api-12` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
+| `api-13` | [api-13-promoted-rules-open-gap](bugs/alerts/api-13-promoted-rules-open-gap.md) |
+| `api-14` | [api-14-posted-suspect-never-ends](bugs/alerts/api-14-posted-suspect-never-ends.md) |
 | `apps-1` | [apps-1-fsm-stash-and-state-timeout](bugs/actors/apps-1-fsm-stash-and-state-timeout.md) |
 | `apps-2` | [apps-2-virtual-thread-executor](bugs/futures/apps-2-virtual-thread-executor.md) |
 | `apps-3` | [apps-3-enumeration-name](bugs/rules/apps-3-enumeration-name.md) |
@@ -557,11 +591,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-5` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-7` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `bridge-8` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-10` | [bridge-10-interceptor-read-the-batch](bugs/services/bridge-10-interceptor-read-the-batch.md) |
 | `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-12` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-14` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
@@ -688,6 +726,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `K21` | [K21-port-taken-at-once](bugs/security/K21-port-taken-at-once.md) |
 | `K23` | [K23-tests-left-out](bugs/tests/K23-tests-left-out.md) |
 | `K24` | [waits-in-chains](decisions/waits-in-chains.md) |
+| `keep-1` | [keep-1-run-past-a-restore-is-missed](bugs/recovery/keep-1-run-past-a-restore-is-missed.md) |
+| `keep-2` | [keep-2-short-runs-never-end-a-node](bugs/gaps/keep-2-short-runs-never-end-a-node.md) |
+| `keep-3` | [keep-3-old-mute-silences-another-clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md) |
+| `keep-4` | [keep-4-stand-in-stays-silent](bugs/gaps/keep-4-stand-in-stays-silent.md) |
+| `keep-5` | [keep-5-lost-note-hides-a-run](bugs/gaps/keep-5-lost-note-hides-a-run.md) |
 | `kept-1` | [kept-1-power-loss-hides-damage](bugs/ledger/kept-1-power-loss-hides-damage.md) |
 | `kept-2` | [kept-2-backup-on-many-disks](bugs/recovery/kept-2-backup-on-many-disks.md) |
 | `kept-3` | [kept-3-race-beside-an-outage](bugs/gaps/kept-3-race-beside-an-outage.md) |
@@ -757,6 +800,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
 | `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
+| `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
+| `outside-5` | [outside-5-split-batch](bugs/services/outside-5-split-batch.md) |
+| `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `page-3` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
