@@ -326,6 +326,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
 - [A JVM that exits after a freeze ends too early (skew-7)](bugs/gaps/skew-7-exit-after-a-freeze.md)
 - [spill-1: copies for late checking left no room for any late pass](bugs/gaps/spill-1-copies-leave-no-room.md)
+- [A container that is killed as it joins gets no gap for its time unheard (storm-1)](bugs/gaps/storm-1-killed-as-it-joins.md)
 - [Races with a peer were held once it was gone (strain-3)](bugs/gaps/strain-3-races-after-a-peer.md)
 - [A history's end on a JVM that ran only in an outage was missed (strain-4)](bugs/gaps/strain-4-end-within-an-outage.md)
 - [tally-2: a gap stayed open for good for a peer that has the agent](bugs/gaps/tally-2-monitored-peer-left-behind.md)
@@ -922,6 +923,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `store-2` | [store-2-webhook-reopens-a-gap](bugs/alerts/store-2-webhook-reopens-a-gap.md) |
 | `store-3` | [store-3-upgrade-drops-state](bugs/upgrades/store-3-upgrade-drops-state.md) |
 | `store-4` | [store-4-webhook-counts-taken-as-lost](bugs/alerts/store-4-webhook-counts-taken-as-lost.md) |
+| `storm-1` | [storm-1-killed-as-it-joins](bugs/gaps/storm-1-killed-as-it-joins.md) |
 | `strain-1` | [strain-1-own-actors](bugs/order/strain-1-own-actors.md) |
 | `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md) |
 | `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
