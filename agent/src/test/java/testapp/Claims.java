@@ -45,6 +45,11 @@ final class Claims {
     claim(first, "is before", second);
   }
 
+  /** The first happened before the second, by a path through no other send of a note. */
+  static void directlyBefore(Note first, Note second) {
+    claim(first, "is directly before", second);
+  }
+
   static void sentBy(Note note, String sender) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent by", sender));
   }

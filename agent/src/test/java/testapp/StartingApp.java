@@ -22,6 +22,7 @@ public final class StartingApp {
       return;
     }
     System.out.println("futureFields " + CompletableFuture.class.getFields().length);
+    System.out.println("manifest " + StartingApp.class.getResource("/META-INF/MANIFEST.MF"));
     ActorRef late = Doer.spawn(system, "late", Doer::answer);
     CoordinatedShutdown.get(system)
         .addTask(

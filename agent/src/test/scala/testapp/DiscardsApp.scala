@@ -29,6 +29,7 @@ object DiscardsApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val shared = new Shared(ActorSystem("discards", Scene.config("")))
     import shared._
+    println(s"copies ${copiesWhileDraining()}")
     for (newQueue <- queues; (way, remove) <- removals; story <- List("root", "step", "future", "givenAgain")) {
       val (queue, gate, ran) = (newQueue(), new CountDownLatch(1), new Semaphore(0))
       val pool = new ThreadPoolExecutor(1, 1, 1, SECONDS, queue)
@@ -50,4 +51,20 @@ object DiscardsApp {
       pool.shutdown()
     }
   }
+
+  /** How often a pool's queue is copied while tasks are taken from its head. */
+  private def copiesWhileDraining(): Int = {
+    var copies = 0
+    val queue = new LinkedBlockingQueue[Runnable] { override def toArray: Array[AnyRef] = { copies += 1; super.toArray } }
+    val pool = new ThreadPoolExecutor(1, 1, 1, SECONDS, queue)
+    (1 to 20).foreach(number => queue.add(Chore(number)))
+    require(queue.remove(Chore(1)))
+    val drained = new java.util.ArrayList[Runnable]
+    while (queue.drainTo(drained, 2) > 0) {}
+    require(drained.size == 19 && drained.get(0) == Chore(2))
+    pool.shutdown()
+    copies
+  }
+
+  private final case class Chore(number: Int) extends Runnable { def run(): Unit = () }
 }

@@ -20,6 +20,8 @@ object OrderApp {
     new ScalaWaitScenes(shared).playAll()
     new CompositionScenes(shared).playAll()
     new ThreadScenes(shared).playAll()
+    new InlineScenes(shared).playAll()
+    new PartScenes(shared).playAll()
     new StashScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
     new PoolScenes(shared).playAll()

@@ -48,6 +48,13 @@ final class PeriodicScenes(shared: Shared) {
       play(s"periodicOn$name")(runsInOrder(task => step(way(task))))
       play(s"periodicRootOn$name")(runsInOrder(task => withNoPast(way(task))))
     }
+    for ((name, way) <- ways) play(s"periodicPassesRunOn$name") {
+      val marks = new LinkedBlockingQueue[Note]
+      val cancel = withNoPast(way(() => marks.add(mark())))
+      val runs = List.fill(4)(take(marks))
+      cancel()
+      Claims.directlyBefore(runs.head, runs.last)
+    }
     play("periodicRootRunsAtOnce")(runsAtOnce())
     play("periodicAndIdle")(idleRunsLeaveNoRecord())
   }

@@ -1,5 +1,6 @@
 package testapp
 
+import java.lang.reflect.Proxy
 import java.util.concurrent._
 import java.util.concurrent.TimeUnit.SECONDS
 import java.util.{Timer, TimerTask}
@@ -34,6 +35,10 @@ final class PoolScenes(shared: Shared) {
     play("refusedByTimer")(refusedByTimer())
     play("defaultExecutor")(gives(new CompletableFuture[Int]().defaultExecutor))
     play("delayedExecutor")(gives(CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS)))
+    for ((name, executor) <- Map("Pool" -> Executors.newFixedThreadPool(1), "Forking" -> new ForkJoinPool(1), "Dispatcher" -> system.dispatcher)) {
+      val proxy = Proxy.newProxyInstance(getClass.getClassLoader, Array(classOf[Runnable]), (_, _, _) => { marks.add(mark()); null })
+      play(s"proxyOn$name")(gives(executor, proxy.asInstanceOf[Runnable]))
+    }
     play("queuedByHandler")(queuedByHandler())
     play("droppedByHandler")(droppedByHandler())
     play("terminated")(terminated())

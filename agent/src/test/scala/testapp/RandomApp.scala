@@ -51,7 +51,8 @@ final class Program(val world: World, seed: Int) {
     new Worker("typed", keep(world.system.spawnAnonymous(TypedWorker()).toClassic)))
 
   def start(): Unit = {
-    val begin = expect(new Strand(this, "main", Past.none, seed, Vector.empty, depth = 0, mayBlock = true).play(3 + seed % 5))
+    val main = new Strand(this, "main", Past.none, seed, Vector.empty, depth = 0, mayBlock = true)
+    val begin = expect(main.running(main.play(3 + seed % 5)))
     if (seed % 3 == 0) Scene.startOutside(new Thread(() => begin())) else actor(_ => begin()) ! "go"
   }
 

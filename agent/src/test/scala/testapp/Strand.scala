@@ -36,7 +36,11 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     def apply[T](received: => Past)(body: Strand => T): T = inStep(setUp ++ received)(body)
 
     def inStep[T](begins: => Past)(body: Strand => T): T = {
-      val run = program.expect(body(new Strand(program, name, begins, itsSeed, scope, depth + 1, mayBlock)))
+      val run = program.expect {
+        val strand = new Strand(program, name, begins, itsSeed, scope, depth + 1, mayBlock)
+        try strand.running(body(strand))
+        finally Running.get.foreach(_.goOnAfter(strand.past, setUpBy = Strand.this))
+      }
       try run()
       finally done()
     }
@@ -61,6 +65,15 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
     def composed(): Option[Ending] = for ((own, inner) <- returned; end <- inner.ending()) yield end.copy(past = own ++ end.past)
   }
+
+  /** Runs code of this strand's, inside which a callback may run. */
+  def running[T](code: => T): T = as(Some(this))(code)
+
+  private var isReading = false
+
+  /** A thread need not follow another's callback, nor a reader the tasks that it helps with. */
+  private def goOnAfter(callback: Past, setUpBy: Strand): Unit =
+    past ++= (if ((setUpBy eq this) && !isReading) callback else callback.optional).withoutCauses
 
   private def leaves: List[(String, () => Unit)] = List(
     "mark" -> (() => mark()),
@@ -176,7 +189,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     val (question, _) = order(worker, held = false, None) { (strand, sender) =>
       val (answer, itsPast) = strand.note("")
       reply.ending = Some(Ending(itsPast, answer))
-      sender ! answer
+      as(None)(sender ! answer)
     }
     val real = choose[AnyRef](
       "scalaAsk" -> (() => Patterns.ask(worker.ref, question, Patience.toMillis)),
@@ -321,8 +334,10 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
         (mayBlock || !thread.isAlive, () => thread.join())
     }
     if (done) {
+      isReading = true
       try take()
       catch { case _: Planned | _: CompletionException | _: ExecutionException if source.fails => }
+      finally isReading = false
       say(s"has read $source")
       val asState = source.past.withoutCauses
       past ++= (if (!source.makers(name)) asState else if (source.makers.size == 1) source.past else source.past.or(asState))
@@ -613,6 +628,16 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 private object Strand {
   val DepthMax = 2
   val Patience: FiniteDuration = 60.seconds
+
+  /** The strand that each thread is in. The transport of an ask's reply is in none. */
+  val Running: ThreadLocal[Option[Strand]] = ThreadLocal.withInitial(() => None)
+
+  def as[T](strand: Option[Strand])(code: => T): T = {
+    val outer = Running.get
+    Running.set(strand)
+    try code
+    finally Running.set(outer)
+  }
 
   /** In place of a value that a library makes. */
   val Unseen = new Object

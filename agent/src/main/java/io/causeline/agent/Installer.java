@@ -39,6 +39,8 @@ public final class Installer {
       Node.warn("the agent is attached twice; only the first -javaagent argument counts");
       return;
     }
+    String jar = ownJar();
+    BootResources.remove(jar, instrumentation);
     Modules.openWith(instrumentation);
     export("jdk.internal.misc", instrumentation);
     // A hook's thread may lack the permission for this.
@@ -47,7 +49,7 @@ public final class Installer {
     if (options.equals(DryRun.OPTION)) {
       Node.use(new MemoryNode(1, CapturePlan.EMPTY, batch -> {}).recorder());
     } else {
-      Node.use(ShipperKeeper.prepare(options, ownJar()));
+      Node.use(ShipperKeeper.prepare(options, jar));
       Call.stampWith(CallStamps.of(options));
     }
     Node.recorder().watchesPeers();

@@ -20,6 +20,7 @@ class FootprintIT {
       App.Result result = App.run(options, "StartingApp");
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(result.value("futureFields")).isEqualTo("1");
+      assertThat(result.value("manifest")).contains(".jar!").doesNotContain("causeline-agent");
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -107,6 +108,7 @@ class OrderIT {
       }
 
       assertThat(records.losses()).isEmpty();
+      assertThat(result.value("copies")).as("copies of a queue that is drained").isEqualTo("0");
       assertThat(result.output())
           .filteredOn(line -> line.startsWith("RUN\t"))
           .map(line -> line.split("\t"))
@@ -144,6 +146,13 @@ class OrderIT {
               isBefore(requireNonNull(sends.get(claim[3])), receiveOf(claim[1]))
                   ? expected
                   : "is received earlier";
+          case "is directly before" ->
+              isBefore(
+                      first,
+                      requireNonNull(sends.get(claim[3])),
+                      at -> !at.message().equals("Note"))
+                  ? expected
+                  : "needs another note";
           case "is sent" -> "is sent " + count(claim[1], true) + " times";
           case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->
@@ -178,11 +187,18 @@ class OrderIT {
   }
 
   private boolean isBefore(Entry first, Entry second) {
+    return isBefore(first, second, any -> true);
+  }
+
+  private boolean isBefore(Entry first, Entry second, Predicate<Entry> passes) {
     Set<Long> seen = new HashSet<>();
     ArrayDeque<Long> next = new ArrayDeque<>(List.of(second.id()));
     while (!next.isEmpty()) {
       Entry at = byId.get(next.pop());
-      if (at != null && at.id() >= first.id() && seen.add(at.id())) {
+      if (at != null
+          && at.id() >= first.id()
+          && seen.add(at.id())
+          && (at.id() == second.id() || passes.test(at))) {
         next.addAll(List.of(at.previous(), at.cause()));
         next.addAll(FreedNames.foundBy(at, byId.values()));
       }

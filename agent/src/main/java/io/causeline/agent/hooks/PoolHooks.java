@@ -48,9 +48,7 @@ public final class PoolHooks {
     }
   }
 
-  @Hook(
-      in = {PER_TASK + "$TaskRunner", PER_TASK + "$ThreadBoundFuture"},
-      method = "run")
+  @Hook(in = PER_TASK + "$TaskRunner", method = "run")
   public static final class OwnWorker {
     @OnMethodEnter
     public static void enter(@FieldValue("executor") Object pool) {
@@ -60,12 +58,24 @@ public final class PoolHooks {
 
   /** Each of these may end its pool, while the task's frame is still there. */
   @Hook(
-      in = {POOL, PER_TASK, SCOPE},
-      method = {"processWorkerExit", "taskComplete", "onComplete"})
+      in = {POOL, SCOPE},
+      method = {"processWorkerExit", "onComplete"})
   public static final class LastTask {
     @OnMethodEnter
     public static void enter() {
       Pools.endTask();
+    }
+  }
+
+  /** So may this. Another thread calls it for a task that is cancelled or cannot start. */
+  @Hook(in = PER_TASK, method = "taskComplete")
+  public static final class OwnWorkersTask {
+    @OnMethodEnter
+    public static void enter(@This Object pool, @Argument(0) Thread worker) {
+      if (worker == Thread.currentThread()) {
+        Pools.serve(pool);
+        Pools.endTask();
+      }
     }
   }
 

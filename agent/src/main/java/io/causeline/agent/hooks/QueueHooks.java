@@ -71,31 +71,46 @@ public final class QueueHooks {
   }
 
   @Hook(
-      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
-      method = {"remove", "removeFirstOccurrence", "removeLastOccurrence"},
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
+      method = "remove",
       arity = 1)
-  public static final class RemoveOne {
-    @OnMethodEnter
-    public static Object @Nullable [] enter(
-        @This Collection<?> queue, @Argument(0) @Nullable Object element) {
-      return element instanceof Runnable ? Discards.beginOne(queue, element) : null;
+  public static class RemoveOne {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Object enter(@This Object queue, @Argument(0) @Nullable Object wanted) {
+      return wanted instanceof Runnable ? Discards.seek(queue, wanted) : null;
     }
 
-    @OnMethodExit(onThrow = true)
+    @OnMethodExit
     public static void exit(
-        @This Collection<?> queue,
-        @Argument(0) Object element,
-        @Enter Object @Nullable [] before,
-        @Return boolean removed) {
-      if (before != null) {
-        Discards.endOne(queue, before, removed ? element : null);
+        @This Object queue, @Enter @Nullable Object sought, @Return boolean removed) {
+      if (removed) {
+        Discards.removedSought(queue, sought);
       }
+    }
+  }
+
+  /** A deque's {@code remove} calls the first of these, where a subclass would see a stand-in. */
+  @Hook(
+      in = DEQUE,
+      method = {"removeFirstOccurrence", "removeLastOccurrence"})
+  public static final class RemoveOccurrence extends RemoveOne {}
+
+  /** A transfer queue drains by {@code poll}. A bad target is left for the queue to refuse. */
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, DELAY, DEQUE},
+      method = "drainTo",
+      arity = 2)
+  public static final class Drain {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Collection<Object> enter(
+        @This Object queue, @Argument(0) @Nullable Collection<Object> target) {
+      return target == null || target == queue ? null : Discards.drain(queue, target);
     }
   }
 
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
-      method = {"clear", "drainTo", "bulkRemove"})
+      method = {"clear", "bulkRemove"})
   public static final class RemoveSeveral {
     @OnMethodEnter
     public static Object @Nullable [] enter(@This Collection<?> queue) {

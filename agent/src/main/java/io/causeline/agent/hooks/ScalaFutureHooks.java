@@ -70,7 +70,7 @@ public final class ScalaFutureHooks {
 
     @OnMethodExit(onThrow = true)
     public static void exit(@Enter @Nullable Frame frame) {
-      Continuation.end(frame);
+      Continuation.endCallback(frame);
     }
   }
 
@@ -94,8 +94,9 @@ public final class ScalaFutureHooks {
   @Hook(in = PROMISE, method = "zipWith", optional = true)
   public static final class Zip {
     @OnMethodEnter
-    public static void enter(@This Object left, @Argument(0) Object right) {
-      Frames.current().top().zipping(new Object[] {left, right});
+    public static void enter(
+        @This Object left, @Argument(0) Object right, @Argument(1) Object function) {
+      Frames.current().top().zipping(new Object[] {left, right, function});
     }
 
     @OnMethodExit(onThrow = true)

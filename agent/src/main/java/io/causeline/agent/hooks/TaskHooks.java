@@ -1,10 +1,12 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
 import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -22,6 +24,7 @@ public final class TaskHooks {
   private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
   private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
   private static final String FORKED = "java.util.concurrent.ForkJoinTask";
+  private static final String COUNTED = "java.util.concurrent.CountedCompleter";
 
   private TaskHooks() {}
 
@@ -188,9 +191,36 @@ public final class TaskHooks {
     }
   }
 
+  @Hook(
+      in = COUNTED,
+      method = {"compareAndSetPendingCount", "weakCompareAndSetPendingCount"})
+  public static final class CountDown {
+    @OnMethodEnter
+    public static void enter(
+        @This Object whole, @Argument(0) int expected, @Argument(1) int count) {
+      if (count < expected) {
+        Parts.end(whole);
+      }
+    }
+  }
+
+  @Hook(
+      in = COUNTED,
+      method = {"addToPendingCount", "setPendingCount"})
+  public static final class ChangeCount {
+    @OnMethodEnter
+    public static void enter(
+        @This Object whole,
+        @MethodName String method,
+        @FieldValue("pending") int pending,
+        @Argument(0) int given) {
+      CountDown.enter(whole, method.equals("setPendingCount") ? pending : 0, given);
+    }
+  }
+
   /** A parallel stream is complete when all of its parts are, and nobody joins the parts. */
   @Hook(
-      in = "java.util.concurrent.CountedCompleter",
+      in = COUNTED,
       method = {"tryComplete", "propagateCompletion", "firstComplete"})
   public static final class FinishPart {
     @OnMethodEnter

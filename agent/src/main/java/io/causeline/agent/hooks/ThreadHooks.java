@@ -33,11 +33,14 @@ public final class ThreadHooks {
     }
   }
 
-  @Hook(in = VIRTUAL, method = "run", arity = 1)
+  /** A virtual thread calls this last. On early JDK 21 its {@code run} ends on the carrier. */
+  @Hook(in = "jdk.internal.vm.StackableScope", method = "popAll")
   public static final class EndVirtualThread {
     @OnMethodExit
     public static void exit() {
-      Threads.end();
+      if (Thread.currentThread().getClass().getName().equals(VIRTUAL)) {
+        Threads.end();
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.MessageClasses;
+import io.causeline.agent.trace.tasks.Parts;
 import io.causeline.agent.trace.tasks.Promises;
 import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.trace.tasks.Waits;
@@ -18,9 +19,11 @@ import io.causeline.agent.weave.Hook.Probed;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountedCompleter;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -32,6 +35,8 @@ public final class WaitHooks {
   private static final String STAGE = "java.util.concurrent.CompletableFuture";
   private static final String TASK = "java.util.concurrent.FutureTask";
   private static final String FORKED = "java.util.concurrent.ForkJoinTask";
+  private static final String OLD_ANY_ROOT = "java.util.concurrent.ForkJoinPool$InvokeAnyRoot";
+  private static final String ANY_ROOT = FORKED + "$InvokeAnyRoot";
 
   /** Where {@code invokeAny} takes its result from a thread for each task. */
   private static final String ANY_RESULT =
@@ -54,12 +59,7 @@ public final class WaitHooks {
 
   /** What {@code invokeAny} waits for is never forked. JDK 22 moved its class. */
   @Hook(
-      in = {
-        TASK,
-        "java.util.concurrent.ForkJoinPool$InvokeAnyRoot",
-        FORKED + "$InvokeAnyRoot",
-        ANY_RESULT
-      },
+      in = {TASK, OLD_ANY_ROOT, ANY_ROOT, ANY_RESULT},
       method = Hook.CONSTRUCTOR)
   public static final class MakeTask {
     @OnMethodExit
@@ -155,6 +155,7 @@ public final class WaitHooks {
         "join",
         "invoke",
         "quietlyJoin",
+        "quietlyJoinUninterruptibly",
         "quietlyInvoke",
         "joinForPoolInvoke",
         "getForPoolInvoke",
@@ -165,6 +166,10 @@ public final class WaitHooks {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Future<?> task, @Thrown @Nullable Throwable thrown) {
       if (task.isDone() && !task.isCancelled() && !(thrown instanceof TimeoutException)) {
+        // A completer fails with its first part, and waits for no other.
+        if (thrown instanceof ExecutionException && !(task instanceof CountedCompleter)) {
+          Parts.failAll(task);
+        }
         Waits.read(task);
       }
     }
@@ -172,7 +177,11 @@ public final class WaitHooks {
 
   /** These return when every task is done, having read only those that they had to wait for. */
   @Hook(
-      in = {"java.util.concurrent.AbstractExecutorService", "java.util.concurrent.ForkJoinPool"},
+      in = {
+        "java.util.concurrent.AbstractExecutorService",
+        "java.util.concurrent.ForkJoinPool",
+        "java.util.concurrent.ThreadPerTaskExecutor"
+      },
       method = {"invokeAll", "invokeAllUninterruptibly"})
   public static final class InvokeAll {
     @OnMethodExit
@@ -198,6 +207,34 @@ public final class WaitHooks {
       if (result != null) {
         Waits.read(holder);
       }
+    }
+  }
+
+  @Hook(in = OLD_ANY_ROOT, method = "tryComplete")
+  public static final class TryOneOfAny {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Callable<?> enter(
+        @This Object root, @Argument(0) @Nullable Callable<?> work) {
+      return work == null ? null : Parts.endingOnFailure(root, work);
+    }
+  }
+
+  @Hook(
+      in = {ANY_ROOT, ANY_RESULT},
+      method = {"tryComplete", "completeExceptionally"})
+  public static final class EndOneOfAny {
+    @OnMethodEnter
+    public static void enter(@This Object root) {
+      Parts.end(root);
+    }
+  }
+
+  @Hook(in = ANY_RESULT, method = "firstException")
+  public static final class TakeFailureOfAll {
+    @OnMethodExit
+    public static void exit(@This Object holder) {
+      Parts.failAll(holder);
+      Waits.read(holder);
     }
   }
 

@@ -134,6 +134,11 @@ public final class Frames extends PersistenceLane {
     return frames[depth];
   }
 
+  /** What the thread was doing when it began this frame. */
+  public Frame below(Frame frame) {
+    return frames[frame.depth - 1];
+  }
+
   /** If so, nothing comes before what the thread does now. It looks at no frame. */
   @ForceInline
   public static boolean isThreadIdle() {

@@ -72,7 +72,10 @@ final class ClassWeaver extends ClassVisitor {
     for (Graft graft : grafts) {
       rewritten = graft.rewrite(rewritten);
     }
-    MethodVisitor out = rewritten;
+    MethodVisitor out =
+        reader.getClassName().equals(PendingCounts.OWNER)
+            ? new PendingCounts(rewritten)
+            : rewritten;
     List<Site> matching = new ArrayList<>();
     for (Site site : sites) {
       if (site.matches(access, name, descriptor)) {

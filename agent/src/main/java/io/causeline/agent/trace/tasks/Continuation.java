@@ -30,6 +30,9 @@ public final class Continuation {
   /** In place of a function that the callback passes by, and so is not the application's. */
   public static final Object NOT_APPLIED = new Object();
 
+  /** How many futures {@link #zipped} has, ahead of their function. */
+  private static final int ZIPPED = 2;
+
   private final Frame frame;
 
   /** Null while the frame runs no continuation. */
@@ -61,6 +64,9 @@ public final class Continuation {
 
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
+
+  /** The ends of the application's callbacks that have run inside this one, a library's. */
+  private @Nullable Completion ranInside;
 
   public Continuation(Frame frame) {
     this.frame = frame;
@@ -108,7 +114,7 @@ public final class Continuation {
     if (extras != null && (argument == null || !MessageClasses.isFailure(argument))) {
       zipped = extras.zipped();
     }
-    for (int i = 0; zipped != null && i < zipped.length; i++) {
+    for (int i = 0; zipped != null && i < ZIPPED; i++) {
       Completion part = Promises.completionOf(zipped[i]);
       hasPast |= part != null && !part.pastless;
     }
@@ -147,7 +153,7 @@ public final class Continuation {
   /** Of what this run may yet record of its replies, the earliest kind that a rule names. */
   private @Nullable EventKind earliestNamed() {
     EventKind earliest = earliestNamed(inputs, null);
-    for (int i = 0; zipped != null && i < zipped.length; i++) {
+    for (int i = 0; zipped != null && i < ZIPPED; i++) {
       // The other future may be complete by the time that this callback looks at it.
       earliest =
           Promises.isPending(zipped[i])
@@ -188,6 +194,60 @@ public final class Continuation {
       }
     } finally {
       Frame.leave(frame);
+    }
+  }
+
+  /** The same for a future's callback. Code that it has run inside goes on after it. */
+  public static void endCallback(@Nullable Frame frame) {
+    Completion past = null;
+    try {
+      if (frame != null && frame.continuation.ordersCaller()) {
+        past = frame.continuation.pastForCaller();
+      }
+    } finally {
+      end(frame);
+    }
+    if (past != null) {
+      Frames.current().top().continuation.goOnAfter(past);
+    }
+  }
+
+  /**
+   * A thread or a stream may complete everybody's futures for as long as it lives, as an I/O
+   * library's does. So it follows only the callbacks that it has set up itself.
+   */
+  private boolean ordersCaller() {
+    Frame caller = frame.stack.below(frame);
+    return caller.isRecorded()
+        && setUp != null
+        && (caller.mode == Mode.STRAND
+            || caller.continuation.function != null
+            || (caller.traced != null && caller.traced.role == TracedActor.Role.APPLICATION)
+            || (Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
+                && setUp.turn == caller.turn()));
+  }
+
+  private @Nullable Completion pastForCaller() {
+    if (!callsApplication()) {
+      return ranInside;
+    } else if (zipped != null && !open && !frame.isOnOwnStrand()) {
+      // The callback of the earlier future only keeps its value.
+      return null;
+    }
+    takeReplies();
+    // Only the set-up's own completion names its turn, which spares that turn a record.
+    return bare ? setUp().completion() : frame.pastSoFar();
+  }
+
+  private boolean callsApplication() {
+    return zipped == null ? isApplications() : Authors.isApplication(zipped[ZIPPED]);
+  }
+
+  private void goOnAfter(Completion callback) {
+    if (callsApplication()) {
+      Waits.follow(frame, callback);
+    } else {
+      ranInside = Completion.both(callback, ranInside);
     }
   }
 
@@ -296,8 +356,8 @@ public final class Continuation {
     if (zipped == null) {
       join(inputs);
     } else {
-      for (Object future : zipped) {
-        join(Promises.completionOf(future));
+      for (int i = 0; i < ZIPPED; i++) {
+        join(Promises.completionOf(zipped[i]));
       }
     }
     oweNoReply();
@@ -354,6 +414,7 @@ public final class Continuation {
       open = false;
       holdsReply = false;
       bare = false;
+      ranInside = null;
       oweNoReply();
     }
     passedOn = false;

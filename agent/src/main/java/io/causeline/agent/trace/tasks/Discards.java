@@ -1,12 +1,14 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.ClassFacts;
+import edu.umd.cs.findbugs.annotations.SuppressFBWarnings;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.Node;
 import java.lang.ref.WeakReference;
+import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.IdentityHashMap;
-import java.util.stream.Stream;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +23,59 @@ public final class Discards {
   private static final ThreadLocal<WeakReference<@Nullable Object>> ITERATED =
       ThreadLocal.withInitial(() -> new WeakReference<>(null));
 
-  private static final ClassFacts<Boolean> HAS_EQUALS =
-      ClassFacts.from(
-          type ->
-              Stream.of(type.getMethods())
-                  .anyMatch(
-                      it ->
-                          it.getName().equals("equals") && it.getDeclaringClass() != Object.class));
+  /** Stands in for the argument of a queue's {@code remove}, and learns which task equals it. */
+  private static final class Sought {
+    final Object wanted;
+    @Nullable Object found;
 
-  private static final Object[] THAT_VERY_TASK = {};
+    Sought(Object wanted) {
+      this.wanted = wanted;
+    }
+
+    @Override
+    @SuppressFBWarnings("EQ_UNUSUAL")
+    public boolean equals(@Nullable Object task) {
+      found = task;
+      return wanted.equals(task);
+    }
+
+    @Override
+    public int hashCode() {
+      return wanted.hashCode();
+    }
+  }
+
+  /** Stands in for the target of a queue's {@code drainTo}, which only adds to it. */
+  private static final class Drain extends AbstractCollection<Object> {
+    final Object queue;
+    final Collection<Object> target;
+
+    Drain(Object queue, Collection<Object> target) {
+      this.queue = queue;
+      this.target = target;
+    }
+
+    @Override
+    public boolean add(Object task) {
+      boolean changed = target.add(task);
+      try {
+        removed(queue, task);
+      } catch (Throwable failure) {
+        Node.hookFailed(failure);
+      }
+      return changed;
+    }
+
+    @Override
+    public Iterator<Object> iterator() {
+      return target.iterator();
+    }
+
+    @Override
+    public int size() {
+      return target.size();
+    }
+  }
 
   private Discards() {}
 
@@ -61,27 +107,26 @@ public final class Discards {
     removed(queue, ITERATED.get().get());
   }
 
-  /** Begins a removal of the task that equals this one. Null unless it needs {@link #endOne}. */
-  public static Object @Nullable [] beginOne(Collection<?> queue, Object task) {
-    if (HAS_EQUALS.get(task.getClass())) {
-      return beginSeveral(queue);
-    }
-    account(true);
-    return THAT_VERY_TASK;
+  /** What the queue is to look for in place of this. Null if its removals do not matter. */
+  public static @Nullable Object seek(Object queue, Object wanted) {
+    return isWatched(queue) ? new Sought(wanted) : null;
   }
 
-  public static void endOne(Collection<?> queue, Object[] before, @Nullable Object removed) {
-    if (before == THAT_VERY_TASK) {
-      account(false);
-      removed(queue, removed);
-    } else {
-      endSeveral(queue, before);
+  /** Notes that the queue has removed the last task that it compared with this. */
+  public static void removedSought(Object queue, @Nullable Object given) {
+    if (given instanceof Sought sought) {
+      removed(queue, sought.found);
     }
   }
 
-  /** Begins a removal of any number. Returns what the queue holds, if it is a pool's. */
+  /** What the queue is to be drained to in place of this. Null if its removals do not matter. */
+  public static @Nullable Collection<Object> drain(Object queue, Collection<Object> target) {
+    return isWatched(queue) ? new Drain(queue, target) : null;
+  }
+
+  /** Begins a removal that visits the whole queue. Returns what that holds, if it is a pool's. */
   public static Object @Nullable [] beginSeveral(Collection<?> queue) {
-    if (poolOf(queue) == null || Frames.withLane().accounting > 0) {
+    if (!isWatched(queue)) {
       return null;
     }
     Object[] before = queue.toArray();
@@ -103,6 +148,10 @@ public final class Discards {
         left.merge(task, -1, Integer::sum);
       }
     }
+  }
+
+  private static boolean isWatched(Object queue) {
+    return poolOf(queue) != null && Frames.withLane().accounting == 0;
   }
 
   private static @Nullable Object poolOf(Object queue) {

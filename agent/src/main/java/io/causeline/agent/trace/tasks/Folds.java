@@ -25,8 +25,9 @@ public final class Folds {
     return sends == null || sends.count <= SENDS_MAX ? sends : fold(sends, owner);
   }
 
+  /** The same past in one send, besides a reply that is a future's value. */
   @DontInline
-  private static Completion fold(Completion sends, @Nullable ActorState owner) {
+  static Completion fold(Completion sends, @Nullable ActorState owner) {
     Completion first = sends;
     while (first.also != null && !first.hasPast()) {
       first = first.also;

@@ -3,6 +3,7 @@ package io.causeline.agent.trace.tasks;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
+import io.causeline.agent.trace.actors.TracedActor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,11 @@ public final class PeriodicRuns {
     if (frame.earlierRun() != null) {
       frame.followRun(null);
     } else if (frame.mode != Frame.Mode.STRAND || frame.continuation.pastUnlessOpen() == null) {
-      latest = frame.mode == Frame.Mode.LOST ? Completion.UNKNOWN : frame.pastSoFar();
+      Completion own = frame.mode == Frame.Mode.LOST ? Completion.UNKNOWN : frame.pastSoFar();
+      // A `through` passes no run that is nobody's, so the earlier runs get a way around this one.
+      boolean nobodys = frame.mode != Frame.Mode.STRAND || !(frame.owner() instanceof TracedActor);
+      latest =
+          nobodys && own != null && latest != null ? Folds.fold(own.before(latest), null) : own;
     }
   }
 }

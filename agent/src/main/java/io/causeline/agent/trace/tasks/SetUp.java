@@ -41,7 +41,7 @@ public final class SetUp extends OwnCarrier {
    * What only a few set-ups have.
    *
    * @param relayed the message that a relay was passing on, as a slow router does
-   * @param zipped the two futures that are being zipped
+   * @param zipped the two futures that are being zipped, and then their function
    * @param completes whether the callback is a promise, which takes the result
    */
   public record Extras(

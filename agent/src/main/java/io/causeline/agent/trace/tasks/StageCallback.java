@@ -149,7 +149,7 @@ public abstract class StageCallback {
         } else {
           JdkFutures.note(dependent, note);
         }
-        Continuation.end(frame);
+        Continuation.endCallback(frame);
       }
     } catch (Throwable failure) {
       Node.hookFailed(failure);

@@ -46,6 +46,9 @@ public final class Tasks {
   /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
   private static final long BY_A_LIBRARY = -1;
 
+  /** In place of a set-up, for a task that was forked by a giver with no past. */
+  private static final Object BY_A_ROOT = new Object();
+
   private enum Origin {
     LIBRARY,
     APPLICATION,
@@ -132,29 +135,30 @@ public final class Tasks {
 
   /** Notes that a task is given to a fork-join pool. */
   public static void fork(Object task) {
-    if (!(task instanceof Noted noted && noted.causelineMaker() == BY_A_LIBRARY)) {
+    if (!isForkedByALibrary(task)) {
       forkAnew(task);
     }
+  }
+
+  private static boolean isForkedByALibrary(Object task) {
+    return task instanceof Noted noted && noted.causelineMaker() == BY_A_LIBRARY;
   }
 
   @DontInline
   private static void forkAnew(Object task) {
     Origin origin = originOfTask(task);
-    if (origin == Origin.LIBRARY && task instanceof Noted noted) {
-      noted.causelineMadeBy(BY_A_LIBRARY);
-    } else if (isApplications(
-        origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
+    if (isApplications(origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
       Waits.made(task);
       SetUp setUp = SetUp.unlessPastless(BuiltIn.TASK);
-      if (setUp != null) {
-        Outcomes.noted(task).causelineNote(setUp);
-      }
+      Outcomes.noted(task).causelineNote(setUp == null ? BY_A_ROOT : setUp);
+    } else if (task instanceof Noted noted) {
+      noted.causelineMadeBy(BY_A_LIBRARY);
     }
   }
 
   /**
-   * Begins a fork-join task. One that was not set up goes on in whatever its thread is doing, which
-   * may be another task that waits for it.
+   * Begins a fork-join task. One that was never forked, as after {@code invoke}, is part of
+   * whatever its thread is doing. Any other is not, even if a thread that waits runs it.
    */
   @DontInline
   public static @Nullable Object beginForked(ForkJoinTask<?> task) {
@@ -169,14 +173,19 @@ public final class Tasks {
 
   @DontInline
   private static @Nullable Object beginAnyForked(Object task) {
-    if (Outcomes.get(task) instanceof SetUp setUp) {
-      if (!(task instanceof ScheduledFuture)) {
-        Outcomes.noted(task).causelineSwap(setUp, null);
-      }
+    Object note = Outcomes.get(task);
+    boolean given = note instanceof SetUp || note == BY_A_ROOT;
+    if (given && !(task instanceof ScheduledFuture)) {
+      Outcomes.noted(task).causelineSwap(note, null);
+    }
+    if (note instanceof SetUp setUp) {
       return Continuation.begin(setUp);
     }
-    Frames stack = Thread.currentThread() instanceof ForkJoinWorkerThread ? Frames.current() : null;
-    return stack != null && stack.beginOutermostTask() ? stack : null;
+    Thread thread = Thread.currentThread();
+    if (thread instanceof ForkJoinWorkerThread && Frames.current().beginOutermostTask()) {
+      return Frames.current();
+    }
+    return given || isForkedByALibrary(task) ? Frame.beginRoot(thread.getName()) : null;
   }
 
   /** Takes what {@link #beginForked} gave: the task's frame, or the stack of a bare thread. */
@@ -251,9 +260,16 @@ public final class Tasks {
     return ORIGINS[ORIGIN_NUMBERS.of(task)];
   }
 
+  /** The JDK puts its proxies, for handlers and for method handles, in modules of no layer. */
+  private static boolean isProxy(Class<?> type) {
+    return type.getModule().isNamed() && type.getModule().getLayer() == null;
+  }
+
   private static Origin originOf(Class<?> type) {
-    // A thread that is given as a task is the application's way to hold one.
-    if (type != Thread.class && Framework.startsWithAny(type.getName(), LIBRARIES)) {
+    // A thread that is given as a task is the application's way to hold one, and so is a proxy.
+    if (type != Thread.class
+        && !isProxy(type)
+        && Framework.startsWithAny(type.getName(), LIBRARIES)) {
       return Origin.LIBRARY;
     } else if (Adapter.class.isAssignableFrom(type)) {
       return Origin.ADAPTER;

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.Lane;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamStage;
+import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.jit.DontInline;
@@ -54,6 +55,15 @@ public final class Waits {
     StreamStage stage = StreamActor.stageIn(frame);
     if (stage != null && stage.result != null) {
       stage.result.read(future, made);
+    }
+  }
+
+  /** Puts what the frame does from now on after these sends, which do not cause it. */
+  static void follow(Frame frame, Completion sends) {
+    for (Completion send = frame.isRecorded() ? sends : null; send != null; send = send.also) {
+      if (send.hasPast() && !follows(frame, send) && isNews(frame, send.record, send.tick, false)) {
+        receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
+      }
     }
   }
 

@@ -1,0 +1,13 @@
+# On JDK 21, one `submit` to a virtual-thread executor made the node a gap (jvm-7)
+
+**Found by** the test of the agent inside real JVMs.
+
+**How it showed.** 0 of 10 violations were reported, and `agent-check` always failed.
+
+**Cause.** A hook demanded `ThreadBoundFuture.run`, which JDK 21 inherits. That JDK had never been tested.
+
+**Fix.** The pool is noted in `taskComplete`, which both JDKs call on the task's thread. Making the old hook optional would have lost the order of `close` in silence.
+
+**Tests.** `OrderIT` with `-Djdk=` a JDK 21, as `agent/matrix` runs it. It failed on 21.0.2 before. The build's JDK 17 cannot show it.
+
+**Cost.** None.
