@@ -49,9 +49,12 @@ public final class Plan {
   private volatile Route[] @Nullable [] routes = new Route[0][];
 
   private final Map<RecordType, RouteTable> routeTables = new ConcurrentHashMap<>();
+  private final Map<List<Route.Form>, RouteTable.Comparisons> comparisons =
+      new ConcurrentHashMap<>();
 
   public void install(RuleEdition rules) {
     routeTables.clear();
+    comparisons.clear();
     edition = rules;
     checks = new ArrayList<>();
     steppedKinds = new HashSet<>();
@@ -236,7 +239,7 @@ public final class Plan {
   }
 
   public RouteTable routeTable(RecordType type) {
-    return routeTables.computeIfAbsent(type, it -> new RouteTable(routes(it)));
+    return routeTables.computeIfAbsent(type, it -> new RouteTable(routes(it), comparisons));
   }
 
   private Route[] fit(RecordType type) {

@@ -2,11 +2,14 @@ package io.causeline.engine.plan;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,25 +27,24 @@ final class Ranges {
 
   private final Subject subject;
   private final BigDecimal[] constants;
-  private final long[][] ruledOut;
+  private final long[] @Nullable [] ruledOut;
 
   /** For each range that 64 bits reach, the least whole number that is not below it. */
   private final long[] firstWholes;
 
-  /** The demands are by their route's number. */
-  Ranges(Subject subject, Map<Integer, List<Demand>> demands, int words) {
+  /** {@code demands} has the routes that make each list of demands. */
+  Ranges(Subject subject, Map<List<Demand>, BitSet> demands, long[] demanding, RouteSets sets) {
     this.subject = subject;
-    constants =
-        demands.values().stream()
-            .flatMap(List::stream)
-            .flatMap(demand -> demand.constants().stream())
-            .map(BigDecimal::stripTrailingZeros)
-            .distinct()
-            .sorted()
-            .toArray(BigDecimal[]::new);
-    demanding = bits(demands.keySet().stream().mapToInt(route -> route), words);
+    this.demanding = demanding;
+    constants = constantsOf(demands.keySet().stream().flatMap(List::stream));
+    Map<Integer, List<BitSet>> changes = new HashMap<>();
+    demands.forEach((own, routes) -> addChanges(own, routes, changes));
     ruledOut = new long[2 * constants.length + 1][];
-    Arrays.setAll(ruledOut, range -> bits(failing(demands, sampleOf(range)), words));
+    BitSet failing = new BitSet();
+    for (int range = 0; range < ruledOut.length; range++) {
+      changes.getOrDefault(range, List.of()).forEach(failing::xor);
+      ruledOut[range] = sets.of(failing);
+    }
     firstWholes =
         IntStream.range(0, ruledOut.length)
             .mapToObj(range -> firstWholeOf(range).max(LEAST))
@@ -51,7 +53,10 @@ final class Ranges {
             .toArray();
   }
 
-  /** The routes that a record cannot match, as bits. Null if its subject is no plain number. */
+  /**
+   * The routes that a record cannot match, as bits. Null if its subject is no plain number, or if
+   * there was no room for the set.
+   */
   long @Nullable [] ruledOutBy(RecordValues values) {
     long whole = subject.of(values);
     if (whole == RecordValues.NOT_WHOLE) {
@@ -72,19 +77,36 @@ final class Ranges {
     return null;
   }
 
-  static long[] bits(IntStream routes, int words) {
-    BitSet bits = new BitSet();
-    routes.forEach(bits::set);
-    return Arrays.copyOf(bits.toLongArray(), words);
+  private static BigDecimal[] constantsOf(Stream<Demand> demands) {
+    return demands
+        .flatMap(demand -> demand.constants().stream())
+        .map(BigDecimal::stripTrailingZeros)
+        .distinct()
+        .sorted()
+        .toArray(BigDecimal[]::new);
   }
 
-  private static IntStream failing(Map<Integer, List<Demand>> demands, BigDecimal value) {
-    return demands.entrySet().stream()
-        .filter(own -> !own.getValue().stream().allMatch(demand -> demand.isMetBy(value)))
-        .mapToInt(Map.Entry::getKey);
+  /**
+   * Notes the ranges at which some routes begin or cease to fail. That happens only at their own
+   * constants, so the cost does not grow with those of other rules.
+   */
+  private void addChanges(List<Demand> demands, BitSet routes, Map<Integer, List<BitSet>> changes) {
+    BigDecimal[] own = constantsOf(demands.stream());
+    boolean wereMet = true;
+    for (int range = 0; range <= 2 * own.length; range++) {
+      BigDecimal sample = sampleOf(own, range);
+      if (demands.stream().allMatch(demand -> demand.isMetBy(sample)) != wereMet) {
+        wereMet = !wereMet;
+        int first =
+            range == 0
+                ? 0
+                : 2 * Arrays.binarySearch(constants, own[(range - 1) / 2]) + 2 - range % 2;
+        changes.computeIfAbsent(first, none -> new ArrayList<>()).add(routes);
+      }
+    }
   }
 
-  private BigDecimal sampleOf(int range) {
+  private static BigDecimal sampleOf(BigDecimal[] constants, int range) {
     if (range == 0) {
       return constants[0].subtract(BigDecimal.ONE);
     } else if (range == 2 * constants.length) {

@@ -12,6 +12,7 @@ import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -228,10 +229,16 @@ public final class Route {
     };
   }
 
-  /** Whether the two give a record the same key. */
-  boolean isKeyedAs(Route other) {
-    return Arrays.equals(keyPlaces, other.keyPlaces)
-        && (keyPlaces.length > 0 || slot.emptyKeyHash == other.slot.emptyKeyHash);
+  /** It is equal for routes that give a record the same key. */
+  Object keying() {
+    return keyPlaces.length > 0 ? IntList.of(keyPlaces) : slot.emptyKeyHash;
+  }
+
+  /** All that {@link #addDemands} goes by. */
+  record Form(int slot, Pattern pattern, IntList places) {}
+
+  Form form() {
+    return new Form(slot.id, pattern, IntList.of(places));
   }
 
   IntStream placesRead() {

@@ -1,12 +1,17 @@
 package io.causeline.engine.plan;
 
+import java.util.Arrays;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,42 +40,58 @@ public final class RouteTable {
   /** The routes that ask for more than their demands. */
   private final long[] neverDecided;
 
-  RouteTable(Route[] routes) {
+  /** What the tables of all types share whose routes have the same {@link Route.Form}s. */
+  record Comparisons(List<Ranges> subjects, BitSet neverDecided) {}
+
+  RouteTable(Route[] routes, Map<List<Route.Form>, Comparisons> known) {
     hasElements =
         routes.length > 0 && routes[0].type.fields().stream().anyMatch(Elements::areReadBy);
     this.routes = routes;
     words = (routes.length + Long.SIZE - 1) / Long.SIZE;
     placesRead = Stream.of(routes).flatMapToInt(Route::placesRead).distinct().toArray();
     slots = Stream.of(routes).mapToInt(route -> route.slot.id).toArray();
-    keyings = Stream.of(routes).mapToInt(this::firstKeyedAs).toArray();
-    all = Ranges.bits(IntStream.range(0, routes.length), words);
-    Map<Subject, Map<Integer, List<Demand>>> bySubject = new LinkedHashMap<>();
-    IntStream.Builder undecided = IntStream.builder();
-    for (int route = 0; route < routes.length; route++) {
-      List<Demand> demands = new ArrayList<>();
-      if (!routes[route].addDemands(demands)) {
-        undecided.add(route);
-      }
-      for (Demand demand : demands) {
-        bySubject
-            .computeIfAbsent(demand.subject(), none -> new LinkedHashMap<>())
-            .computeIfAbsent(route, none -> new ArrayList<>())
-            .add(demand);
-      }
-    }
-    neverDecided = Ranges.bits(undecided.build(), words);
-    subjects =
-        bySubject.entrySet().stream()
-            .map(own -> new Ranges(own.getKey(), own.getValue(), words))
-            .toArray(Ranges[]::new);
+    Map<Object, Integer> firstKeyed = new HashMap<>();
+    keyings = new int[routes.length];
+    Arrays.setAll(keyings, at -> firstKeyed.computeIfAbsent(routes[at].keying(), none -> at));
+    BitSet every = new BitSet();
+    every.set(0, routes.length);
+    all = RouteSets.bits(every, words);
+    Comparisons comparisons =
+        known.computeIfAbsent(Stream.of(routes).map(Route::form).toList(), none -> compare());
+    neverDecided = RouteSets.bits(comparisons.neverDecided, words);
+    subjects = comparisons.subjects.toArray(Ranges[]::new);
   }
 
-  private int firstKeyedAs(Route route) {
-    int first = 0;
-    while (!routes[first].isKeyedAs(route)) {
-      first++;
+  private Comparisons compare() {
+    Map<Subject, Map<List<Demand>, BitSet>> bySubject = new LinkedHashMap<>();
+    BitSet undecided = new BitSet();
+    for (int route = 0; route < routes.length; route++) {
+      List<Demand> demands = new ArrayList<>();
+      undecided.set(route, !routes[route].addDemands(demands));
+      for (List<Demand> own :
+          demands.stream()
+              .collect(groupingBy(Demand::subject, LinkedHashMap::new, toList()))
+              .values()) {
+        bySubject
+            .computeIfAbsent(own.get(0).subject(), none -> new LinkedHashMap<>())
+            .computeIfAbsent(own, none -> new BitSet())
+            .set(route);
+      }
     }
-    return first;
+    RouteSets sets = new RouteSets(words);
+    List<Ranges> ranges = new ArrayList<>();
+    bySubject.forEach(
+        (subject, demands) -> {
+          BitSet demanding = new BitSet();
+          demands.values().forEach(demanding::or);
+          long[] bits = sets.of(demanding);
+          if (bits == null) {
+            undecided.or(demanding);
+          } else {
+            ranges.add(new Ranges(subject, demands, bits, sets));
+          }
+        });
+    return new Comparisons(ranges, undecided);
   }
 
   /** A number that routes share if they give a record the same key. */
