@@ -1,5 +1,7 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMillis;
+import java.util.function.IntFunction;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,6 +126,39 @@ class FoundGoneTest {
     (name.contains("*") ? finder.findsNone(name) : finder.findsFree(name)).sends(new Release(7));
 
     assertThat(verdicts()).containsExactly(verdict, verdict, "violated");
+  }
+
+  /** A clerk hears of the Ack, and runs children, while a dock looks for some by a pattern. */
+  private long megabytesToSearchPast(int children, IntFunction<String> pattern)
+      throws RuleException {
+    scene = new Scene(RULES.lines().findFirst().orElseThrow());
+    var clerk = scene.west.start("Clerk", 1);
+    clerk.receives(scene.fromOutside(new Ack(7)));
+    Strand finder = scene.west.thread("main");
+    for (int child = 0; child < children; child++) {
+      scene.west.start("Worker", child).receives(clerk.wakes().sends("job")).frees("w" + child);
+      finder.findsNone(pattern.apply(child));
+      scene.pass(ofMillis(child % 100 == 0 ? 100 : 0));
+    }
+    finder.sends(new Release(7));
+    return Allocation.megabytesOf(() -> scene.pass(ofSeconds(3)));
+  }
+
+  @Test
+  void aSearchPastOneWildcardGrowsNoFasterThanTheEnds() throws RuleException {
+    long few = megabytesToSearchPast(300, child -> "urgent-*");
+
+    assertThat(megabytesToSearchPast(3_000, child -> "urgent-*")).isLessThan(20 * few);
+    assertThat(scene.reports()).hasSize(1);
+    assertThat(scene.gaps()).isEmpty();
+  }
+
+  @Test
+  void onePastTooManyDifferentWildcardsEndsUnderAGap() throws RuleException {
+    megabytesToSearchPast(6_000, child -> "urgent-" + child + "*");
+
+    assertThat(verdict(scene.counts("preceded"))).isEqualTo("unchecked");
+    assertThat(scene.gaps()).singleElement().matches(gap -> gap.reason().contains("budget"));
   }
 
   @Test

@@ -140,6 +140,9 @@ final class Key {
     }
     graph = fetched;
     hasWaited = fetched != null;
+    if (fetched != null) {
+      fetched.pairBudget = budget::spendOnPairs;
+    }
 
     watched.clear();
     if (!busyIndexes.isEmpty()) {
@@ -167,6 +170,7 @@ final class Key {
   Graph graph() {
     if (graph == null) {
       graph = graphs.make(coverage, moment);
+      graph.pairBudget = budget::spendOnPairs;
     }
     return graph;
   }

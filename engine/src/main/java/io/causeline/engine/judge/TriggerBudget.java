@@ -58,6 +58,12 @@ final class TriggerBudget {
     onElements += amount;
   }
 
+  /** A search's pairs of records count as pairs of elements do. */
+  void spendOnPairs(long amount) {
+    spendOnElements(amount);
+    requireTime();
+  }
+
   void addChain(int events) {
     chainEvents += events;
   }

@@ -123,8 +123,11 @@ final class Exits {
     }
     // No key finds the writes that have a position.
     partial |= mayBeOfPlacedWrite(end);
-    graph.spend(all.size() / 4);
-    return all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
+    graph.spendOnPairs(all.size() / 4);
+    List<CrossingRecord> partners = all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
+    // Each becomes a link that is kept until it is followed.
+    graph.spendOnPairs((long) Graph.WORK_PER_RECORD / 2 * partners.size());
+    return partners;
   }
 
   /** The writes to Kafka that have these placings, or none so far. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.order;
 
+import java.util.function.LongConsumer;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
@@ -63,6 +64,10 @@ public final class Graph {
   private record Viewpoint(Coverage coverage, Map<Object, Object> underWay, HandOffs handOffs) {}
 
   public Coverage coverage;
+
+  /** It is told what {@link #spendOnPairs} is, and throws to end the work. */
+  public LongConsumer pairBudget = work -> {};
+
   public final Moment moment;
   public final NodesById roster;
   final int budget;
@@ -256,6 +261,15 @@ public final class Graph {
 
   void spend(long amount) {
     work += amount;
+  }
+
+  /**
+   * For a loop that holds one record against many, which no limit on records bounds. It may throw,
+   * so call it only where {@link NotYet} may be thrown.
+   */
+  void spendOnPairs(long amount) {
+    work += amount;
+    pairBudget.accept(amount);
   }
 
   /** The heap that the records take which its questions have brought. */

@@ -34,6 +34,9 @@ public final class HandOffs {
 
   private record Overlap(long actor, long since, int earlierNode, long later) {}
 
+  /** Looking at so many records' kinds and clocks is one unit of work. */
+  private static final int GLANCES_PER_WORK = 8;
+
   private final Graph graph;
   private final KeyedRecords records;
   private final FreeNames names;
@@ -88,6 +91,7 @@ public final class HandOffs {
         edges(edge, from, to).stream()
             .filter(other -> surelyEndsBefore(edge, other) || surelyEndsBefore(other, edge))
             .toList();
+    graph.spendOnPairs(others.size());
     return new Crossing(others, true, crossing.partial);
   }
 
@@ -101,6 +105,7 @@ public final class HandOffs {
 
   private Crossing acrossJournal(Vertex mark, long from, long to) {
     List<Vertex> marks = records.around(mark.state(), from, to);
+    graph.spendOnPairs(marks.size() / GLANCES_PER_WORK);
     List<Vertex> others = new ArrayList<>();
     boolean unsure = mark.state() == Keys.UNREADABLE;
     for (Vertex other : marks) {
@@ -197,8 +202,9 @@ public final class HandOffs {
     for (Vertex start : starts) {
       long key = Identities.activityKey(start.actor);
       List<Vertex> lives = lives(start, from, to);
-      if (records.isPartial(key, from, until)
-          || records.around(key, from, until).stream()
+      List<Vertex> active = records.around(key, from, until);
+      graph.spendOnPairs(active.size() / GLANCES_PER_WORK);
+      if (records.isPartial(key, from, until) || active.stream()
               .anyMatch(seen -> seen.clock >= from && mayLiveAt(seen, start, lives))) {
         return true;
       }
@@ -236,9 +242,12 @@ public final class HandOffs {
    * stopped before it, or to have started after it. Where the clocks cannot tell, {@link #across}
    * is unsure.
    */
-  private static boolean mayLiveAt(Vertex record, Vertex start, List<Vertex> lives) {
-    return !record.sharesHomeWith(start)
-        && lives.stream()
+  private boolean mayLiveAt(Vertex record, Vertex start, List<Vertex> lives) {
+    if (record.sharesHomeWith(start)) {
+      return false;
+    }
+    graph.spendOnPairs(lives.size() / GLANCES_PER_WORK);
+    return lives.stream()
             .noneMatch(
                 edge ->
                     edge.kind() == RecordKind.STOP
@@ -337,7 +346,9 @@ public final class HandOffs {
 
   /** The namesakes' starts and stops, and their states at either, around a time. */
   private List<Vertex> lives(Vertex record, long from, long to) {
-    return records.around(Identities.livesKey(record.actor), from, to);
+    List<Vertex> lives = records.around(Identities.livesKey(record.actor), from, to);
+    graph.spendOnPairs(lives.size() / GLANCES_PER_WORK);
+    return lives;
   }
 
   /** Only the starts and stops, and only those within the time. */

@@ -11,6 +11,7 @@ import java.util.List;
 /** Says whether a recovery read what another actor wrote, whatever the two are called. */
 public final class Recoveries {
   private static final long UNKNOWN_WRITER = Keys.code(0);
+  private static final int WORK_PER_PAIR = 4;
 
   private Recoveries() {}
 
@@ -94,6 +95,7 @@ public final class Recoveries {
   }
 
   private static Answer fits(Graph graph, Vertex source, Vertex recovery) {
+    graph.spendOnPairs(WORK_PER_PAIR);
     long skew = graph.handOffs.skewBetween(source, recovery);
     boolean named = hasWriter(source) && hasWriter(recovery);
     if (source.state() != recovery.state() || (named && writer(source) != writer(recovery))) {

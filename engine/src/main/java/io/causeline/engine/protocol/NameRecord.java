@@ -1,5 +1,7 @@
 package io.causeline.engine.protocol;
 
+import java.util.Arrays;
+import java.util.List;
 import io.causeline.engine.plan.Answer;
 import io.causeline.wire.Glob;
 import io.causeline.wire.Keys;
@@ -48,18 +50,30 @@ public final class NameRecord {
     return found.values()[UNTIL] instanceof Long clock ? clock : found.clock;
   }
 
-  /** Whether the one has freed a name that the other found free. They must share a bucket. */
-  public static Answer fit(Vertex freed, Vertex found) {
-    @Nullable Object[] given = freed.values();
-    @Nullable Object[] sought = found.values();
-    if (freed.clock > until(found)
-        || (freed.node() == found.node() && freed.id > found.id)
-        || !(ABSENT.equals(sought[UID]) || Objects.equals(sought[UID], given[UID]))) {
+  /** What a record says of its name. Many finders of one wildcard have equal ones. */
+  public record Name(List<@Nullable Object> values) {
+    public static Name of(Vertex record) {
+      @Nullable Object[] values = Arrays.copyOf(record.values(), UID + 1);
+      values[0] = null;
+      return new Name(Arrays.asList(values));
+    }
+  }
+
+  /** Whether an end came in time for a finder, which has this {@link #until}. */
+  public static boolean isInTime(Vertex freed, Vertex found, long until) {
+    return freed.clock <= until && !(freed.node() == found.node() && freed.id > found.id);
+  }
+
+  /** Whether a name that was freed is one that was found free. They must share a bucket. */
+  public static Answer fit(Name freed, Name found) {
+    List<@Nullable Object> given = freed.values;
+    List<@Nullable Object> sought = found.values;
+    if (!(ABSENT.equals(sought.get(UID)) || Objects.equals(sought.get(UID), given.get(UID)))) {
       return Answer.NO;
     }
-    return ABSENT.equals(sought[PATH_BUCKET])
-        ? isSameCode(given[PARENT], sought[PARENT]).and(fitsPattern(given, sought))
-        : isSameCode(given[PATH], sought[PATH]);
+    return ABSENT.equals(sought.get(PATH_BUCKET))
+        ? isSameCode(given.get(PARENT), sought.get(PARENT)).and(fitsPattern(given, sought))
+        : isSameCode(given.get(PATH), sought.get(PATH));
   }
 
   /** Hashes of one code differ if the rules or the key have changed between them. */
@@ -70,17 +84,17 @@ public final class NameRecord {
     return one instanceof String && one.equals(other) ? Answer.YES : Answer.UNKNOWN;
   }
 
-  private static Answer fitsPattern(@Nullable Object[] given, @Nullable Object[] sought) {
-    if (sought[NAME] == null) {
+  private static Answer fitsPattern(List<@Nullable Object> given, List<@Nullable Object> sought) {
+    if (sought.get(NAME) == null) {
       return Answer.YES;
     }
     return hasWholeName(given) && hasWholeName(sought)
-        ? Answer.of(Glob.selects(String.valueOf(sought[NAME]), String.valueOf(given[NAME])))
+        ? Answer.of(Glob.selects(String.valueOf(sought.get(NAME)), String.valueOf(given.get(NAME))))
         : Answer.UNKNOWN;
   }
 
   /** A name is hashed along with its parent's code. It is ASCII, unless it was cut short. */
-  private static boolean hasWholeName(@Nullable Object[] values) {
-    return values[PARENT] instanceof Long && String.valueOf(values[NAME]).indexOf('…') < 0;
+  private static boolean hasWholeName(List<@Nullable Object> values) {
+    return values.get(PARENT) instanceof Long && String.valueOf(values.get(NAME)).indexOf('…') < 0;
   }
 }
