@@ -52,6 +52,9 @@ public final class Search {
   private static final int LIMIT_MAX = 4096;
   private static final int ROUNDS_MAX = 400;
 
+  /** Each finder of a wildcard can lead to every end, so links are followed before they pile up. */
+  private static final int LINKS_AT_ONCE = 100_000;
+
   private record Key(
       long a, long b, @Nullable Through through, OwnActors own, RepeatedReads reads) {}
 
@@ -343,12 +346,13 @@ public final class Search {
   /** Returns whether it has reached more. */
   private boolean crossHandOffs() {
     boolean crossed = false;
-    for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null; ) {
+    for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null && links.size() < LINKS_AT_ONCE; ) {
       Reached.Visit edge = all.next();
+      graph.spendOnPairs(1);
       if (graph.handOffs.isHere(edge.record, since, to.clock + skew)) {
-        all.remove();
         HandOffs.Crossing crossing =
             graph.handOffs.everyWayAcross(edge.record, since, to.clock + skew);
+        all.remove();
         if (!edge.record.type.isOfName()) {
           handOffInDoubt |= crossing.unsure();
           handOffAheadInDoubt |= crossing.unsure() && edge.record.type.handsOver();

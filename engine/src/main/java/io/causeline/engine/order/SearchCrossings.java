@@ -217,6 +217,7 @@ final class SearchCrossings {
   @Nullable Doubt sidesMayMeet() {
     Doubt found = null;
     for (End exit : side(unlinked, true).toList()) {
+      graph.spendOnPairs(unlinked.size() / 4);
       if (side(unlinked, false)
           .anyMatch(
               entrance ->
@@ -261,11 +262,13 @@ final class SearchCrossings {
     links.forEach(Runnable::run);
     for (int at = 0; at < ends.size(); at++) {
       End end = ends.get(at);
+      boolean isNarrowed = false;
       for (CrossingRecord partner : partners.get(at)) {
         if (!end.isWrite && !served.allows(partner, end.fields, end.visit)) {
-          if (!narrowed.contains(end)) {
+          if (!isNarrowed && !narrowed.contains(end)) {
             narrowed.add(end);
           }
+          isNarrowed = true;
           continue;
         }
         doubt = Doubt.first(doubt, exits.doubtOf(end.isWrite ? end.fields : partner));
