@@ -1,7 +1,6 @@
 package io.causeline.engine;
 
 import static java.time.Duration.ofMillis;
-import java.util.function.IntFunction;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import io.causeline.report.RuleCounts;
 import io.causeline.rules.RuleException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

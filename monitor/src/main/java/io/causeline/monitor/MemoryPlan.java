@@ -56,6 +56,11 @@ record MemoryPlan(long heapBytes, long machineBytes) {
     return ofFreeHeap(0.06);
   }
 
+  /** For the records that searches and chains have fetched, and again for the chains. */
+  long chainBytes() {
+    return ofFreeHeap(0.125);
+  }
+
   /** On the heap, for each of the six queues between stages. Few are ever full at once. */
   long bufferBytes() {
     return ofFreeHeap(0.06);

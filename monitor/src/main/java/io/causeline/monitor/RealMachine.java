@@ -140,6 +140,7 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.indexMemory = longs -> hasDiskToSpare() ? indexes.allocate(longs) : null;
     if (forKeys) {
       settings.stateMemory = state.emptied();
+      settings.chainBytesMax = memory.chainBytes();
       settings.keysMax = memory.keys();
       settings.partitionBytesMax = memory.partitionBytes();
     }

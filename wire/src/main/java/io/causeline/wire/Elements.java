@@ -16,7 +16,7 @@ public record Elements(List<@Nullable Object> values) {
   /** A larger collection is unreadable. */
   public static final int COUNT_MAX = 1_000;
 
-  private static final int SHOWN_MAX = 10;
+  static final int SHOWN_MAX = 10;
 
   /** The part of a path up to its last {@link #EACH}. It is empty if there is none. */
   public static String collectionOf(String path) {
@@ -53,8 +53,12 @@ public record Elements(List<@Nullable Object> values) {
 
   @Override
   public String toString() {
-    int more = values.size() - SHOWN_MAX;
-    return values.stream()
+    return text(values, values.size());
+  }
+
+  static String text(List<@Nullable Object> first, int count) {
+    int more = count - SHOWN_MAX;
+    return first.stream()
         .limit(SHOWN_MAX)
         .map(String::valueOf)
         .collect(Collectors.joining(", ", "[", more > 0 ? ", and " + more + " more]" : "]"));

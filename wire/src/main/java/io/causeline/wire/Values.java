@@ -190,6 +190,33 @@ public final class Values {
     };
   }
 
+  /**
+   * Reads a value as {@link Elements#shown} gives it, if it is a collection, and decodes only the
+   * elements that are shown. Otherwise it skips the value, and returns null.
+   */
+  public static @Nullable Object readShownCollection(ByteReader in) {
+    int start = in.position();
+    if (in.varint() != ELEMENTS) {
+      in.seek(start);
+      skip(in);
+      return null;
+    }
+    long end = (long) in.count() + in.position();
+    List<@Nullable Object> first = new ArrayList<>();
+    boolean isReadable = true;
+    int count = 0;
+    for (; in.position() < end; count++) {
+      int element = in.position();
+      if (count < Elements.SHOWN_MAX) {
+        first.add(read(in));
+      } else {
+        skip(in);
+      }
+      isReadable &= in.bytes()[element] != NOT_READ;
+    }
+    return isReadable ? Elements.text(first, count) : UNREADABLE;
+  }
+
   private static Elements readElements(ByteReader in) {
     long end = (long) in.count() + in.position();
     List<@Nullable Object> values = new ArrayList<>();

@@ -14,7 +14,6 @@ import io.causeline.report.Link;
 import io.causeline.report.Standing;
 import io.causeline.report.Times;
 import io.causeline.report.Trace;
-import io.causeline.wire.Elements;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
@@ -507,9 +506,9 @@ public final class ChainBuilder {
     Shape shape = message.type.shape;
     boolean thread = role.nature() == Role.Nature.THREAD;
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-    @Nullable Object[] values = message.values();
+    @Nullable Object[] values = message.shownValues();
     for (int field = 0; field + 1 < values.length; field++) {
-      Object value = Elements.shown(values[field + 1]);
+      Object value = values[field + 1];
       if (value != Values.UNREADABLE) {
         fields.put(message.type.fields().get(field), value);
       }

@@ -88,6 +88,12 @@ public final class EngineConfig {
   /** The most that one slice's cells may take. The rules that need more get a gap. */
   public long sliceCellBytesMax = Long.MAX_VALUE;
 
+  /**
+   * The most heap that the records take which waiting keys have fetched, and likewise the chains
+   * that are not stored yet. Further triggers are put off under a gap.
+   */
+  public long chainBytesMax = Long.MAX_VALUE;
+
   /** How many tasks each half of the engine may give {@link #executor} at once. */
   public int threads = 1;
 

@@ -4,7 +4,6 @@ import io.causeline.engine.gap.Budget;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.plan.Check;
-import io.causeline.report.Report;
 import io.causeline.wire.Keys;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +58,7 @@ public final class ClauseAllowances {
   private final Map<Integer, OfClause> byCheck = new ConcurrentHashMap<>();
 
   final ElementWork elementWork = new ElementWork();
+  public final ChainRoom chainRoom = new ChainRoom();
 
   /** Keys that gaps may name. Past it, a gap names only their key ranges. */
   final Budget keys = new Budget(10_000, 15);
@@ -138,8 +138,8 @@ public final class ClauseAllowances {
     }
 
     /** Charges what a chain has beyond the least. */
-    void made(Report report, long now) {
-      long charge = charge(Math.max(0, report.events().size() - EVENTS_CHARGED_MIN));
+    void made(int events, long now) {
+      long charge = charge(Math.max(0, events - EVENTS_CHARGED_MIN));
       spare.spend(charge, now);
       found.overspend(charge, now);
       noteFlood(now);

@@ -2,6 +2,7 @@ package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Budget;
 import io.causeline.engine.gap.Unchecked;
+import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.loss.Loss;
@@ -109,7 +110,10 @@ final class TriggerLifecycle {
       boolean waitsOn = key.hasWaited && !key.scope.isLate;
       if (floods && !limits.of(check).reports().admitSearch(frontier)) {
         return giveWay(check, use, Doubt.FLOOD);
-      } else if (mayGiveWay && (effort.mustNotAsk() || (waitsOn && effort.mustNotWait(frontier)))) {
+      } else if (mayGiveWay
+          && (key.graph().isCrowdedOut
+              || effort.mustNotAsk()
+              || (waitsOn && effort.mustNotWait(frontier)))) {
         return giveWay(check, use, Doubt.COSTLY);
       }
       limits.searchCosts(check).addQuestions(key.questions() - askedBefore);
@@ -486,7 +490,7 @@ final class TriggerLifecycle {
       }
       row.notes.put(trial.record, code, digest);
       if (report != null) {
-        charge(chains, report);
+        charge(check, chains, report);
         key.scope.output.reports.add(report);
       }
       markBroken(trial, report != null && !report.assumptions().isEmpty());
@@ -540,8 +544,11 @@ final class TriggerLifecycle {
         new ViolatedTrigger(check.rule.name(), check.countedSince, code, settledAt, assumes));
   }
 
-  /** Whether a chain may be made. Once begun it is finished, however the allowance changes. */
+  /** Whether a chain may be made. Once begun it is finished, unless the heap has no room. */
   private boolean admits(ClauseAllowances.Chains chains, Trial trial, long id) {
+    if (!limits.chainRoom.admits(trial.check.index)) {
+      return false;
+    }
     long code = trial.code(Trial.NoteKind.CHAIN_BEGUN, id);
     boolean admitted =
         !chains.limits(key.scope)
@@ -554,10 +561,12 @@ final class TriggerLifecycle {
     return admitted;
   }
 
-  private void charge(ClauseAllowances.Chains chains, Report report) {
-    key.budget.addChain(report.events().size());
+  private void charge(Check check, ClauseAllowances.Chains chains, Report report) {
+    int events = ChainSize.eventsOf(report);
+    key.budget.addChain(events);
+    limits.chainRoom.take(check.index, (long) events * ChainSize.EVENT_BYTES);
     if (chains.limits(key.scope)) {
-      chains.made(report, key.moment.frontier());
+      chains.made(events, key.moment.frontier());
     }
   }
 
@@ -594,7 +603,7 @@ final class TriggerLifecycle {
     if (suspect == null) {
       return null;
     }
-    charge(chains, suspect);
+    charge(trial.check, chains, suspect);
     count(at, trial.check, Counts.Kind.SUSPECTED);
     boolean proved = ruling.verdict == Ruling.Verdict.VIOLATED && outcomes.ofHistory == null;
     long grounds = proved ? KeptSuspects.ONLY_ITS_TRIGGER : grounds(matches, at);

@@ -124,7 +124,8 @@ final class Exits {
     // No key finds the writes that have a position.
     partial |= mayBeOfPlacedWrite(end);
     graph.spendOnPairs(all.size() / 4);
-    List<CrossingRecord> partners = all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
+    List<CrossingRecord> partners =
+        all.stream().filter(other -> isExit ? fits(end, other) : fits(other, end)).toList();
     // Each becomes a link that is kept until it is followed.
     graph.spendOnPairs((long) Graph.WORK_PER_RECORD / 2 * partners.size());
     return partners;

@@ -1,17 +1,18 @@
 package io.causeline.engine.order;
 
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.groupingBy;
-import io.causeline.engine.protocol.NameRecord.Name;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.causeline.engine.plan.Answer;
 import io.causeline.engine.protocol.NameRecord;
+import io.causeline.engine.protocol.NameRecord.Name;
 import io.causeline.engine.protocol.Vertex;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -81,8 +82,7 @@ final class FreeNames {
       partial |= records.isPartial(key, from, to);
       Fitting fitting =
           compared.computeIfAbsent(
-              new Comparison(key, Name.of(edge)),
-              it -> compare(it, edge.type.freesName()));
+              new Comparison(key, Name.of(edge)), it -> compare(it, edge.type.freesName()));
       others.addAll(inTimeWith(own, fitting.sure));
       unsure |= !inTimeWith(own, fitting.unsure).isEmpty();
     }
@@ -96,7 +96,9 @@ final class FreeNames {
     all.forEach(
         (name, sides) -> {
           Answer fit =
-              isFreed ? NameRecord.fit(comparison.name, name) : NameRecord.fit(name, comparison.name);
+              isFreed
+                  ? NameRecord.fit(comparison.name, name)
+                  : NameRecord.fit(name, comparison.name);
           if (fit != Answer.NO) {
             (fit == Answer.YES ? fitting.sure : fitting.unsure).add(sides);
           }

@@ -1,6 +1,5 @@
 package io.causeline.engine.order;
 
-import java.util.function.LongConsumer;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.ClockErrors;
 import io.causeline.engine.loss.Coverage;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -64,6 +64,9 @@ public final class Graph {
   private record Viewpoint(Coverage coverage, Map<Object, Object> underWay, HandOffs handOffs) {}
 
   public Coverage coverage;
+
+  /** Whether the monitor has no room for its records, so that its key must ask no further. */
+  public boolean isCrowdedOut;
 
   /** It is told what {@link #spendOnPairs} is, and throws to end the work. */
   public LongConsumer pairBudget = work -> {};

@@ -204,7 +204,8 @@ public final class HandOffs {
       List<Vertex> lives = lives(start, from, to);
       List<Vertex> active = records.around(key, from, until);
       graph.spendOnPairs(active.size() / GLANCES_PER_WORK);
-      if (records.isPartial(key, from, until) || active.stream()
+      if (records.isPartial(key, from, until)
+          || active.stream()
               .anyMatch(seen -> seen.clock >= from && mayLiveAt(seen, start, lives))) {
         return true;
       }
@@ -248,13 +249,13 @@ public final class HandOffs {
     }
     graph.spendOnPairs(lives.size() / GLANCES_PER_WORK);
     return lives.stream()
-            .noneMatch(
-                edge ->
-                    edge.kind() == RecordKind.STOP
-                        ? isAtOrAfter(edge, record) && edge.clock <= start.clock
-                        : edge.kind() == RecordKind.START
-                            && isAtOrAfter(record, edge)
-                            && edge.clock > start.clock);
+        .noneMatch(
+            edge ->
+                edge.kind() == RecordKind.STOP
+                    ? isAtOrAfter(edge, record) && edge.clock <= start.clock
+                    : edge.kind() == RecordKind.START
+                        && isAtOrAfter(record, edge)
+                        && edge.clock > start.clock);
   }
 
   /** Whether an actor may have moved, about this time, in a way that gives no order. */

@@ -346,7 +346,8 @@ public final class Search {
   /** Returns whether it has reached more. */
   private boolean crossHandOffs() {
     boolean crossed = false;
-    for (Iterator<Reached.Visit> all = edges.iterator(); all.hasNext() && result == null && links.size() < LINKS_AT_ONCE; ) {
+    for (Iterator<Reached.Visit> all = edges.iterator();
+        all.hasNext() && result == null && links.size() < LINKS_AT_ONCE; ) {
       Reached.Visit edge = all.next();
       graph.spendOnPairs(1);
       if (graph.handOffs.isHere(edge.record, since, to.clock + skew)) {

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.judge.ClauseAllowances;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Flood {
   private static final int CHAINS_BEYOND_ROOM = 1_000;
 
   private final ClauseAllowances limits;
+  private final long chainBytesMax;
   private long room = Integer.MAX_VALUE;
   private long free = room;
   private long floodedUntil;
@@ -31,7 +33,8 @@ final class Flood {
   private boolean holdsBack;
   private boolean flooding;
 
-  Flood(ClauseAllowances limits) {
+  Flood(ClauseAllowances limits, long chainBytesMax) {
+    this.chainBytesMax = chainBytesMax;
     this.limits = limits;
   }
 
@@ -61,6 +64,13 @@ final class Flood {
     limits.allowSpareChains(hasTime ? Math.max(0, free) + CHAINS_BEYOND_ROOM : 0);
     limits.allowRetries(wellInTime ? free : 0);
     holdsBack = flooding && hasTime && free < 0;
+  }
+
+  /** Call it before each turn, also where time is simulated. */
+  void boundHeap(List<Partition> all) {
+    long beyondRoom = Math.max(0, -room) * ChainSize.EVENTS_USUAL * ChainSize.EVENT_BYTES;
+    limits.chainRoom.beginTurn(chainBytesMax - beyondRoom);
+    FetchedRoom.bound(all, chainBytesMax);
   }
 
   boolean mayGiveWay() {

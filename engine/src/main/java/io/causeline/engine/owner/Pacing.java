@@ -80,11 +80,12 @@ final class Pacing {
     this.skip = skip;
     stored = new StoredProgress(toKeys);
 
-    flood = new Flood(limits);
+    flood = new Flood(limits, config.chainBytesMax);
   }
 
   /** Call it before each turn. */
   void review(List<Partition> all, Situation situation) {
+    flood.boundHeap(all);
     if (!timeIsReal) {
       return;
     }

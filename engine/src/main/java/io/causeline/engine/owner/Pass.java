@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One partition's way through the slices. One thread works on it at a time. */
 final class Pass {
@@ -180,6 +181,10 @@ final class Pass {
 
   int waitingKeys() {
     return waiting.size();
+  }
+
+  Stream<Graph> waitingGraphs() {
+    return waiting.values().stream().map(key -> key.graph);
   }
 
   boolean canTake() {

@@ -1,12 +1,12 @@
 package io.causeline.engine.plan;
 
-import java.util.Arrays;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.causeline.engine.protocol;
 
-import java.util.Arrays;
-import java.util.List;
 import io.causeline.engine.plan.Answer;
 import io.causeline.wire.Glob;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Mark;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;

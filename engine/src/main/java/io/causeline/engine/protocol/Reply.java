@@ -34,12 +34,18 @@ public final class Reply {
   /** Only the monitor that answers uses it. */
   public final AnswerRoom room;
 
+  /** Whether its records keep their collections, from which a story finds their triggers. */
+  public final boolean isForStory;
+
   public Reply() {
-    this(new AnswerRoom(Long.MAX_VALUE));
+    room = new AnswerRoom(Long.MAX_VALUE);
+    isForStory = false;
   }
 
+  /** A reply for a story. */
   public Reply(AnswerRoom room) {
     this.room = room;
+    isForStory = true;
   }
 
   public void write(ByteWriter out, VertexWriter vertices) {

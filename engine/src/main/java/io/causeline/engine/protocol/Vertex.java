@@ -3,13 +3,18 @@ package io.causeline.engine.protocol;
 import io.causeline.engine.plan.Identities;
 import io.causeline.engine.plan.RecordType;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.ByteWriter;
+import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A record, with its place in the graph of events. */
@@ -24,6 +29,7 @@ public final class Vertex {
   public static final long UNKNOWN_STEP = Long.MIN_VALUE;
 
   private static final byte[] NO_VALUES = new byte[0];
+  private static final int WORTH_SHORTENING = 128;
 
   public final long id;
   public final long clock;
@@ -52,6 +58,9 @@ public final class Vertex {
   /** The actor's id and then the fields, as batches have them. */
   byte[] values = NO_VALUES;
 
+  /** By place among the values, the text that is left of each collection after {@link #shorten}. */
+  Map<Integer, String> shortened = Map.of();
+
   public Vertex(long id, long clock, RecordType type, boolean onStrand, long actor) {
     this.id = id;
     this.clock = clock;
@@ -64,9 +73,47 @@ public final class Vertex {
     values = encoded;
   }
 
+  /**
+   * Keeps of each collection only what a chain shows, and makes it unreadable otherwise. Each of
+   * its elements can be a key, and each key fetches its own copy of the record.
+   */
+  public void shorten() {
+    if (values.length < WORTH_SHORTENING || type.fields().stream().noneMatch(Elements::areReadBy)) {
+      return;
+    }
+    shortened = new TreeMap<>();
+    ByteReader in = new ByteReader(values);
+    ByteWriter out = new ByteWriter(64);
+    for (int place = 0; in.remaining() > 0; place++) {
+      int start = in.position();
+      Object collection = Values.readShownCollection(in);
+      if (collection == null) {
+        out.raw(values, start, in.position() - start);
+      } else {
+        Values.write(out, Values.UNREADABLE);
+      }
+      if (collection instanceof String text) {
+        shortened.put(place, text);
+      }
+    }
+    values = out.toArray();
+  }
+
+  /** The {@link #values} as reports have them, where a collection is one text. */
+  public @Nullable Object[] shownValues() {
+    @Nullable Object[] shown = values();
+    Arrays.setAll(shown, place -> Elements.shown(shown[place]));
+    shortened.forEach((place, text) -> shown[place] = text);
+    return shown;
+  }
+
   /** About what it takes, with its places in a reply and a graph. */
   public int heapBytes() {
-    return 128 + values.length;
+    int bytes = 128 + values.length;
+    for (String text : shortened.values()) {
+      bytes += 128 + text.length();
+    }
+    return bytes;
   }
 
   public RecordKind kind() {

@@ -7,6 +7,7 @@ import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Reads what one {@link VertexWriter} wrote. */
 public final class VertexReader {
@@ -37,6 +38,12 @@ public final class VertexReader {
     record.previous = id - in.signed();
     record.values = in.blob();
     record.followedIn = (flags & VertexWriter.FOLLOWED) == 0 ? 0 : Slices.of(clock) + in.signed();
+    if ((flags & VertexWriter.SHORTENED) != 0) {
+      record.shortened = new TreeMap<>();
+      for (int left = in.count(); left > 0; left--) {
+        record.shortened.put(in.count(), in.text());
+      }
+    }
     return record;
   }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 public final class VertexWriter {
   static final int ON_STRAND = 1;
   static final int FOLLOWED = 2;
+  static final int SHORTENED = 4;
 
   /** Not by their own numbers, since the records may be of several numberings. */
   private final Object2IntOpenHashMap<RecordType> typeNumbers = new Object2IntOpenHashMap<>();
@@ -24,12 +25,19 @@ public final class VertexWriter {
     } else {
       out.varint(known);
     }
-    out.int8((record.onStrand ? ON_STRAND : 0) | (record.followedIn != 0 ? FOLLOWED : 0));
+    out.int8(
+        (record.onStrand ? ON_STRAND : 0)
+            | (record.followedIn != 0 ? FOLLOWED : 0)
+            | (record.shortened.isEmpty() ? 0 : SHORTENED));
     out.signed(record.id - id).signed(record.clock - clock).int64(record.actor).varint(record.step);
     out.signed(record.id - record.cause).varint(record.causeIndex);
     out.signed(record.id - record.previous).blob(record.values);
     if (record.followedIn != 0) {
       out.signed(record.followedIn - Slices.of(record.clock));
+    }
+    if (!record.shortened.isEmpty()) {
+      out.varint(record.shortened.size());
+      record.shortened.forEach((place, text) -> out.varint(place).text(text));
     }
     id = record.id;
     clock = record.clock;

@@ -62,6 +62,9 @@ final class Answerer {
         reply.cutAt = Math.min(reply.cutAt, records.clock(position));
       } else if (seen.add(position)) {
         Vertex record = records.vertex(position, values);
+        if (!reply.isForStory) {
+          record.shorten();
+        }
         reply.room.add(record);
         reply.records.add(record);
         open.add(record);

@@ -1,5 +1,9 @@
 package io.causeline.monitor.check;
 
+import static io.causeline.engine.host.ChainSize.EVENTS_USUAL;
+import static io.causeline.engine.host.ChainSize.EVENT_BYTES;
+
+import io.causeline.engine.host.ChainSize;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Series;
@@ -46,17 +50,13 @@ final class FindingsQueue {
 
   private static final int WRITES_MAX = 4;
 
-  /** Roughly the heap that a chain's event, a gap and a gap's key take. */
-  private static final int EVENT_BYTES = 1_000;
-
+  /** Roughly the heap that a gap and a gap's key take. */
   private static final int GAP_BYTES = 4_000;
+
   private static final int KEY_BYTES = 100;
 
   /** More than this takes the ledger over half a second to store. */
   private static final long WAITING_BYTES_MAX = 60_000L * EVENT_BYTES;
-
-  /** A chain is taken to have this many events before it is made, and costs no less. */
-  private static final int EVENTS_USUAL = 25;
 
   /** As much may wait as was stored in this time, so it is stored in about this time too. */
   private static final long ROOM_MICROS = 3 * Timing.RETRY / 2;
@@ -265,7 +265,9 @@ final class FindingsQueue {
   }
 
   private static long bytes(@Nullable Report report) {
-    return report == null ? 0 : (long) Math.max(EVENTS_USUAL, report.events().size()) * EVENT_BYTES;
+    return report == null
+        ? 0
+        : (long) Math.max(EVENTS_USUAL, ChainSize.eventsOf(report)) * EVENT_BYTES;
   }
 
   private static long bytes(@Nullable Gap gap) {
