@@ -13,6 +13,8 @@ A monitor's successor takes the same slice or key, so one input stopped monitor 
 | One try at one trigger (`TriggerBudget`) | 16 million units of work; 60,000 sets of values | That trigger is unchecked |
 | | 60,000 events in chains | It is put off under a gap, and goes on later |
 | One turn (`ElementWork`) | 20 million units for all triggers that read over 10,000 elements; 3 million a second while the monitor is late | Those triggers are put off under a gap |
+| A search's pairs of records | They count as elements, in the two budgets above | The same |
+| Chains (`ChainRoom`), and fetched records (`FetchedRoom`) | An eighth of the free heap each | Their triggers are put off under a gap |
 
 A test that spends 16 million units took 2.6 s on shared cores. That lets two collections of 1,000 elements be compared, which takes 4 million, and keeps a turn
 well under the 5 s after which the leader acts.

@@ -1,20 +1,19 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.causeline.engine.loss.Doubt;
-import io.causeline.report.Event;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.loss.Doubt;
+import io.causeline.report.Event;
 import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch is retried and then given up, so that each of its ids gets a report with that chain. */
 @SuppressWarnings("NullAway.Init") // Each test begins its own scene.
@@ -69,7 +68,8 @@ class LargeChainsTest {
   /** The smaller room does not even hold the records from which the chains are made. */
   @ParameterizedTest
   @CsvSource({"10000000, FLOOD", "1000000, COSTLY"})
-  void chainsThatDoNotFitTogetherAreMadeInTurnUnderAGapOfTheirRule(long room, Doubt doubt) throws RuleException {
+  void chainsThatDoNotFitTogetherAreMadeInTurnUnderAGapOfTheirRule(long room, Doubt doubt)
+      throws RuleException {
     giveUpBatch(room, 100, 100);
     scene.west.start("Desk", 1).wakes().sends(new Done("lost"));
     for (int second = 0; second < 60; second++) {
@@ -77,6 +77,8 @@ class LargeChainsTest {
     }
 
     assertThat(scene.reports()).hasSize(101).allMatch(Report::complete);
-    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains(doubt.text)).allMatch(gap -> gap.rules().equals(List.of("r")));
+    assertThat(scene.gaps())
+        .anyMatch(gap -> gap.reason().contains(doubt.text))
+        .allMatch(gap -> gap.rules().equals(List.of("r")));
   }
 }
