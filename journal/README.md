@@ -166,6 +166,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)](bugs/actors/connectors-6-records-that-were-owed.md)
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
+- [guest-10: if another thread changes a message's concurrent map, a key is paired with another entry's value](bugs/actors/guest-10-entries-that-never-existed.md)
+- [guest-2: a typed router that a `Behaviors.setup` returns counts as an actor, so it hides races and its messages are received twice](bugs/actors/guest-2-router-in-a-set-up.md)
+- [guest-3: if an unstashed message stops a typed actor, what `PostStop` sends is caused by the message that unstashed it](bugs/actors/guest-3-stop-for-a-stashed-message.md)
+- [guest-4: the stop of an entity does not follow the `GracefulShutdown` of its region, nor that of a routee its pool's `AdjustPoolSize`](bugs/actors/guest-4-entities-of-a-region-that-shuts-down.md)
+- [guest-5: finding a child gone that was deployed on another node does not follow its end](bugs/actors/guest-5-remote-child-found-gone.md)
+- [guest-6: if a handler stashes its message, unstashes another and then sends, the other message is the cause](bugs/actors/guest-6-stash-then-unstash.md)
+- [guest-7: what a classic actor sends for `SaveSnapshotSuccess` or `DeleteMessagesSuccess` is caused by its latest command, and not by the one that asked](bugs/actors/guest-7-answer-of-a-snapshot-store.md)
+- [guest-8: a handler that finds an actor gone, and then stashes, leaves its actor unordered with that end](bugs/actors/guest-8-found-gone-and-stashed.md)
+- [guest-9: the dead letter of a pub-sub mediator's `Send` does not follow its last recipient's end](bugs/actors/guest-9-mediators-last-recipient-gone.md)
 - [hooks-6b, seen-3 and seen-7: a message that was stashed late counted as received](bugs/actors/hooks-6b-late-stashes.md)
 - [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
 - [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
