@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * jars) and {@code jdk} choose what it runs on; the defaults are the build's own.
  */
 final class App implements AutoCloseable {
+  /** Any agent may be the one that clears up after a JVM that was killed long before this began. */
+  private static final String OF_AN_EARLIER_TEST =
+      "causeline: removing .*, since no agent that can ship it has come for 10 minutes\n";
+
   static final Path AGENT = Path.of("target", "causeline-agent.jar").toAbsolutePath();
   static final Path TEST_CLASSES = Path.of("target", "test-classes").toAbsolutePath();
 
@@ -149,7 +153,7 @@ final class App implements AutoCloseable {
     String said = Files.readString(errors);
     assertThat(process.exitValue()).as("a clean exit:%n%s", said).isZero();
     reader.join();
-    return new Result(List.copyOf(lines), said);
+    return new Result(List.copyOf(lines), said.replaceAll(OF_AN_EARLIER_TEST, ""));
   }
 
   /** A hang may not come again, so its report holds all that can be learned from outside. */
