@@ -77,8 +77,13 @@ class NamesIT {
   }
 
   @Test
-  void aSignatureOrAFieldOfTheRulesSettlesIt() {
-    assertThat(sends).contains("Year{}[Object]", "YearMonth{}[Object]");
+  void aSignatureSettlesIt() {
+    assertThat(sends).contains("Year{}[Object]");
+  }
+
+  @Test
+  void aFieldThatOnePatternReadsDoesNotSettleItForAll() {
+    assertThat(sends).contains("YearMonth{}[Object, YearMonth?]");
   }
 
   @Test

@@ -72,7 +72,7 @@ class OmissionsIT {
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
       App.Result result = App.run(List.of(App.agent(monitor, "omissions")), "OmissionsApp");
-      assertThat(result.errors()).containsOnlyOnce("causeline").contains("'Broadcast' means");
+      assertThat(result.errors()).containsOnlyOnce("causeline").contains("'Broadcast' may mean");
       records = monitor.records();
       notices = monitor.transcript("omissions").notices();
     }

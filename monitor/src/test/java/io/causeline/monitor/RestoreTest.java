@@ -8,10 +8,12 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipping.Sender;
+import io.causeline.wire.DatedPlan;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -166,6 +168,41 @@ class RestoreTest extends WithMonitors {
         .isInstanceOfSatisfying(
             AgentMessage.Refused.class,
             it -> assertThat(it.reason()).isEqualTo(AgentMessage.Reason.UNKNOWN_NODE));
+  }
+
+  @Test
+  void aNodeWithALostPlanOfThePresentNumberIsToldToJoinAnew() throws IOException {
+    start(1).applyRules("test.rules", RULES);
+    int port = addresses.get(0).agentPort();
+    AgentMessage.Welcome welcome;
+    DatedPlan present = null;
+    try (Socket agent = connect(port, Access.AGENT)) {
+      var hello = new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0);
+      welcome = (AgentMessage.Welcome) ask(agent, AgentMessages.encode(hello));
+      while (present == null || present.plan().version() == 0) {
+        if (ask(agent, new byte[0]) instanceof AgentMessage.Plan plan) {
+          present = DatedPlan.decode(plan.plan());
+        }
+      }
+    }
+
+    for (long earlier : new long[] {0, 1}) {
+      var hello =
+          new AgentMessage.Hello(
+              "app",
+              1,
+              welcome.cluster(),
+              welcome.node(),
+              0,
+              0,
+              0,
+              1,
+              0,
+              "",
+              present.appliedAt() - earlier);
+      assertThat(ask(port, Access.AGENT, AgentMessages.encode(hello)))
+          .isInstanceOf(earlier == 0 ? AgentMessage.Welcome.class : AgentMessage.Refused.class);
+    }
   }
 
   private Recorder open(Sender sender, String name) {

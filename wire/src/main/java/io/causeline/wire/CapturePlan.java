@@ -103,7 +103,10 @@ public record CapturePlan(
   }
 
   public static CapturePlan decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+    return read(new ByteReader(bytes));
+  }
+
+  static CapturePlan read(ByteReader in) {
     return new CapturePlan(
         in.count(),
         in.texts(),

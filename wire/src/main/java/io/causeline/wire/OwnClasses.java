@@ -6,7 +6,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,11 +51,16 @@ public final class OwnClasses {
     boolean visit(String name, Contents contents) throws IOException;
   }
 
+  private interface Listing {
+    /** Returns whether it came to the end of the classes. */
+    boolean visit(Visitor visitor) throws IOException;
+  }
+
   /**
    * A jar or folder, with the hashes of its classes' simple names, and how many each root package
    * has.
    */
-  private record Place(Path path, int[] names, Map<String, Integer> roots) {
+  private record Place(Listing listing, int[] names, Map<String, Integer> roots) {
     boolean mayHave(String simpleName) {
       return Arrays.binarySearch(names, simpleName.hashCode()) >= 0;
     }
@@ -62,22 +69,38 @@ public final class OwnClasses {
   private final List<Path> paths;
   private final List<Place> places = new ArrayList<>();
 
-  /** Lists the whole class path, so that a later search need open little of it. */
   public OwnClasses(List<Path> classPath) {
+    this(classPath, List.of());
+  }
+
+  /**
+   * Lists the whole class path, so that a later search need open little of it.
+   *
+   * @param innerJars the {@code jar:} addresses by which a launcher loads jars inside a jar
+   */
+  public OwnClasses(List<Path> classPath, List<URL> innerJars) {
     paths = new ArrayList<>(classPath);
     // A jar's manifest may add paths meanwhile.
     for (int at = 0; at < paths.size(); at++) {
-      IntStream.Builder names = IntStream.builder();
-      Map<String, Integer> roots = new HashMap<>();
-      visit(
-          paths.get(at),
-          (name, contents) -> {
-            names.add(simpleName(name).hashCode());
-            roots.merge(rootOf(name), 1, Integer::sum);
-            return true;
-          });
-      places.add(new Place(paths.get(at), names.build().sorted().toArray(), roots));
+      Path path = paths.get(at);
+      add(
+          visitor ->
+              Files.isDirectory(path) ? visitFolder(path, visitor) : visitJar(path, visitor));
     }
+    innerJars.forEach(address -> add(visitor -> visitInnerJar(address, visitor)));
+  }
+
+  private void add(Listing listing) {
+    IntStream.Builder names = IntStream.builder();
+    Map<String, Integer> roots = new HashMap<>();
+    visit(
+        listing,
+        (name, contents) -> {
+          names.add(simpleName(name).hashCode());
+          roots.merge(rootOf(name), 1, Integer::sum);
+          return true;
+        });
+    places.add(new Place(listing, names.build().sorted().toArray(), roots));
   }
 
   /** The binary names of those that have one of these simple names. */
@@ -86,7 +109,7 @@ public final class OwnClasses {
     for (Place place : places) {
       if (simpleNames.stream().anyMatch(place::mayHave)) {
         visit(
-            place.path,
+            place.listing,
             (name, contents) -> {
               if (simpleNames.contains(simpleName(name))) {
                 byRoot
@@ -121,7 +144,7 @@ public final class OwnClasses {
     Visitor untilFound =
         (name, contents) -> !(rootOf(name).equals(root) && test.test(read(contents)));
     return places.stream()
-        .anyMatch(it -> it.roots.containsKey(root) && !visit(it.path, untilFound));
+        .anyMatch(it -> it.roots.containsKey(root) && !visit(it.listing, untilFound));
   }
 
   private static boolean isFrameworks(String file) {
@@ -173,10 +196,10 @@ public final class OwnClasses {
   }
 
   /** Visits the classes that are not the framework's. Returns whether it came to their end. */
-  private boolean visit(Path place, Visitor visitor) {
+  private static boolean visit(Listing listing, Visitor visitor) {
     Visitor ofOthers = (name, contents) -> isFrameworks(name) || visitor.visit(name, contents);
     try {
-      return Files.isDirectory(place) ? visitFolder(place, ofOthers) : visitJar(place, ofOthers);
+      return listing.visit(ofOthers);
     } catch (IOException | UncheckedIOException | IllegalArgumentException unreadable) {
       // The JVM passes over such a place too.
       return true;
@@ -202,13 +225,23 @@ public final class OwnClasses {
   private boolean visitJar(Path file, Visitor visitor) throws IOException {
     try (JarFile jar = new JarFile(file.toFile(), false)) {
       addNamedBy(file, jar.getManifest());
-      for (var each = jar.entries().asIterator(); each.hasNext(); ) {
-        ZipEntry entry = each.next();
-        String name = entry.getName();
-        String below = name.startsWith(BOOT) ? name.substring(BOOT.length()) : name;
-        if (name.endsWith(SUFFIX) && !visitor.visit(below, () -> jar.getInputStream(entry))) {
-          return false;
-        }
+      return visitEntries(jar, visitor);
+    }
+  }
+
+  /** The launcher shares the open jar with its class loader, so this must not close it. */
+  private static boolean visitInnerJar(URL address, Visitor visitor) throws IOException {
+    return !(address.openConnection() instanceof JarURLConnection inner)
+        || visitEntries(inner.getJarFile(), visitor);
+  }
+
+  private static boolean visitEntries(JarFile jar, Visitor visitor) throws IOException {
+    for (var each = jar.entries().asIterator(); each.hasNext(); ) {
+      ZipEntry entry = each.next();
+      String name = entry.getName();
+      String below = name.startsWith(BOOT) ? name.substring(BOOT.length()) : name;
+      if (name.endsWith(SUFFIX) && !visitor.visit(below, () -> jar.getInputStream(entry))) {
+        return false;
       }
     }
     return true;

@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -62,20 +61,6 @@ public final class Sends implements SendFinder {
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] thrown) {
             return new AnalyzerAdapter(api, reader.getClassName(), access, name, descriptor, null) {
-              /** What the latest lambda returns, until a future comes from elsewhere. */
-              private String result = "";
-
-              @Override
-              public void visitInvokeDynamicInsn(
-                  String called, String makes, Handle linker, Object... with) {
-                boolean lambda = with.length > 1 && with[1] instanceof Handle;
-                result =
-                    lambda
-                        ? Type.getReturnType(((Handle) with[1]).getDesc()).getInternalName()
-                        : "";
-                super.visitInvokeDynamicInsn(called, makes, linker, with);
-              }
-
               @Override
               public void visitMethodInsn(
                   int opcode, String owner, String callee, String takes, boolean ofInterface) {
@@ -83,11 +68,6 @@ public final class Sends implements SendFinder {
                   int words = (Type.getArgumentsAndReturnSizes(takes) >> 2) - 1;
                   List<Object> arguments = stack.subList(stack.size() - words, stack.size());
                   found[0] |= types.stream().anyMatch(arguments::contains);
-                }
-                if (isPipe(owner, callee)) {
-                  found[0] |= types.contains(result);
-                } else if (returnsFuture(takes) && !owner.contains("/concurrent/")) {
-                  result = "";
                 }
                 super.visitMethodInsn(opcode, owner, callee, takes, ofInterface);
               }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.pattern.Patterns;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,8 @@ class SendsTest {
   record Loaded() {}
 
   record Phase() {}
+
+  record Made() {}
 
   interface Store {
     CompletionStage<Saved> save();
@@ -33,6 +38,18 @@ class SendsTest {
       Patterns.pipe(loading, context).to(to);
     }
 
+    void pipeALambdasResult() {
+      var made = CompletableFuture.supplyAsync(() -> new Made()).orTimeout(1, TimeUnit.SECONDS);
+      Patterns.pipe(made, context).to(to);
+    }
+
+    void pipeBesideALambda(Map<String, Phase> phases, CompletionStage<String> other) {
+      phases.computeIfAbsent("k", key -> new Phase());
+      Patterns.pipe(other, context).to(to);
+      var unused = CompletableFuture.supplyAsync(() -> new Phase());
+      Patterns.pipe(other, context).to(to);
+    }
+
     void pipeOthers(CompletionStage<String> other) {
       Patterns.pipe(store.phase().thenApply(Object::toString), context).to(to);
       CompletionStage<Phase> phase = store.phase();
@@ -47,6 +64,11 @@ class SendsTest {
   void whatIsPipedFromAnotherClasssMethodIsAMessage() throws IOException {
     assertThat(isMessage(Saved.class)).isTrue();
     assertThat(isMessage(Loaded.class)).isTrue();
+  }
+
+  @Test
+  void whatALambdaGivesToAPipedFutureIsAMessage() throws IOException {
+    assertThat(isMessage(Made.class)).isTrue();
   }
 
   @Test

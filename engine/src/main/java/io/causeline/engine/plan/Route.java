@@ -159,8 +159,14 @@ public final class Route {
         pattern.type() == null
             || (shape != null
                 && shape.planVersion() >= slot.since
-                && (shape.types().contains(pattern.type()) || isInDoubt(pattern, shape)));
+                && (shape.types().contains(pattern.type()) || mayMean(pattern, shape)));
     return pattern.kind() == type.event() && !type.repeatsStart() && actorFits && messageFits;
+  }
+
+  /** A pattern that reads a field which the framework's class lacks means the application's. */
+  private static boolean mayMean(Pattern pattern, Shape shape) {
+    return isInDoubt(pattern, shape)
+        && pattern.fields().stream().noneMatch(field -> shape.lacks(field.path()));
   }
 
   private static boolean isUnrecorded(Pattern pattern, @Nullable Shape shape) {

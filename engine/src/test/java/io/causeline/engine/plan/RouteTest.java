@@ -28,6 +28,15 @@ class RouteTest {
   }
 
   @Test
+  void aFieldThatTheFrameworksClassLacksSettlesItsOwnPatternOnly() throws RuleException {
+    String text = "rule bare { never any sends Done } rule own { never any sends Done(k: 1) }";
+
+    assertThat(routes(text, Shape.inDoubt("Done")))
+        .isNotEmpty()
+        .allMatch(route -> route.pattern.fields().isEmpty());
+  }
+
+  @Test
   void anUnrecordedEventIsUnderNoKeyEvenIfTheKeyIsEmpty() throws RuleException {
     Route omitted = route(Shape.unrecorded("Done"), 7);
     assertThat(omitted.bind(VALUES, Route.unbound(0))).isEqualTo(Answer.UNKNOWN);

@@ -27,6 +27,10 @@ public final class OldEntries {
     return entry.format() >= 6;
   }
 
+  public static boolean skipsPositionsOfAnOutage(Command.Entry entry) {
+    return entry.format() >= 7;
+  }
+
   /** Whether a gap's {@code checkedLate} is kept only while it is true of the whole gap. */
   public static boolean provesLateChecks(int entryFormat) {
     return entryFormat >= 7;

@@ -56,6 +56,10 @@ final class UnheardTime {
     var outage =
         new Outage(from, entry.time() + (narrow ? AGENT_ARRIVES_MICROS : Outage.MARGIN_MICROS));
     keep(outage, head);
+    if (OldEntries.skipsPositionsOfAnOutage(entry)) {
+      // Disks that were all rolled back look the same, and readers may hold the lost positions.
+      head.sequence = Math.max(head.sequence, entry.time());
+    }
     List<String> rules =
         state.rules.current().rules().stream()
             .filter(StoredRules.Installed::on)

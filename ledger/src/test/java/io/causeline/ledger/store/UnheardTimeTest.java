@@ -63,6 +63,15 @@ class UnheardTimeTest {
   }
 
   @Test
+  void positionsGoOnFromTheTimeAfterAnOutageThatMayHideARollback() {
+    apply(START, progress(START));
+    apply(START + 20 * SECOND, progress(START));
+
+    assertThat(store.query(archive -> archive.gapsAfter(0, 1)).get(0).sequence())
+        .isGreaterThan(START + 20 * SECOND);
+  }
+
+  @Test
   void aShortOneIsAGapUntilAMonitorTakesAgentsAgain() {
     apply(START, progress(START));
     listeningSince = Long.MAX_VALUE;

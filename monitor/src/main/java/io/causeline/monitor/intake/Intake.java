@@ -19,6 +19,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
+import io.causeline.wire.DatedPlan;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -349,9 +351,22 @@ public final class Intake implements FetchServer.Spools {
     return Math.max(0, around.clock().now() - hello.unheardMicros() - Timing.MONITOR_SILENT);
   }
 
-  /** If a majority of the disks were set back together, only a later plan gives that away. */
+  /** If a majority of the disks were set back together, only a lost plan gives that away. */
   private static boolean isOfThisHistory(AgentMessage.Hello hello, View view) {
-    return hello.cluster() == view.lineageId() && hello.planVersion() <= view.rules().version();
+    long appliedAt = hello.planAppliedAt();
+    // A version that is no longer listed can have been lost only in what looked like an outage.
+    return hello.cluster() == view.lineageId()
+        && hello.planVersion() <= view.rules().version()
+        && (appliedAt == 0
+            || stored(hello.planVersion(), view)
+                .map(rules -> rules.appliedAt() == appliedAt)
+                .orElse(view.storage().outages().stream().allMatch(it -> it.to() < appliedAt)));
+  }
+
+  private static Optional<StoredRules> stored(int version, View view) {
+    return Stream.concat(Stream.of(view.rules()), view.earlierRules().stream())
+        .filter(rules -> rules.version() == version)
+        .findFirst();
   }
 
   private static @Nullable String origin(AgentMessage.Hello hello) {
@@ -472,18 +487,11 @@ public final class Intake implements FetchServer.Spools {
     if (rules.version() != session.planVersion || off != session.off) {
       session.planVersion = rules.version();
       session.off = off;
-      session.link.send(new AgentMessage.Plan(rules.plan(), off, keyPrint(rules.version())));
+      // A plan must go out with the hash key of its own version, which may not be the latest.
+      StoredRules own = stored(rules.version(), around.ledger().view()).orElse(StoredRules.NONE);
+      byte[] plan = DatedPlan.encode(rules.plan(), own.appliedAt());
+      session.link.send(new AgentMessage.Plan(plan, off, own.keyPrint()));
     }
-  }
-
-  /** A plan must go out with the hash key of its own version, which may not be the latest. */
-  private long keyPrint(int version) {
-    View view = around.ledger().view();
-    return Stream.concat(Stream.of(view.rules()), view.earlierRules().stream())
-        .filter(rules -> rules.version() == version)
-        .mapToLong(StoredRules::keyPrint)
-        .findFirst()
-        .orElse(0);
   }
 
   private void answer(Session session, AgentMessage.Ping ping) {

@@ -302,7 +302,7 @@ public final class AppliedPlan {
       if (best != Fit.YES
           && TypeNames.matches(written, name)
           && !(traffic && TypeNames.isPlatforms(name))) {
-        Fit fit = namesakes.fit(written, name, type, plan);
+        Fit fit = namesakes.fit(written, name);
         best = fit == Fit.NO ? best : fit;
       }
     }

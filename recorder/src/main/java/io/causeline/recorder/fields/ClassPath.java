@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The application's classes that the rules' names could mean. It is read once for each name. */
 public final class ClassPath {
   private final List<Path> places = new ArrayList<>();
+  private final List<URL> innerJars = new ArrayList<>();
   private final Set<String> namesSought = new HashSet<>();
   private final Set<String> found = new HashSet<>();
   private final WeakReference<@Nullable ClassLoader> loader;
@@ -32,6 +33,8 @@ public final class ClassPath {
         try {
           if (url.getProtocol().equals("file")) {
             places.add(Path.of(url.toURI()));
+          } else if (url.getProtocol().equals("jar") && url.getPath().endsWith(".jar!/")) {
+            innerJars.add(url);
           }
         } catch (URISyntaxException | IllegalArgumentException unescapedOrRelative) {
           places.add(Path.of(url.getPath()).toAbsolutePath());
@@ -54,7 +57,7 @@ public final class ClassPath {
   /** Call it while there is nothing else to do, since the first actor system waits for its plan. */
   public OwnClasses list() {
     if (classes == null) {
-      classes = new OwnClasses(places);
+      classes = new OwnClasses(places, innerJars);
     }
     return classes;
   }

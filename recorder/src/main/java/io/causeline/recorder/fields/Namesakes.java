@@ -51,16 +51,14 @@ public final class Namesakes {
   }
 
   /** For a name that fits this ancestor of a message's class. */
-  Fit fit(String written, String ancestor, Class<?> type, CapturePlan plan) {
+  Fit fit(String written, String ancestor) {
     if (TypeNames.matches(written, ancestor, own)) {
       return Fit.YES;
     }
     List<String> namesakes =
         own.stream().filter(it -> TypeNames.matches(written, it)).sorted().toList();
     List<Fit> messages =
-        readsAbsentField(written, type, plan)
-            ? List.of(Fit.YES)
-            : namesakes.stream().map(it -> search == null ? Fit.NO : search.isMessage(it)).toList();
+        namesakes.stream().map(it -> search == null ? Fit.NO : search.isMessage(it)).toList();
     boolean hidden = messages.contains(Fit.YES);
     if ((hidden || !messages.contains(Fit.MAYBE)) && said.add(written)) {
       String meaning = hidden ? "means %s, and does not match %s" : "may mean %s, or %s";
@@ -69,12 +67,5 @@ public final class Namesakes {
               .formatted(written, String.join(" or ", namesakes), ancestor));
     }
     return hidden ? Fit.NO : Fit.MAYBE;
-  }
-
-  private static boolean readsAbsentField(String written, Class<?> type, CapturePlan plan) {
-    return plan.captures().stream()
-        .filter(capture -> written.equals(capture.type()))
-        .flatMap(capture -> capture.fields().stream())
-        .anyMatch(path -> new FieldPath(type, path).isAbsent());
   }
 }

@@ -21,7 +21,12 @@ public record Identity(String name, long token, long cluster, int node, long key
   }
 
   AgentMessage.Hello hello(
-      long oldestBatch, long micros, int planVersion, long earlierToken, String origin) {
+      long oldestBatch,
+      long micros,
+      int planVersion,
+      long earlierToken,
+      String origin,
+      long planAppliedAt) {
     return new AgentMessage.Hello(
         name,
         token,
@@ -32,6 +37,7 @@ public record Identity(String name, long token, long cluster, int node, long key
         micros,
         planVersion,
         earlierToken,
-        origin);
+        origin,
+        planAppliedAt);
   }
 }

@@ -12,6 +12,7 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.DatedPlan;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
@@ -98,6 +99,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private long lastBatchAboutPeer = -1;
   private @Nullable MeasuredClock clock;
   private @Nullable CapturePlan plan;
+  private long planAppliedAt;
   private KeyedHash hashOfPlan = KeyedHash.NONE;
   private boolean off;
   private @Nullable Encoder encoder;
@@ -396,6 +398,11 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   }
 
   @Override
+  public long planAppliedAt() {
+    return planAppliedAt;
+  }
+
+  @Override
   public long earlierToken() {
     return earlierToken;
   }
@@ -422,12 +429,14 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
 
   @Override
   public void planned(AgentMessage.Plan next) {
-    CapturePlan offered = CapturePlan.decode(next.plan());
+    DatedPlan dated = DatedPlan.decode(next.plan());
+    CapturePlan offered = dated.plan();
     // After a move, a monitor that lags may offer an older plan.
     CapturePlan newest = plan == null || offered.version() > plan.version() ? offered : plan;
     boolean changed = !newest.equals(plan) || next.off() != off;
     if (!newest.equals(plan)) {
       hashOfPlan = hashFor(newest, next.keyPrint());
+      planAppliedAt = dated.appliedAt();
     }
     plan = newest;
     off = next.off();

@@ -36,6 +36,11 @@ final class Uplink {
     /** The latest that it has recorded under; 0 if there is none. */
     int planVersion();
 
+    /** When that version was applied; 0 if it is not known. */
+    default long planAppliedAt() {
+      return 0;
+    }
+
     /** That of the node that the monitors last disowned; 0 if there is none. */
     long earlierToken();
 
@@ -214,7 +219,12 @@ final class Uplink {
     long time = clock == null || clock.samples() == 0 ? 0 : clock.now();
     long micros = identity.node() == 0 ? source.unheardMicros() : time;
     return identity.hello(
-        spool.oldest(), micros, source.planVersion(), source.earlierToken(), source.origin());
+        spool.oldest(),
+        micros,
+        source.planVersion(),
+        source.earlierToken(),
+        source.origin(),
+        source.planAppliedAt());
   }
 
   private void handle(MonitorCall from, AgentMessage message, long now) throws IOException {

@@ -26,6 +26,7 @@ public sealed interface AgentMessage {
    * @param planVersion the latest that the node has recorded under; 0 if there is none
    * @param earlierToken that of the node whose place a new one takes; 0 if there is none
    * @param origin the text of a new node's {@link io.causeline.wire.Origin}, or empty
+   * @param planAppliedAt as in its latest {@link io.causeline.wire.DatedPlan}; 0 if it is not known
    */
   record Hello(
       String name,
@@ -37,7 +38,8 @@ public sealed interface AgentMessage {
       long micros,
       int planVersion,
       long earlierToken,
-      String origin)
+      String origin,
+      long planAppliedAt)
       implements AgentMessage {
     public Hello(
         String name,
@@ -50,7 +52,17 @@ public sealed interface AgentMessage {
         int planVersion,
         long earlierToken) {
       this(
-          name, token, cluster, node, oldestBatch, keyPrint, micros, planVersion, earlierToken, "");
+          name,
+          token,
+          cluster,
+          node,
+          oldestBatch,
+          keyPrint,
+          micros,
+          planVersion,
+          earlierToken,
+          "",
+          0);
     }
 
     /** For how long a new node's events may have gone unrecorded. */

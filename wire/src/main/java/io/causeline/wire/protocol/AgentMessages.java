@@ -146,8 +146,11 @@ public final class AgentMessages {
       out.writeLong(hello.micros());
       out.writeInt(hello.planVersion());
       out.writeLong(hello.earlierToken());
-      if (!hello.origin().isEmpty()) {
+      if (!hello.origin().isEmpty() || hello.planAppliedAt() != 0) {
         out.writeUTF(hello.origin());
+      }
+      if (hello.planAppliedAt() != 0) {
+        out.writeLong(hello.planAppliedAt());
       }
     } else if (message instanceof AgentMessage.Welcome welcome) {
       out.writeByte(WELCOME);
@@ -261,7 +264,8 @@ public final class AgentMessages {
         in.readLong(),
         in.readInt(),
         in.readLong(),
-        in.available() > 0 ? in.readUTF() : "");
+        in.available() > 0 ? in.readUTF() : "",
+        in.available() > 0 ? in.readLong() : 0);
   }
 
   private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {
