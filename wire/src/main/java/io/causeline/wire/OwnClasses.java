@@ -93,14 +93,21 @@ public final class OwnClasses {
   private void add(Listing listing) {
     IntStream.Builder names = IntStream.builder();
     Map<String, Integer> roots = new HashMap<>();
-    visit(
+    visitAll(
         listing,
         (name, contents) -> {
           names.add(simpleName(name).hashCode());
-          roots.merge(rootOf(name), 1, Integer::sum);
+          if (!isFrameworks(name)) {
+            roots.merge(rootOf(name), 1, Integer::sum);
+          }
           return true;
         });
     places.add(new Place(listing, names.build().sorted().toArray(), roots));
+  }
+
+  /** Whether any class has this simple name, be it the application's or a library's. */
+  public boolean hasAnyNamed(String simpleName) {
+    return places.stream().anyMatch(place -> place.mayHave(simpleName));
   }
 
   /** The binary names of those that have one of these simple names. */
@@ -188,7 +195,7 @@ public final class OwnClasses {
     }
   }
 
-  private static String rootOf(String file) {
+  public static String rootOf(String file) {
     int first = Math.max(0, file.indexOf('/'));
     int second = file.indexOf('/', first + 1);
     boolean domain = first == 2 || DOMAINS.contains(file.substring(0, first));
@@ -197,9 +204,13 @@ public final class OwnClasses {
 
   /** Visits the classes that are not the framework's. Returns whether it came to their end. */
   private static boolean visit(Listing listing, Visitor visitor) {
-    Visitor ofOthers = (name, contents) -> isFrameworks(name) || visitor.visit(name, contents);
+    return visitAll(
+        listing, (name, contents) -> isFrameworks(name) || visitor.visit(name, contents));
+  }
+
+  private static boolean visitAll(Listing listing, Visitor visitor) {
     try {
-      return listing.visit(ofOthers);
+      return listing.visit(visitor);
     } catch (IOException | UncheckedIOException | IllegalArgumentException unreadable) {
       // The JVM passes over such a place too.
       return true;
