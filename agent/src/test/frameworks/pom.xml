@@ -15,6 +15,7 @@
     <dependency><groupId>${group}</groupId><artifactId>${product}-http_2.13</artifactId><version>${http}</version></dependency>
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-netty-shaded</artifactId><version>1.85.1</version></dependency>
     <dependency><groupId>io.grpc</groupId><artifactId>grpc-stub</artifactId><version>1.85.1</version></dependency>
+    <dependency><groupId>org.playframework</groupId><artifactId>shaded-asynchttpclient</artifactId><version>3.0.10</version></dependency>
     <dependency><groupId>com.esotericsoftware</groupId><artifactId>kryo</artifactId><version>5.7.1</version></dependency>
     <dependency><groupId>io.aeron</groupId><artifactId>aeron-driver</artifactId><version>${aeron}</version></dependency>
   </dependencies>

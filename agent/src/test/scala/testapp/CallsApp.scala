@@ -9,6 +9,7 @@ object CallsApp {
     val shared = new Shared(ActorSystem("calls", Scene.config("")))
     if (!Scene.skips("http")) {
       new HttpCallScenes(shared).playAll()
+      new PlayClientScenes(shared).playAll()
       new GrpcScenes(shared).playAll()
       new HeaderScenes(shared).playAll()
     }
@@ -30,6 +31,9 @@ object CallClaims {
 
   /** Nothing puts the first before the second, and no call can seem to. */
   def apart(first: Note, second: Note): Unit = claim(first, "is apart from", second.id)
+
+  /** The step that sent the first causes the second. */
+  def stepCauses(first: Note, second: Note): Unit = claim(first, "is a cause of", second.id)
 
   def fromOutside(note: Note, outside: Boolean): Unit = claim(note, "has an outside source:", outside.toString)
 

@@ -37,6 +37,7 @@ final class ElementScenes(shared: Shared) {
       }
     }
     play("element-fixed")(fixedSources())
+    play("element-completeFuture")(completeFutures())
     play("element-replies")(replies())
     play("element-waits")(waits())
     play("element-silent")(silent())
@@ -44,6 +45,14 @@ final class ElementScenes(shared: Shared) {
     offered("boundedQueue") { out => val queue = Source.queue[Notes](50).to(out).run(); queue.offer(_) }
     offered("mergeHub") { out => val hub = MergeHub.source[Notes].to(out).run(); Source.single(_).runWith(hub) }
   }
+
+  private def completeFutures(): Unit =
+    for (source <- Seq[Future[Note] => Source[Note, Any]](Source.future, it => Source.single(0).flatMapConcat(_ => Source.future(it)))) {
+      val reply = step(answered())
+      val heard = new Marks(shared)
+      step(source(reply).runForeach(_ => heard.add()))
+      Claims.causes(step(reply.value.get.get), heard.next())
+    }
 
   private def number(notes: Notes): Int = notes.head.id.hashCode.abs
   private def later(notes: Notes): Future[Notes] = Future { Thread.sleep(number(notes) % 3); notes }

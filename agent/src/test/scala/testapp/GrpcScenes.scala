@@ -52,11 +52,15 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
       (if (direct) channel.directExecutor() else channel).build()
     }
     // A channel's first call waits for its addresses.
-    for ((name, scene) <- List[(String, Channel => Unit)]("async" -> async, "blocking" -> blocking, "future" -> future, "streams" -> streams)) {
+    for ((name, scene) <- scenes) {
       val channel = connect()
       for (round <- List("first", "later")) play(s"grpc-$name-$round-${if (direct) "direct" else "pooled"}")(scene(channel))
     }
   }
+
+  private def scenes = List[(String, Channel => Unit)](
+    "async" -> async, "blocking" -> blocking, "future" -> future, "streams" -> streams, "iterator" -> iterator,
+    "shared" -> sharedCall, "credentials" -> credentials, "lateAnswer" -> lateAnswer)
 
   private def call(channel: Channel) = channel.newCall(unary, CallOptions.DEFAULT)
 
@@ -82,6 +86,50 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
     val served = atServer.next()
     byHeaders(asked, served)
     byHeaders(served, heard)
+  }
+
+  private def iterator(channel: Channel): Unit = {
+    val answers = ClientCalls.blockingServerStreamingCall(channel, streamed, CallOptions.DEFAULT, "x")
+    val (response, _, _) = (take(responses), atServer.next(), atServer.next())
+    val first = markAnd(response.onNext("x"))
+    byHeaders(first, step { answers.next(); mark() })
+    crosses(markAnd(response.onNext("y")), step { answers.next(); mark() })
+    crosses(markAnd(response.onCompleted()), step { answers.hasNext; mark() })
+  }
+
+  /** One step runs the callback that queues the answer, and another takes that. */
+  private def sharedCall(channel: Channel): Unit = {
+    val call = ClientCalls.blockingBidiStreamingCall(channel, streamed, CallOptions.DEFAULT)
+    step(call.write("x"))
+    val (response, _) = (take(responses), atServer.next())
+    val sent = markAnd(response.onNext("x"))
+    byHeaders(sent, step { call.hasNext; mark() })
+    byHeaders(sent, step { call.read(); mark() })
+    crosses(markAnd(response.onCompleted()), step { call.read(); mark() })
+  }
+
+  private def credentials(channel: Channel): Unit = {
+    val appliers = new LinkedBlockingQueue[CallCredentials.MetadataApplier]
+    val options = CallOptions.DEFAULT.withCallCredentials((_, _, applier) => appliers.add(applier))
+    val asked = markAnd(ClientCalls.asyncUnaryCall(channel.newCall(unary, options), "x", marking(atClient)))
+    val allowed = markAnd(take(appliers).apply(new Metadata))
+    val (served, heard, _) = (atServer.next(), atClient.next(), atClient.next())
+    byHeaders(asked, served)
+    byHeaders(allowed, served)
+    byHeaders(served, heard)
+    step(ClientCalls.blockingUnaryCall(channel, unary, CallOptions.DEFAULT, "x"))
+    val servedNext = atServer.next()
+    apart(asked, servedNext)
+    apart(allowed, servedNext)
+  }
+
+  /** The request does not cause the step that answers it. */
+  private def lateAnswer(channel: Channel): Unit = {
+    val asked = markAnd(ClientCalls.asyncBidiStreamingCall(channel.newCall(streamed, CallOptions.DEFAULT), marking(atClient)))
+    val response = take(responses)
+    step { response.onNext("x"); response.onCompleted() }
+    stepCauses(asked, atClient.next())
+    stepCauses(asked, atClient.next())
   }
 
   private def streams(channel: Channel): Unit = {

@@ -16,6 +16,7 @@ import org.apache.pekko.http.scaladsl.settings.ServerSettings
 import org.apache.pekko.stream.scaladsl.{Flow, Sink, Source}
 import org.apache.pekko.util.ByteString
 import scala.concurrent.{Await, Future, Promise}
+import scala.concurrent.duration._
 import testapp.CallClaims._
 
 /** Every HTTP client calls every server: plainly, and with a part of either body that comes late. */
@@ -63,6 +64,10 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     }
     for (server <- List("function", "jdk"); (name, client) <- List("pool" -> pool, "jdk" -> jdk))
       play(s"$name-shares-$server")(sharesAConnection(client, s"http://127.0.0.1:${servers(server)}"))
+    play("timed-out") {
+      jdk.get(s"http://127.0.0.1:${servers("function")}/never")
+      crosses(atServer.next(), atClient.next())
+    }
   }
 
   private def calls(client: Client, url: String, stampsResponse: Boolean): Unit = {
@@ -114,6 +119,10 @@ final class HttpCallScenes(shared: Shared) extends TwoEnds(shared) {
     case "/upload" =>
       atServer.add()
       request.entity.dataBytes.runWith(Sink.ignore).map { _ => atServer.add(); HttpResponse() }
+    case "/never" =>
+      val timeout = request.header[headers.`Timeout-Access`].get.timeoutAccess
+      timeout.update(20.millis, (_: HttpRequest) => { atServer.add(); HttpResponse(503).addHeader(headers.Connection("close")) })
+      Future.never
     case "/late" =>
       atServer.add()
       val response = Promise[HttpResponse]()

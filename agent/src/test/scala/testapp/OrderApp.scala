@@ -28,6 +28,7 @@ object OrderApp {
     new PeriodicScenes(shared).playAll()
     new StreamScenes(shared).playAll()
     new ElementScenes(shared).playAll()
+    if (!Scene.skips("http")) new GuavaScenes(shared).playAll()
     if (!Scene.skips("http")) new HttpScenes(shared).playAll()
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +95,11 @@ class CallsIT {
     if (claim[2].equals("has an outside source:")) {
       boolean outside = pastOf(first, false).stream().anyMatch(it -> markOf(it) == Mark.OUTSIDE);
       found = claim[2] + " " + outside;
+    } else if (claim[2].equals("is a cause of")) {
+      found =
+          (causes(first, requireNonNull(sends.get(claim[3]))) ? claim[2] : "is no cause of")
+              + " "
+              + claim[3];
     } else {
       found = relation(first, requireNonNull(sends.get(claim[3]))) + " " + claim[3];
     }
@@ -105,6 +111,18 @@ class CallsIT {
       return "is before";
     }
     return pastOf(second, true).contains(first) ? "crosses to" : "is apart from";
+  }
+
+  /** Whether the step that sent the first causes the second. */
+  private boolean causes(Entry first, @Nullable Entry second) {
+    if (second == null) {
+      return false;
+    }
+    boolean waits = second.kind() == RecordKind.WAIT;
+    return second.id() == first.cause()
+        || (!waits && causes(first, byId.get(second.cause())))
+        || ((waits || second.kind() == RecordKind.JOIN)
+            && causes(first, byId.get(second.previous())));
   }
 
   /** With {@code crossing}, each entrance counts as being after every exit that fits it. */

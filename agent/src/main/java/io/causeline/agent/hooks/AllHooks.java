@@ -35,6 +35,7 @@ public final class AllHooks {
           HttpHooks.class,
           JdkClientHooks.class,
           JdkServerHooks.class,
+          GuavaHooks.class,
           GrpcHooks.class,
           PlayHooks.class,
           ArteryHooks.class);

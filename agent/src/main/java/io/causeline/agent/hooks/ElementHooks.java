@@ -6,6 +6,7 @@ import io.causeline.agent.trace.services.Element;
 import io.causeline.agent.trace.services.Queries;
 import io.causeline.agent.trace.streams.BufferedElements;
 import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.ReadySources;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamPart.Port;
@@ -32,6 +33,7 @@ public final class ElementHooks {
   private static final String EMITTING = STAGE + "$EmittingSingle";
   private static final String SUB_INLET = STAGE + "$SubSinkInlet";
   private static final String SUB_OUTLET = STAGE + "$SubSourceOutlet";
+  private static final String SINGLE = "stream.impl.fusing.GraphStages$SingleSource";
   private static final String BUFFER = "stream.impl.FixedSizeBuffer$FixedSizeBuffer";
 
   private ElementHooks() {}
@@ -323,6 +325,35 @@ public final class ElementHooks {
       if (stage != null) {
         stage.take(ElementCauses.UNKNOWN);
       }
+    }
+  }
+
+  @Hook(in = "stream.scaladsl.Source$", method = "future")
+  public static final class SourceOfFuture {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object future) {
+      ReadySources.makeFrom(future);
+    }
+
+    @OnMethodExit(onThrow = true)
+    public static void exit() {
+      ReadySources.makeFrom(null);
+    }
+  }
+
+  @Hook(in = SINGLE, method = Hook.CONSTRUCTOR)
+  public static final class MakeSingle {
+    @OnMethodExit
+    public static void exit(@This Holder source) {
+      ReadySources.made(source);
+    }
+  }
+
+  @Hook(in = SINGLE, method = "elem")
+  public static final class TakeSingle {
+    @OnMethodEnter
+    public static void enter(@This Holder source) {
+      ReadySources.take(source);
     }
   }
 }

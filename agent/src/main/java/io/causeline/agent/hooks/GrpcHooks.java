@@ -7,20 +7,18 @@ import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
 import io.causeline.agent.trace.services.Calls.Running;
 import io.causeline.agent.trace.services.Library;
+import io.causeline.agent.trace.services.QueuedAnswers;
 import io.causeline.agent.trace.services.StampHeaders;
-import io.causeline.agent.trace.tasks.Noted;
-import io.causeline.agent.trace.tasks.Tasks;
-import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** grpc-java's clients and servers, over any of its transports. */
@@ -29,15 +27,20 @@ public final class GrpcHooks {
   private static final String CLIENTS_LISTENER = CLIENT + "$ClientStreamListenerImpl";
   private static final String DELAYED = "io.grpc.internal.DelayedClientCall";
   private static final String DELAYED_LISTENER = DELAYED + "$DelayedListener";
-  private static final String FUTURE = "io.grpc.stub.ClientCalls$GrpcFuture";
+  private static final String ITERATOR = "io.grpc.stub.ClientCalls$BlockingResponseStream";
+  private static final String BLOCKING = "io.grpc.stub.BlockingClientCall";
   private static final String SERVER = "io.grpc.internal.ServerCallImpl";
   private static final String SERVERS_LISTENER = SERVER + "$ServerStreamListenerImpl";
   private static final String TRANSPORT = "io.grpc.internal.ServerImpl$ServerTransportListenerImpl";
 
-  /** A blocking stub's executors, which the caller drains while it waits. */
-  private static final String THREADLESS = "io.grpc.stub.ClientCalls$Thread";
+  /** The executor of a blocking unary call, which the caller drains while it waits. */
+  private static final String THREADLESS = "io.grpc.stub.ClientCalls$ThreadlessExecutor";
 
   private GrpcHooks() {}
+
+  private static boolean isStatus(Throwable thrown) {
+    return thrown.getClass().getName().equals("io.grpc.StatusException");
+  }
 
   /** A call that waits for its channel's addresses is started later, by another thread. */
   @Hook(in = DELAYED_LISTENER, method = Hook.CONSTRUCTOR, library = Library.GRPC)
@@ -65,18 +68,19 @@ public final class GrpcHooks {
     public static void enter(
         @This Holder client,
         @Argument(0) @Nullable Object listener,
-        @Argument(1) @Nullable Object headers,
+        @Argument(1) @Nullable Holder headers,
         @FieldValue("clientStreamProvider") Object streams,
         @FieldValue("callOptions") Object options) {
       String host = hostOf(streams);
       Call delayed = Calls.heldBy(listener);
       Call call = delayed == null ? Call.make(Protocol.GRPC, host) : delayed;
       Object executor = Reflect.callNullable(options, "getExecutor");
-      if (executor != null && executor.getClass().getName().startsWith(THREADLESS)) {
+      if (executor != null && executor.getClass().getName().equals(THREADLESS)) {
         call.markBlocking();
       }
       client.causelineHold(call);
       if (headers != null) {
+        headers.causelineHold(call);
         StampHeaders.putInGrpc(headers, call.stampRequest(host, false));
       }
     }
@@ -170,35 +174,89 @@ public final class GrpcHooks {
     }
   }
 
-  @Hook(in = FUTURE, method = Hook.CONSTRUCTOR, library = Library.GRPC)
-  public static final class MakeAnswer {
+  @Hook(
+      in = {ITERATOR, BLOCKING},
+      method = Hook.CONSTRUCTOR,
+      library = Library.GRPC)
+  public static final class MakeReader {
     @OnMethodExit
-    public static void exit(@This Object future) {
-      Waits.made(future);
+    public static void exit(@This Holder reader) {
+      reader.causelineHold(new QueuedAnswers());
     }
   }
 
   @Hook(
-      in = FUTURE,
-      method = {"set", "setException"},
+      in = {ITERATOR + "$QueuingListener", BLOCKING + "$QueuingListener"},
+      method = {"onMessage", "onClose"},
       library = Library.GRPC)
-  public static final class SetAnswer {
+  public static final class QueueAnswer {
     @OnMethodEnter
-    public static void enter(@This Object future) {
-      Tasks.complete(future, null);
+    public static void enter(@FieldValue("this$0") Holder reader, @MethodName String method) {
+      QueuedAnswers.of(reader).add(method.equals("onMessage"));
     }
   }
 
-  /** A stub's future is the only one of Guava's that has a note. */
+  @Hook(in = ITERATOR, method = "waitForNext", library = Library.GRPC)
+  public static final class IterateAnswers {
+    @OnMethodExit
+    public static void exit(@This Holder reader) {
+      QueuedAnswers.of(reader).take();
+    }
+  }
+
   @Hook(
-      in = "com.google.common.util.concurrent.AbstractFuture",
-      method = "get",
+      in = BLOCKING,
+      method = {"read", "write"},
+      first = "boolean",
       library = Library.GRPC)
-  public static final class GetAnswer {
+  public static final class UseBlockingCall {
     @OnMethodExit(onThrow = true)
-    public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
-      if (future instanceof Noted && (thrown == null || thrown instanceof ExecutionException)) {
-        Waits.read(future);
+    public static void exit(
+        @This Holder reader,
+        @MethodName String method,
+        @Return @Nullable Object result,
+        @Thrown @Nullable Throwable thrown) {
+      if (thrown == null && method.equals("read")) {
+        QueuedAnswers.of(reader).take();
+      } else if (thrown == null ? Boolean.FALSE.equals(result) : isStatus(thrown)) {
+        QueuedAnswers.of(reader).seeEnd();
+      }
+    }
+  }
+
+  @Hook(in = BLOCKING, method = "hasNext", library = Library.GRPC)
+  public static final class AwaitAnswer {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@This Holder reader, @Thrown @Nullable Throwable thrown) {
+      if (thrown == null) {
+        QueuedAnswers.of(reader).peek();
+      } else if (isStatus(thrown)) {
+        QueuedAnswers.of(reader).seeEnd();
+      }
+    }
+  }
+
+  /** Each attempt at a call has a copy of the headers. */
+  @Hook(in = "io.grpc.internal.RetriableStream", method = "updateHeaders", library = Library.GRPC)
+  public static final class CopyHeaders {
+    @OnMethodExit
+    public static void exit(@Argument(0) Holder headers, @Return Holder copy) {
+      copy.causelineHold(headers.causelineHeld());
+    }
+  }
+
+  /** A call leaves, or fails, only when its credentials say so. */
+  @Hook(
+      in = "io.grpc.internal.MetadataApplierImpl",
+      method = {"apply", "fail"},
+      library = Library.GRPC)
+  public static final class ApplyCredentials {
+    @OnMethodEnter
+    public static void enter(@FieldValue("origHeaders") Object headers) {
+      Call call = Calls.heldBy(headers);
+      String stamp = call == null ? null : call.release();
+      if (stamp != null) {
+        StampHeaders.putInGrpc(headers, stamp);
       }
     }
   }

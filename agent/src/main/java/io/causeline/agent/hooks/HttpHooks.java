@@ -101,10 +101,11 @@ public final class HttpHooks {
       library = Library.FRAMEWORK_HTTP)
   public static final class RenderResponse {
     @OnMethodExit
-    public static void exit(@This Object response) throws ReflectiveOperationException {
+    public static void exit(@FieldValue("response") Object response)
+        throws ReflectiveOperationException {
       HttpConnection connection = Interpreter.knownConnection(response);
       if (connection != null) {
-        connection.writeResponse();
+        connection.writeResponse(response);
       }
     }
   }

@@ -23,6 +23,7 @@ public final class PlayHooks {
   private static final String CLIENT = "org.asynchttpclient.netty.";
   private static final String PLAYS_CLIENT = "play.shaded.ahc." + CLIENT;
   private static final String UPLOAD = "request.body.NettyReactiveStreamsBody$SubscriberAdapter";
+  private static final String DOWNLOAD = "handler.StreamedResponsePublisher";
   private static final String STREAMS = "org.playframework.netty.";
   private static final String OLD_STREAMS = "com.typesafe.netty.";
 
@@ -139,6 +140,32 @@ public final class PlayHooks {
         call.hear(call.isStamped() ? StampHeaders.takeFromNetty(part) : null);
       }
       return Calls.beginCallback(future, true);
+    }
+  }
+
+  @Hook(
+      in = {CLIENT + DOWNLOAD, PLAYS_CLIENT + DOWNLOAD},
+      method = Hook.CONSTRUCTOR,
+      library = Library.PLAY)
+  public static final class StreamResponse {
+    @OnMethodExit
+    public static void exit(@This Holder body, @FieldValue("future") Object future) {
+      body.causelineHold(Calls.heldBy(future));
+    }
+  }
+
+  /** A streamed response's chunks pass {@link HandleRead} by, and may wait here for demand. */
+  @Hook(
+      in = {
+        OLD_STREAMS + "HandlerPublisher",
+        "play.shaded.ahc." + OLD_STREAMS + "HandlerPublisher"
+      },
+      method = {"publishMessage", "complete", "exceptionCaught"},
+      library = Library.PLAY)
+  public static final class ReadResponsePart extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@This Object body) {
+      return Calls.beginCallback(body, true);
     }
   }
 }

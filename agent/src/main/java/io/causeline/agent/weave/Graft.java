@@ -80,6 +80,8 @@ enum Graft {
       "actor.LightArrayRevolverScheduler$TaskHolder",
       "actor.RepointableActorRef",
       "persistence.SnapshotProtocol$SaveSnapshot",
+      "stream.impl.fusing.GraphStages$SingleSource",
+      "com.google.common.util.concurrent.AggregateFutureState",
       "remote.artery.Association"),
   KAFKA(
       Holder.class,
@@ -112,6 +114,11 @@ enum Graft {
       "io.grpc.internal.ManagedChannelImpl$ChannelStreamProvider",
       "io.grpc.internal.ServerCallImpl",
       "io.grpc.internal.ServerImpl$ServerTransportListenerImpl$ServerCallParameters",
+      "io.grpc.Metadata",
+      "io.grpc.stub.BlockingClientCall",
+      "io.grpc.stub.ClientCalls$BlockingResponseStream",
+      "org.asynchttpclient.netty.handler.StreamedResponsePublisher",
+      "play.shaded.ahc.org.asynchttpclient.netty.handler.StreamedResponsePublisher",
       "org.asynchttpclient.netty.NettyResponseFuture",
       "play.shaded.ahc.org.asynchttpclient.netty.NettyResponseFuture"),
   ENVELOPE(
@@ -122,7 +129,7 @@ enum Graft {
       "scala.concurrent.impl.Promise$DefaultPromise",
       "java.util.concurrent.ForkJoinTask",
       "java.util.concurrent.FutureTask",
-      "io.grpc.stub.ClientCalls$GrpcFuture",
+      "com.google.common.util.concurrent.AbstractFuture",
       "java.util.concurrent.CompletableFuture"),
   STAMPED_DEQUE(
       null,

@@ -47,7 +47,9 @@ public final class Site {
     }
     Type[] parameters = Type.getArgumentTypes(descriptor);
     return (hook.arity() < 0 || parameters.length == hook.arity())
-        && (hook.first().isEmpty() || parameters[0].getClassName().endsWith("." + hook.first()))
+        && (hook.first().isEmpty()
+            || (parameters.length > 0
+                && ("." + parameters[0].getClassName()).endsWith("." + hook.first())))
         && (hook.runnableAt() < 0
             || parameters[hook.runnableAt()].equals(Type.getType(Runnable.class)));
   }

@@ -13,6 +13,7 @@ import io.causeline.recorder.CallStamps.Stamped;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.Transport;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +67,14 @@ public final class Call {
   /** That of the one call to which every part here surely belongs; 0 if there is no such call. */
   private volatile long callsClock;
 
-  /** What causes every part of the response: the client's first exit, or a linked redirect. */
+  /** What causes every part of the response: the exit of the client's latest request. */
   private volatile @Nullable OwnCarrier request;
 
   /** The exit of the latest request's headers, until its response has come. */
   private volatile @Nullable OwnCarrier unanswered;
+
+  /** The exit of a request that was then held back for its credentials. One answer serves both. */
+  private volatile @Nullable OwnCarrier heldBack;
 
   /** The end of the latest callback. The library runs one call's callbacks one after another. */
   private volatile @Nullable Completion lastCallback;
@@ -116,16 +120,56 @@ public final class Call {
 
   /** Records a redirected or repeated request. */
   public void makeAgain() {
-    unanswered = recordExit();
-    Completion redirect = link;
-    if (redirect != null) {
-      OwnCarrier cause = new OwnCarrier();
-      cause.causelineCarry(redirect.record, redirect.tick, null);
-      request = cause;
-    }
+    unanswered = recordExitAgain();
     stampedRequest = 0;
     heard = null;
     link = null;
+  }
+
+  /**
+   * Records that the running code lets a request leave which was held back. Returns its new header,
+   * or null if the old one stands.
+   */
+  public @Nullable String release() {
+    Frame frame = Frames.current().top();
+    if (!frame.hasPast() || isAtLastExit(frame)) {
+      return null;
+    } else if (heldBack == null) {
+      heldBack = unanswered;
+    }
+    OwnCarrier exit = Objects.requireNonNull(recordExitAgain());
+    unanswered = exit;
+    if (!isStamped()) {
+      return null;
+    }
+    String header = headerOf(exit, false, 0);
+    stampedRequest = exit.record;
+    // The old header would hide the wait, and one that is not valid counts as none.
+    return Objects.requireNonNullElse(header, "");
+  }
+
+  /**
+   * An exit after both the running code and the call so far. A library may send a request again on
+   * any thread. Null if nothing comes before it.
+   */
+  private @Nullable OwnCarrier recordExitAgain() {
+    Frame sender = Frames.current().top();
+    OwnCarrier sent = sender.hasPast() ? new OwnCarrier() : null;
+    if (sent != null) {
+      sender.sendBuiltIn(BuiltIn.REQUEST, sent);
+    }
+    Frame frame = protocol.beginStrand();
+    try {
+      if (sent != null) {
+        Waits.receive(frame, BuiltIn.REQUEST, sent.record, sent.tick, protocol.thread, true);
+      }
+      joinCauses(frame, link);
+      followLastCallback(frame);
+      request = frame.hasPast() ? writeIn(frame) : null;
+      return request;
+    } finally {
+      Frame.leave(frame);
+    }
   }
 
   /**
@@ -186,6 +230,14 @@ public final class Call {
     OwnCarrier exit = unanswered;
     if (exit != null && status >= OK && status < SERVER_ERROR && status != TIMED_OUT) {
       unanswered = null;
+      recordAnswer(exit, status);
+      recordAnswer(heldBack, status);
+      heldBack = null;
+    }
+  }
+
+  private static void recordAnswer(@Nullable OwnCarrier exit, int status) {
+    if (exit != null) {
       Node.recorder()
           .crossings()
           .answered(Frames.current().context, exit.record, exit.tick, status < REDIRECT);
@@ -238,17 +290,25 @@ public final class Call {
     if (!frame.hasPast()) {
       return null;
     }
+    return isAtLastExit(frame) ? lastExit : recordExitIn(frame);
+  }
+
+  private boolean isAtLastExit(Frame frame) {
     OwnCarrier last = lastExit;
-    boolean same = last != null && lastExitsTurn == frame.turn() && frame.context.isAt(last.record);
-    return same ? last : recordExitIn(frame);
+    return last != null && lastExitsTurn == frame.turn() && frame.context.isAt(last.record);
   }
 
   private OwnCarrier recordExitIn(Frame frame) {
+    OwnCarrier exit = writeIn(frame);
+    lastExit = exit;
+    lastExitsTurn = frame.turn();
+    return exit;
+  }
+
+  private OwnCarrier writeIn(Frame frame) {
     OwnCarrier exit = new OwnCarrier();
     Transport transport = ofClient ? protocol.request : protocol.response;
     Crossings.write(frame, transport, host, ofClient ? callsClock : requestClock, exit);
-    lastExit = exit;
-    lastExitsTurn = frame.turn();
     return exit;
   }
 
@@ -279,12 +339,26 @@ public final class Call {
     Frame frame = protocol.beginStrand();
     Completion headers = link;
     read();
+    joinCauses(frame, headers);
+    return frame;
+  }
+
+  /** A server may answer from a step that the request has not caused, so both count. */
+  private void joinCauses(Frame frame, @Nullable Completion headers) {
     if (headers != null) {
       Waits.receive(frame, BuiltIn.COMPLETION, headers.record, headers.tick, "", true);
-    } else if (request != null) {
-      Waits.receive(frame, BuiltIn.COMPLETION, request.record, request.tick, "", true);
     }
-    return frame;
+    OwnCarrier asked = request;
+    if (asked != null) {
+      Waits.receive(frame, BuiltIn.COMPLETION, asked.record, asked.tick, "", true);
+    }
+  }
+
+  private void followLastCallback(Frame frame) {
+    Completion last = lastCallback;
+    if (last != null) {
+      Waits.receive(frame, BuiltIn.COMPLETION, last.record, last.tick, "", false);
+    }
   }
 
   /**
@@ -300,10 +374,7 @@ public final class Call {
       return null;
     }
     Frame frame = reads ? beginRead() : protocol.beginStrand();
-    Completion last = lastCallback;
-    if (last != null) {
-      Waits.receive(frame, BuiltIn.COMPLETION, last.record, last.tick, "", false);
-    }
+    followLastCallback(frame);
     return frame;
   }
 

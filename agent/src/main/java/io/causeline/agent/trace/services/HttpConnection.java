@@ -12,6 +12,7 @@ import io.causeline.recorder.CallStamps;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.ref.WeakReference;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,9 @@ public final class HttpConnection {
 
   /** The stamp of the request that is on its way to a handler, if no other is open. */
   private @Nullable String stamp;
+
+  /** The latest response for which a handler has recorded an exit. Any thread may set it. */
+  private volatile @Nullable WeakReference<Object> handled;
 
   private @Nullable Call served;
   private @Nullable Object lastHeaders;
@@ -124,11 +128,21 @@ public final class HttpConnection {
     return taken;
   }
 
-  /** With pipelining the latest request stands for this one, which can only add doubt. */
-  public void writeResponse() {
+  /** Notes that a handler has recorded this response's exit. */
+  void noteHandled(Object response) {
+    handled = new WeakReference<>(response);
+  }
+
+  /**
+   * A server is about to render a response, which may be its own, as after a time-out. With
+   * pipelining the latest request stands for this one, which can only add doubt.
+   */
+  public void writeResponse(Object response) {
+    WeakReference<Object> known = handled;
+    handled = null;
     openRequests = Math.max(0, openRequests - 1);
     lastHeaders = null;
-    if (served != null && !hasHandler) {
+    if (served != null && !(hasHandler && known != null && known.refersTo(response))) {
       served.write();
     }
   }

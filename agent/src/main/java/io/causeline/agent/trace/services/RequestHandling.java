@@ -26,6 +26,7 @@ public final class RequestHandling {
   private final Call call;
   private final Frame frame;
   private final boolean isLast;
+  private @Nullable HttpConnection connection;
 
   /**
    * Starts the run.
@@ -49,7 +50,9 @@ public final class RequestHandling {
       stamp = stamp == null ? connection.takeStamp() : stamp;
       connection.noteHandler();
     }
-    return new Object[] {bare, new RequestHandling(stamp, true)};
+    RequestHandling run = new RequestHandling(stamp, true);
+    run.connection = connection;
+    return new Object[] {bare, run};
   }
 
   /**
@@ -68,8 +71,10 @@ public final class RequestHandling {
           return futures.transform.invoke(result, respond, futures.sameThread);
         }
         Waits.read(result);
+        Object outcome = Reflect.orNull(Reflect.call(result, "value"));
+        return send(outcome == null ? null : responseIn(outcome));
       }
-      return send(futures == null ? result : null);
+      return send(result);
     } finally {
       Frame.leave(frame);
     }
@@ -83,13 +88,16 @@ public final class RequestHandling {
     }
     Object result = arguments[0];
     try {
-      Object stamped =
-          send(MessageClasses.isFailure(result) ? null : Reflect.callNullable(result, "get"));
+      Object stamped = send(responseIn(result));
       return stamped == null ? result : Methods.call(result, "copy", stamped);
     } catch (Throwable failure) {
       Node.hookFailed(failure);
       return result;
     }
+  }
+
+  private static @Nullable Object responseIn(Object outcome) {
+    return MessageClasses.isFailure(outcome) ? null : Reflect.callNullable(outcome, "get");
   }
 
   private boolean stampsResponse() {
@@ -98,6 +106,9 @@ public final class RequestHandling {
 
   /** Records the exit. Returns the response with its stamp, or null if it gets none. */
   private @Nullable Object send(@Nullable Object response) {
+    if (response != null && connection != null) {
+      connection.noteHandled(response);
+    }
     if (response == null || !stampsResponse()) {
       call.write();
       return null;

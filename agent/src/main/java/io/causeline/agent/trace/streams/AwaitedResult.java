@@ -6,7 +6,6 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
-import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Outcomes;
 import io.causeline.recorder.ElementCauses;
 import java.util.concurrent.atomic.AtomicReference;
@@ -77,12 +76,7 @@ public final class AwaitedResult {
   }
 
   private ElementCauses causes(boolean isItsResult) {
-    ElementCauses all = actor.inHandOrUnknown();
-    if (future != null && isItsResult) {
-      for (Completion send = Outcomes.of(future); send != null; send = send.also) {
-        all = actor.both(all, ElementCauses.of(send.record, send.tick));
-      }
-    }
+    ElementCauses all = actor.inHandAnd(future != null && isItsResult ? Outcomes.of(future) : null);
     return readOthers || (future != null && !isItsResult) ? actor.both(all, UNKNOWN) : all;
   }
 }

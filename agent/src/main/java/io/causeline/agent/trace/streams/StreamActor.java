@@ -7,6 +7,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.actors.TracedActor;
+import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.HandOvers;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.ElementRecorder;
@@ -127,6 +128,15 @@ public final class StreamActor extends ElementRecorder {
 
   public ElementCauses inHandOrUnknown() {
     return Objects.requireNonNullElse(inHand(), UNKNOWN);
+  }
+
+  /** The causes in hand, and a future's completion. */
+  ElementCauses inHandAnd(@Nullable Completion sends) {
+    ElementCauses all = inHandOrUnknown();
+    for (Completion send = sends; send != null; send = send.also) {
+      all = both(all, ElementCauses.of(send.record, send.tick));
+    }
+    return all;
   }
 
   /** Notes that a callback or a new substream is queued for this very thread, with no message. */

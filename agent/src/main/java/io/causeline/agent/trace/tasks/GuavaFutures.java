@@ -1,0 +1,141 @@
+package io.causeline.agent.trace.tasks;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
+import io.causeline.recorder.BuiltIn;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Guava's futures, which gRPC's stubs return. A listener is a continuation, and get is a wait. */
+public final class GuavaFutures {
+  /** The note of a future that was told to take another's result. */
+  private record Delegation(Noted future, Completion told, Noted source) {}
+
+  /**
+   * Stands in for a listener's executor. The listener then runs in the continuation, or is a task
+   * that it gives. Executors show their tasks to their users, so the listener itself is not
+   * wrapped.
+   */
+  private record Continuing(Noted future, SetUp setUp, Executor executor) implements Executor {
+    @Override
+    public void execute(Runnable listener) {
+      Frame frame = null;
+      try {
+        frame = Continuation.begin(setUp, completionOf(future), null, null);
+      } catch (Throwable failure) {
+        Node.hookFailed(failure);
+      }
+      try {
+        executor.execute(listener);
+      } finally {
+        try {
+          Continuation.endCallback(frame);
+        } catch (Throwable failure) {
+          Node.hookFailed(failure);
+        }
+      }
+    }
+
+    @Override
+    public String toString() {
+      return executor.toString();
+    }
+  }
+
+  private GuavaFutures() {}
+
+  /** Sets a listener up, and returns the executor that is to be given it. */
+  public static Executor listen(Noted future, Executor executor) {
+    return new Continuing(future, SetUp.callback(), executor);
+  }
+
+  /** Notes that the running code is about to give a future its result, unless it has one. */
+  public static void complete(Future<?> future, boolean cancels) {
+    Noted noted = (Noted) future;
+    if (future.isDone()) {
+      return;
+    } else if (!(noted.causelineOutcome() instanceof Delegation)) {
+      Tasks.completeFirst(future);
+    } else if (cancels) {
+      // Guava cancels the sources too, by no method of theirs.
+      Completion own = Completion.send(Frames.current().top(), null);
+      while (noted.causelineOutcome() instanceof Delegation next
+          && noted.causelineSwap(next, own)) {
+        noted = next.source;
+      }
+      noted.causelineSwap(null, own);
+    }
+  }
+
+  /** The same where it is to take the result of another future. */
+  public static void delegate(Future<?> future, Future<?> source) {
+    Noted noted = (Noted) future;
+    if (noted.causelineOutcome() != null) {
+      return;
+    }
+    Completion told = Completion.send(Frames.current().top(), null);
+    if (source instanceof Noted known) {
+      noted.causelineSwap(null, new Delegation(noted, told, known));
+    } else {
+      noted.causelineSwap(null, source.isDone() ? told : Completion.both(told, Completion.UNKNOWN));
+    }
+  }
+
+  /** Notes that the running code has read a future's result. */
+  public static void read(Noted future) {
+    var unused = completionOf(future);
+    Waits.read(future);
+  }
+
+  /** That of a complete future. It takes the place of a delegation, so the sources are let go. */
+  private static @Nullable Completion completionOf(Noted future) {
+    if (future.causelineOutcome() instanceof Completion known) {
+      return known;
+    }
+    future.causelineSwap(null, Completion.UNKNOWN);
+    ArrayDeque<Delegation> chain = new ArrayDeque<>();
+    Noted last = future;
+    while (last.causelineOutcome() instanceof Delegation delegation) {
+      chain.push(delegation);
+      last = delegation.source;
+    }
+    Completion sends = Outcomes.of(last);
+    for (Delegation delegation : chain) {
+      sends = Folds.shorten(Completion.both(delegation.told, sends), null);
+      delegation.future.causelineSwap(delegation, sends);
+    }
+    return sends;
+  }
+
+  /** Notes a new count of the futures that one such as {@code allAsList} waits for. */
+  public static void beginCount(Holder count) {
+    count.causelineHold(new AtomicReference<@Nullable Completion>());
+  }
+
+  /** Notes that the running code is about to count one of them as complete. */
+  public static void countPart(Holder count) {
+    Completion own = Frames.current().top().pastSoFar();
+    partsOf(count).updateAndGet(earlier -> Completion.both(own, earlier));
+  }
+
+  /** Notes that it has counted the last, and goes on for them all. */
+  public static void endCount(Holder count) {
+    Frame frame = Frames.current().top();
+    for (Completion send = partsOf(count).getAndSet(null); send != null; send = send.also) {
+      if (send.hasPast() && frame.isRecorded() && !frame.continuation.follows(send)) {
+        Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", true);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Only beginCount stores it.
+  private static AtomicReference<@Nullable Completion> partsOf(Holder count) {
+    return (AtomicReference<@Nullable Completion>) Objects.requireNonNull(count.causelineHeld());
+  }
+}
