@@ -21,6 +21,7 @@ interface StoryVerdict {
   clause: number;
   outcome: "held" | "violated" | "suspect" | "unchecked" | "open" | "not-violated" | "unknown";
   id?: string;
+  bindings?: Values;
 }
 
 interface StoryLoss {

@@ -7,4 +7,6 @@ With a clock that ran on, the script passed. In the random runs such losses were
 
 **Cause.** Inferred from the stories. One has a loss only for the slice in which a misdated record is filed, and not for the time of the node's `clock-wrong` gap.
 
-**State.** Open. `lab/finds/run skew-8` shows it, with `lab/finds/skew/skew-8-story-hides-misdated-events.py`.
+**Fix.** That of [api-6](../gaps/api-6-story-hides-unheard-time.md), at its cost: every stored gap of missing records is a loss.
+
+**Test.** `StoryTest.aStoredGapOfMissingRecordsIsALoss`; `lab/finds/run skew-8`.

@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { diagram } from "../diagram/diagram.js";
 import { badge, html, note, part, section, show } from "../dom.js";
-import { lossText, millis, storyAddress, utc, what } from "../format.js";
+import { lossText, millis, storyAddress, utc, values, what } from "../format.js";
 import { drawEvent } from "./report.js";
 
 const TONES = /** @type {const} */ ({
@@ -160,7 +160,7 @@ function drawEvents(story, whole) {
 
 /** @param {Story} story */
 function drawVerdicts({ verdicts, events }) {
-  const rows = verdicts.map(({ trigger, rule, clause, outcome, id }) => {
+  const rows = verdicts.map(({ trigger, rule, clause, outcome, id, bindings }) => {
     const event = events.find((it) => it.id === trigger);
     const screen = outcome === "violated" ? "reports" : outcome === "suspect" ? "suspects" : "gaps";
     const name = `${rule} clause ${clause}`;
@@ -169,6 +169,7 @@ function drawVerdicts({ verdicts, events }) {
       {},
       badge(outcome.replace("-", " "), TONES[outcome]),
       id ? html("a", { href: `#/${screen}/${id}` }, name) : name,
+      bindings && Object.keys(bindings).length > 0 && ` with ${values(bindings)}`,
       html("span", { class: "note" }, event && ` ${what(event)}`),
     );
   });
@@ -176,6 +177,6 @@ function drawVerdicts({ verdicts, events }) {
     "What the rules decided",
     rows.length > 0
       ? html("ul", { class: "verdicts scrolls" }, ...rows)
-      : note("None of these events is a rule's trigger."),
+      : note("None of these events is a trigger of a rule as it is now."),
   );
 }

@@ -36,7 +36,7 @@ final class StoryText {
     if (!story.matches().isEmpty()) {
       parts.add(
           story.verdicts().isEmpty()
-              ? "None of its events is a rule's trigger."
+              ? "None of its events is a trigger of a rule as it is now."
               : verdicts(story, numbers).toString());
     }
     List<String> notes = new ArrayList<>(story.notes());
@@ -128,7 +128,10 @@ final class StoryText {
           numbers.get(verdict.trigger()),
           verdict.rule(),
           verdict.clause(),
-          verdict.outcome().word(),
+          verdict.outcome().word()
+              + (verdict.bindings() == null || verdict.bindings().isEmpty()
+                  ? ""
+                  : " with " + ChainLayout.values(verdict.bindings())),
           verdict.id() == null ? "" : "causeline " + command + " " + verdict.id());
     }
     return table;

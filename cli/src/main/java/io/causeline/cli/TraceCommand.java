@@ -89,18 +89,28 @@ final class TraceCommand implements Callable<Integer> {
     StoryQuery query = query(hashKey == null ? UnaryOperator.identity() : hashing(hashKey));
     ApiClient client = cluster.client();
     Story story = client.story(query, TraceCommand::printProgress);
-    Path localKey = story.mayBeHashed() ? cluster.localAgentsHashKey() : null;
-    if (localKey != null) {
-      story = client.story(query(hashing(localKey)), TraceCommand::printProgress);
+    String subject = actor != null ? actor : Objects.requireNonNullElse(field, "key") + " " + key;
+    // JSON has room for one story, and an event that was asked about is in this one.
+    boolean showsBoth = !json && story.focus() == null && !story.hashed().isEmpty();
+    Path localKey = story.mayBeHashed() || showsBoth ? cluster.localAgentsHashKey() : null;
+    Story ofHash =
+        localKey == null
+            ? null
+            : client.story(query(hashing(localKey)), TraceCommand::printProgress);
+    print(ofHash != null && story.mayBeHashed() ? ofHash : story, subject);
+    if (ofHash != null && !story.mayBeHashed() && !ofHash.matches().isEmpty()) {
+      Out.lines("\nThe cluster's own hash key finds these too.");
+      print(ofHash, "the hash of " + subject);
     }
+    return Exit.OK;
+  }
+
+  private void print(Story story, String subject) {
     if (json) {
       Out.json(story);
     } else {
-      Out.lines(
-          StoryText.of(
-              story, actor != null ? actor : Objects.requireNonNullElse(field, "key") + " " + key));
+      Out.lines(StoryText.of(story, subject));
     }
-    return Exit.OK;
   }
 
   private StoryQuery query(UnaryOperator<String> hidden) {

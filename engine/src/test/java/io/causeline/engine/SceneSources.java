@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sizes is told the bytes of each message between the monitors
  */
-record SceneSources(Scene scene, Function<byte[], List<byte[]>> monitors, IntConsumer sizes)
+record SceneSources(
+    Scene scene,
+    Function<byte[], List<byte[]>> monitors,
+    IntConsumer sizes,
+    long lossesDeletedThrough)
     implements Sources {
   static Story tell(Scene scene, StoryQuery query, IntConsumer sizes) {
-    return scene.engine.story(query, CapturePlan.EMPTY, all -> new SceneSources(scene, all, sizes));
+    return scene.engine.story(
+        query, CapturePlan.EMPTY, all -> new SceneSources(scene, all, sizes, 0));
   }
 
   @Override
@@ -47,7 +52,7 @@ record SceneSources(Scene scene, Function<byte[], List<byte[]>> monitors, IntCon
 
   @Override
   public Stream<Gap> gaps(long from, long to) {
-    return scene.gaps().stream();
+    return scene.gaps().stream().filter(gap -> Times.micros(gap.from()) <= to);
   }
 
   @Override

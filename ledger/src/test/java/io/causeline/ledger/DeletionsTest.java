@@ -13,8 +13,8 @@ class DeletionsTest {
   @Test
   void aDeletionInAnEarlierFormatCountsForEveryRule() throws IOException {
     Head head = Json.MAPPER.readValue("{\"deletedThrough\": 5}", Head.class);
-    head.deleted(List.of("a", "b"), 9, 1, new View.Missed(0, 1), cursor -> true);
-    head.deleted(List.of("a"), 7, 2, new View.Missed(1, 0), cursor -> true);
+    head.deleted(List.of("a", "b"), 9, false, 1, new View.Missed(0, 1), cursor -> true);
+    head.deleted(List.of("a"), 7, true, 2, new View.Missed(1, 0), cursor -> true);
     Head stored = Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(head), Head.class);
 
     assertThat(List.of("a", "b", "c"))
@@ -26,6 +26,7 @@ class DeletionsTest {
   void tooManyNamesAreForgottenButNotTheirTime() {
     List<String> names = IntStream.range(0, 2000).mapToObj(at -> "r" + at).toList();
 
-    assertThat(Deletions.ofUnknownRules(0).plus(names, 9)).isEqualTo(Deletions.ofUnknownRules(9));
+    assertThat(Deletions.ofUnknownRules(0).plus(names, 9, true))
+        .isEqualTo(Deletions.ofUnknownRules(9));
   }
 }

@@ -136,6 +136,17 @@ public record Gap(
     return id.startsWith(DECLARED_LOSS);
   }
 
+  /** Whether records of its time may be missing. Other gaps only leave triggers unchecked. */
+  @JsonIgnore
+  public boolean isOfMissingRecords() {
+    boolean isOutage = cause == Cause.OUTAGE || cause == Cause.RECOVERY;
+    boolean isOfNode =
+        cause == Cause.RAN_UNHEARD || cause == Cause.NODE_KILLED || cause == Cause.UNCLEAN_EXIT;
+    return isOfDeclaredLoss()
+        || (isOutage && incidentOrId().equals(id))
+        || (isOfNode && nodes != null);
+  }
+
   public Gap withSuspects(List<Report> remaining) {
     return new Gap(
         id,

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param verdicts one for each clause that each of the matches is a trigger of
  * @param losses the times of which events may be missing
  * @param notes what else the reader should know, in sentences
+ * @param hashed the fields and ids that were not searched, since only their hashes are known
  * @param mayBeHashed nothing was found, and the key or id may be known only by its hash
  * @param next names the page of older matches; null if there is none
  * @param progress only while the search goes on. All the lists are then empty
@@ -33,23 +35,40 @@ public record Story(
     List<Verdict> verdicts,
     List<Loss> losses,
     List<String> notes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hashed,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeHashed,
     @Nullable String next,
     @Nullable Progress progress) {
 
+  public Story {
+    hashed = hashed == null ? List.of() : hashed;
+  }
+
   public static Story unfinished(Instant from, Instant to, Progress progress) {
     return new Story(
         from, to, null, List.of(), List.of(), List.of(), null, List.of(), List.of(), List.of(),
-        false, null, progress);
+        List.of(), false, null, progress);
   }
 
   /**
    * What became of one trigger of one clause.
    *
    * @param id that of the report, the suspect or the gap that says so
+   * @param bindings the values for which it is violated or suspect, if the event is a trigger for
+   *     each element of a collection
    */
   public record Verdict(
-      String trigger, String rule, int clause, Outcome outcome, @Nullable String id) {}
+      String trigger,
+      String rule,
+      int clause,
+      Outcome outcome,
+      @Nullable String id,
+      @Nullable Map<String, Object> bindings) {
+
+    public Verdict about(@Nullable Map<String, Object> element) {
+      return new Verdict(trigger, rule, clause, outcome, id, element);
+    }
+  }
 
   /** What a verdict says. */
   public enum Outcome {
@@ -61,7 +80,7 @@ public record Story(
     OPEN,
     /** The event ends a sequence. The clause held, or the rest of the sequence did not happen. */
     NOT_VIOLATED,
-    /** It has no report and no gap, but some of that time have been deleted. */
+    /** Reports or gaps of its time have been deleted, or its node, which a gap may name. */
     UNKNOWN;
 
     @JsonValue

@@ -1,5 +1,6 @@
 package io.causeline.rules;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,16 @@ public record Clause(
   public Clause {
     through = List.copyOf(through);
     indexKey = List.copyOf(indexKey);
+  }
+
+  /** Whether the clause with this text forbids concurrency. */
+  public static boolean isOfPairs(String text) {
+    return Collections.indexOfSubList(Source.words(text), List.of("concurrent", "with")) >= 0;
+  }
+
+  /** Whether a text differs from this clause's only in its layout. */
+  public boolean isSpeltBy(String other) {
+    return text.equals(other) || Source.words(text).equals(Source.words(other));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.ScanReply;
 import io.causeline.engine.protocol.ScanReply.Lost;
 import io.causeline.engine.protocol.Span;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Story;
 import io.causeline.report.Times;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -23,6 +25,8 @@ import java.util.stream.Collectors;
 final class Missing {
   private static final String NOT_HELD =
       "the records did not arrive, or no live monitor keeps them";
+  private static final String DELETED =
+      "the gaps that told which records are missing have been deleted";
   private static final int ANY_NODE = 0;
 
   /** Slices go to the monitors in turn, so what one monitor lacks is a comb, told as one loss. */
@@ -64,45 +68,75 @@ final class Missing {
 
   /** Those that overlap a time, cut to it, earliest first. */
   List<Story.Loss> between(long from, long to, Sources sources) {
-    if (archivedThrough >= from) {
-      sources
-          .gaps(from, archivedThrough)
-          .filter(Gap::isOfDeclaredLoss)
-          .map(gap -> new Lost(ANY_NODE, Times.micros(gap.from()), endOf(gap), gap.reason()))
-          .filter(it -> it.from() <= it.to())
-          .forEach(all::add);
+    List<Story.Loss> known = new ArrayList<>();
+    for (Lost lost : all) {
+      List<String> nodes =
+          lost.node() == ANY_NODE ? List.of() : List.of(roster.nameOf(lost.node()));
+      addPart(lost, nodes, from, to, known);
     }
+    // A loss may be told in a later slice than the story reads, or in none, as an outage is.
+    Set<String> reasons = all.stream().map(Lost::reason).collect(Collectors.toSet());
+    sources
+        .gaps(from, to)
+        .filter(Gap::isOfMissingRecords)
+        .forEach(
+            gap ->
+                addPart(
+                    lostIn(gap, reasons),
+                    Objects.requireNonNullElse(gap.nodes(), List.of()),
+                    from,
+                    to,
+                    known));
+    addPart(
+        new Lost(ANY_NODE, 1, sources.lossesDeletedThrough(), DELETED), List.of(), from, to, known);
+
     List<Story.Loss> losses = new ArrayList<>();
-    all.stream()
-        .filter(it -> it.from() <= to && it.to() >= from)
-        .sorted(Comparator.comparingLong(Lost::from))
-        .collect(Collectors.groupingBy(Lost::reason))
+    known.stream()
+        .sorted(Comparator.comparing(Story.Loss::from))
+        .collect(Collectors.groupingBy(Story.Loss::reason))
         .values()
-        .forEach(alike -> merge(alike, from, to, losses));
+        .forEach(alike -> merge(alike, losses));
     losses.sort(Comparator.comparing(Story.Loss::from).thenComparing(Story.Loss::reason));
     return losses;
   }
 
-  private long endOf(Gap gap) {
-    return gap.to() == null ? archivedThrough : Math.min(archivedThrough, Times.micros(gap.to()));
+  private static void addPart(
+      Lost lost, List<String> nodes, long from, long to, List<Story.Loss> into) {
+    long start = Math.max(from, lost.from());
+    long end = Math.min(to, lost.to());
+    if (start <= end) {
+      into.add(new Story.Loss(Times.instant(start), Times.instant(end), nodes, lost.reason()));
+    }
   }
 
-  private void merge(List<Lost> byStart, long from, long to, List<Story.Loss> into) {
+  /** A gap's reason is its node's name and the notice's text, and both make one line. */
+  private Lost lostIn(Gap gap, Set<String> reasonsOfNotices) {
+    long end = gap.to() == null ? Long.MAX_VALUE : Times.micros(gap.to());
+    return new Lost(
+        ANY_NODE,
+        Times.micros(gap.from()),
+        // A silent node's records may have come after all, and the log knows which have not.
+        gap.cause() == Cause.NODE_SILENT ? Math.min(archivedThrough, end) : end,
+        reasonsOfNotices.stream().filter(gap.reason()::endsWith).findAny().orElse(gap.reason()));
+  }
+
+  private static void merge(List<Story.Loss> byStart, List<Story.Loss> into) {
     for (int at = 0; at < byStart.size(); ) {
-      Lost first = byStart.get(at);
-      long end = first.to();
-      Set<Integer> nodes = new TreeSet<>();
+      Story.Loss first = byStart.get(at);
+      long end = 0;
+      Set<String> nodes = new TreeSet<>();
+      boolean isOfAnyNode = false;
       do {
-        end = Math.max(end, byStart.get(at).to());
-        nodes.add(byStart.get(at++).node());
-      } while (at < byStart.size() && byStart.get(at).from() - end < APART_MICROS);
+        Story.Loss next = byStart.get(at++);
+        end = Math.max(end, Times.micros(next.to()));
+        nodes.addAll(next.nodes());
+        isOfAnyNode |= next.nodes().isEmpty();
+      } while (at < byStart.size() && Times.micros(byStart.get(at).from()) - end < APART_MICROS);
       into.add(
           new Story.Loss(
-              Times.instant(Math.max(from, first.from())),
-              Times.instant(Math.min(to, end)),
-              nodes.contains(ANY_NODE)
-                  ? List.of()
-                  : nodes.stream().map(roster::nameOf).distinct().toList(),
+              first.from(),
+              Times.instant(end),
+              isOfAnyNode ? List.of() : List.copyOf(nodes),
               first.reason()));
     }
   }

@@ -31,4 +31,7 @@ public interface Sources {
 
   /** The latest time of a rule's reports and gaps that have been deleted, or 0. */
   long deletedThrough(String rule);
+
+  /** The latest time of the deleted gaps that told of missing records, or 0. */
+  long lossesDeletedThrough();
 }

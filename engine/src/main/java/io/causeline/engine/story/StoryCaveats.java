@@ -50,6 +50,14 @@ final class StoryCaveats {
                   + listed(fields)
                   + ".");
     }
+    noteHashed(notes);
+    if (hasOlderRecords) {
+      notes.add("Older records were not searched.");
+    }
+    return notes;
+  }
+
+  private void noteHashed(List<String> notes) {
     List<String> hashed = hashed();
     if (!hashed.isEmpty()) {
       notes.add(
@@ -57,10 +65,6 @@ final class StoryCaveats {
               + listed(hashed)
               + ". Give the hash, which `causeline trace --hash-key FILE` works out.");
     }
-    if (hasOlderRecords) {
-      notes.add("Older records were not searched.");
-    }
-    return notes;
   }
 
   /** The fields and ids that the query may mean, and that are known only by their hashes. */
@@ -79,7 +83,7 @@ final class StoryCaveats {
         .toList();
   }
 
-  List<String> onMatches(List<Vertex> matches, Scan scan, Plan plan) {
+  List<String> onMatches(List<Vertex> matches, Scan scan, Plan plan, Set<String> formerRules) {
     List<String> notes = new ArrayList<>();
     Set<String> carriers = carriers(matches, scan);
     if (carriers.size() > 1) {
@@ -106,6 +110,13 @@ final class StoryCaveats {
               + listed(younger)
               + ".");
     }
+    if (!formerRules.isEmpty()) {
+      notes.add(
+          "Rules were switched off, changed or removed, and their clauses that have ended show only reports and suspects: "
+              + listed(formerRules)
+              + ".");
+    }
+    noteHashed(notes);
     return notes;
   }
 

@@ -2,6 +2,7 @@ package io.causeline.engine.story;
 
 import io.causeline.engine.chain.ChainBuilder;
 import io.causeline.engine.chain.Flow;
+import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NodesById;
@@ -44,6 +45,7 @@ public final class Telling {
   private final Plan plan = new Plan();
   private final NodesById roster = new NodesById();
   private final StoryCaveats caveats;
+  private final RuleEdition rules;
   private final long lastSlice;
 
   /**
@@ -52,7 +54,8 @@ public final class Telling {
   public Telling(StoryQuery query, Situation situation, CapturePlan captured, long reported) {
     this.query = query;
     caveats = new StoryCaveats(query, captured);
-    plan.install(situation.rules());
+    rules = situation.rules();
+    plan.install(rules);
     roster.set(situation.roster());
     roster.setForgotten(situation.forgottenNodes());
     long sealed =
@@ -119,10 +122,11 @@ public final class Telling {
     if (matches.removeIf(it -> it.type.isTentative())) {
       notes.add("A message is left out whose handler has not ended, and may yet stash it.");
     }
+    var former = new FormerRules(rules, matches, sources);
     notes.addAll(
         matches.isEmpty()
             ? caveats.onNoMatch(found.recordsFrom() < from)
-            : caveats.onMatches(matches, scan, plan));
+            : caveats.onMatches(matches, scan, plan, former.names()));
 
     verdicts.expect(matches);
     ChainBuilder chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
@@ -149,9 +153,12 @@ public final class Telling {
         focus == null ? chain.links() : focus.links(),
         matches.stream().map(it -> ChainBuilder.idOf(it.id, 0)).filter(shown::contains).toList(),
         focus == null ? null : focus.event(),
-        verdicts.of(matches).stream().filter(it -> shown.contains(it.trigger())).toList(),
+        former.addTo(verdicts.of(matches), query.key()).stream()
+            .filter(it -> shown.contains(it.trigger()))
+            .toList(),
         missing.between(begins, to, sources),
         notes,
+        caveats.hashed(),
         matches.isEmpty() && !caveats.hashed().isEmpty(),
         next == null ? null : next.toString(),
         null);

@@ -19,7 +19,9 @@ import io.causeline.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -139,9 +141,31 @@ final class Trigger {
 
   boolean isAbout(Report report) {
     return report.rule().equals(check.rule.name())
-        && report.clauseText().equals(check.clause.text())
         && (report.trigger().equals(event())
-            || (check.relation == Relation.CONCURRENT_WITH && report.matches().contains(event())));
+            || (check.relation == Relation.CONCURRENT_WITH && report.matches().contains(event())))
+        && check.clause.isSpeltBy(report.clauseText());
+  }
+
+  /**
+   * The values that tell which element of a collection a report is about; null with no collection.
+   * A race over several elements has one report, which shows one's values and is listed under all.
+   */
+  @Nullable Map<String, Object> elementIn(Report report, @Nullable String listedUnder) {
+    if (!route.readsElements()) {
+      return null;
+    } else if (listedUnder == null
+        || !listedUnder.equals(reportKey(route, bindings))
+        || report.bindings().values().stream().map(String::valueOf).anyMatch(listedUnder::equals)) {
+      return report.bindings();
+    }
+    Map<String, Object> own = new LinkedHashMap<>();
+    for (String name : check.rule.variables()) {
+      Object value = valueOf(name);
+      if (value != null && value != Route.UNBOUND && value != Values.UNREADABLE) {
+        own.put(name, value);
+      }
+    }
+    return own;
   }
 
   /** Whether the gap's time was checked after all, with no trigger of its key range left over. */
@@ -149,12 +173,15 @@ final class Trigger {
     return isSure && gap.checkedLate().getOrDefault(partition(), 1L) == 0;
   }
 
-  boolean liesUnder(Gap gap, GapKeys keys, NodesById roster) {
+  /** A node that retention has deleted may have had any name. */
+  boolean mayLieUnder(Gap gap, GapKeys keys, NodesById roster) {
     return gap.rules().contains(check.rule.name())
         && !gap.beforeJoining()
         && Times.micros(gap.from()) <= record.clock
         && (gap.to() == null || record.clock <= Times.micros(gap.to()))
-        && (gap.nodes() == null || gap.nodes().contains(roster.nameOf(record.node())))
+        && (gap.nodes() == null
+            || roster.get(record.node()) == null
+            || gap.nodes().contains(roster.nameOf(record.node())))
         && keys.mayInclude(this::valueOf)
         && (!route.hasKey(bindings)
             || gap.keyRanges() == null

@@ -4,6 +4,7 @@ import io.causeline.engine.host.Timing;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Vertex;
+import io.causeline.report.Gap;
 import io.causeline.report.Story.Outcome;
 import io.causeline.report.Story.Verdict;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Verdicts {
   /** A report may be settled a little before its trigger's time, by the clocks' error. */
-  private static final long EARLY_MICROS = 2 * Timing.CLOCK_ERROR_MAX;
+  static final long EARLY_MICROS = 2 * Timing.CLOCK_ERROR_MAX;
 
   /** A page ends before its events are more triggers than this. Each takes reads of the ledger. */
   static final int TRIGGERS_OF_PAGE = 50_000;
@@ -129,15 +131,19 @@ final class Verdicts {
   /** The order of the reads matters: what is stored later only adds to what was stored before. */
   private void addVerdicts(Set<Verdict> into) {
     Set<Trigger> decided = triggers.stream().filter(this::isDecided).collect(Collectors.toSet());
-    Map<Trigger, Verdict> stored = new HashMap<>();
+    Map<Trigger, Verdict> underGaps = new HashMap<>();
+    Map<Trigger, Collection<Verdict>> stored = new HashMap<>();
     addStored(Outcome.SUSPECT, stored);
-    addGaps(stored);
+    addGaps(underGaps);
     addStored(Outcome.VIOLATED, stored);
     for (Trigger it : triggers) {
-      into.add(
-          stored.containsKey(it)
-              ? stored.get(it)
-              : verdict(it, byItself(it, decided.contains(it)), null));
+      if (stored.containsKey(it)) {
+        into.addAll(stored.get(it));
+      } else if (underGaps.containsKey(it)) {
+        into.add(underGaps.get(it));
+      } else {
+        into.add(verdict(it, byItself(it, decided.contains(it)), null));
+      }
     }
   }
 
@@ -174,7 +180,7 @@ final class Verdicts {
     return time != 0 && sources.checkedThrough(trigger.partition(), time) >= time;
   }
 
-  private void addStored(Outcome outcome, Map<Trigger, Verdict> into) {
+  private void addStored(Outcome outcome, Map<Trigger, Collection<Verdict>> into) {
     Map<Listing, List<Trigger>> listings = new HashMap<>();
     for (Trigger trigger : triggers) {
       for (String key : trigger.reportKeys(plan)) {
@@ -185,6 +191,12 @@ final class Verdicts {
         (listing, listed) -> {
           long from = listed.get(0).record.clock - EARLY_MICROS;
           long to = listed.stream().mapToLong(Trigger::settledBy).max().orElseThrow();
+          // The triggers of one event and clause share a line for each element that has a report.
+          Collection<List<Trigger>> byEvent =
+              listed.stream()
+                  .collect(Collectors.groupingBy(it -> List.of(it.record.id, it.check)))
+                  .values();
+          Map<Trigger, Map<@Nullable Object, Verdict>> lines = new HashMap<>();
           sources
               .stored(
                   outcome == Outcome.SUSPECT,
@@ -193,10 +205,24 @@ final class Verdicts {
                   from,
                   to + Timing.WRITE_AWAITED)
               .forEach(
-                  report ->
-                      listed.stream()
-                          .filter(it -> it.isAbout(report))
-                          .forEach(it -> into.put(it, verdict(it, outcome, report.id()))));
+                  report -> {
+                    for (List<Trigger> alike : byEvent) {
+                      Trigger first = alike.get(0);
+                      if (first.isAbout(report)) {
+                        var element = first.elementIn(report, listing.key);
+                        lines
+                            .computeIfAbsent(first, none -> new LinkedHashMap<>())
+                            .put(element, verdict(first, outcome, report.id()).about(element));
+                      }
+                    }
+                  });
+          for (List<Trigger> alike : byEvent) {
+            var own = lines.get(alike.get(0));
+            if (own != null) {
+              alike.forEach(it -> into.put(it, List.of()));
+              into.put(alike.get(0), own.values());
+            }
+          }
         });
   }
 
@@ -208,12 +234,20 @@ final class Verdicts {
               gap -> {
                 var keys = new GapKeys(gap.keys());
                 triggers.stream()
-                    .filter(it -> !into.containsKey(it) && it.liesUnder(gap, keys, roster))
+                    .filter(
+                        it -> !into.containsKey(it) || into.get(it).outcome() == Outcome.UNKNOWN)
+                    .filter(it -> it.mayLieUnder(gap, keys, roster))
                     // A late pass may say that it is done while a key still waits for its chain.
                     .filter(it -> !(it.wasCheckedLateUnder(gap) && isDoneAtItsOwner(it)))
-                    .forEach(it -> into.put(it, verdict(it, Outcome.UNCHECKED, gap.id())));
+                    .forEach(it -> into.put(it, verdict(it, under(gap, it), gap.id())));
               });
     }
+  }
+
+  private Outcome under(Gap gap, Trigger trigger) {
+    return gap.nodes() != null && roster.get(trigger.record.node()) == null
+        ? Outcome.UNKNOWN
+        : Outcome.UNCHECKED;
   }
 
   /** For a trigger of which the ledger has nothing. */
@@ -230,6 +264,7 @@ final class Verdicts {
   }
 
   private static Verdict verdict(Trigger of, Outcome outcome, @Nullable String id) {
-    return new Verdict(of.event(), of.check.rule.name(), of.check.clause.number(), outcome, id);
+    return new Verdict(
+        of.event(), of.check.rule.name(), of.check.clause.number(), outcome, id, null);
   }
 }

@@ -44,6 +44,11 @@ record LedgerSources(Ledger ledger, Function<byte[], List<byte[]>> monitors) imp
   }
 
   @Override
+  public long lossesDeletedThrough() {
+    return 0;
+  }
+
+  @Override
   public long deletedThrough(String rule) {
     return 0;
   }

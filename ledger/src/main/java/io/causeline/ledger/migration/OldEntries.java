@@ -36,6 +36,16 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
+  /** Whether the deletion of a gap of missing records is noted apart from the others. */
+  public static boolean tellsDeletedLosses(int entryFormat) {
+    return entryFormat >= 7;
+  }
+
+  /** Whether a report that is stated again with other values is listed under those too. */
+  public static boolean listsFurtherKeys(int entryFormat) {
+    return entryFormat >= 7;
+  }
+
   /** Whether marks, and what webhooks are owed, follow an edit of the rules or a mute. */
   public static boolean keepsAlertsThroughEdits(int entryFormat) {
     return entryFormat >= 7;

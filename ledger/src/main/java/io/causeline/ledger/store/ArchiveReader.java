@@ -138,7 +138,7 @@ final class ArchiveReader implements StoredFindings {
     if (page != null && !page.matches("[0-9a-f]{16}.+")) {
       throw new RefusedException("the page is not one that an earlier answer gave as its next");
     }
-    List<String> places = indexes.places(search, page, limit + 1);
+    List<String> places = indexes.places(indexes.withWholeGroup(search), page, limit + 1);
     bytesSkipped = bytesRead();
     List<Report> reports = new ArrayList<>();
     for (String place : places) {
@@ -151,7 +151,8 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
-  public List<Group> groupsOf(ReportSearch search) {
+  public List<Group> groupsOf(ReportSearch given) {
+    ReportSearch search = reportIndexes().withWholeGroup(given);
     List<Group> groups = new ArrayList<>();
     if (search.isNarrow()) {
       groups.addAll(count(search, this::groupAt));
@@ -189,8 +190,9 @@ final class ArchiveReader implements StoredFindings {
 
   /** Suspects come and go, so no count of them is stored. Their groups' indexes are read. */
   @Override
-  public List<Group> suspectGroups(ReportSearch search) {
+  public List<Group> suspectGroups(ReportSearch given) {
     SearchIndexes indexes = suspectIndexes();
+    ReportSearch search = indexes.withWholeGroup(given);
     BiFunction<String, String, StoredGroup> describe =
         (id, place) -> StoredGroup.emptyLike(indexes.at(place));
     List<Group> groups = new ArrayList<>();

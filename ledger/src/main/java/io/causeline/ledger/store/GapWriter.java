@@ -120,6 +120,7 @@ public final class GapWriter {
     head.deleted(
         old.gap().rules(),
         Times.micros(old.gap().to()),
+        old.gap().isOfMissingRecords(),
         old.sequence(),
         new View.Missed(0, 1),
         cursor -> byCursor.apply(cursor).wantsGap(old.gap(), rules));
@@ -169,6 +170,10 @@ public final class GapWriter {
   }
 
   void addSuspect(String gap, PackedReport suspect) {
+    PackedReport known = writing.get(Layout.suspect(suspect.id()), PackedReport.class);
+    if (known != null) {
+      new FurtherKeys(Layout.OF_SUSPECTS, head, writing).add(known, suspect);
+    }
     StoredGap stored = writing.get(Layout.gap(gap), StoredGap.class);
     List<String> gaps = new ArrayList<>(writing.texts(Layout.gapsOf(suspect.id())));
     if (stored == null
@@ -200,6 +205,7 @@ public final class GapWriter {
       writing.delete(Layout.suspect(id));
       feed.remove(id);
       indexKeys(suspect).forEach(writing::delete);
+      new FurtherKeys(Layout.OF_SUSPECTS, head, writing).delete(id);
     }
   }
 

@@ -10,6 +10,7 @@ import io.causeline.ledger.OverloadGap;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.View;
 import io.causeline.ledger.membership.Membership;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
 import io.causeline.report.Outage;
@@ -120,8 +121,15 @@ public final class Head implements Cloneable {
 
   /** Notes that the report or gap of this time and this latest change has been deleted. */
   public void deleted(
-      List<String> rules, long itsTime, long change, View.Missed one, Predicate<String> isOwedTo) {
-    deletions = knownDeletions().plus(rules, itsTime);
+      List<String> rules,
+      long itsTime,
+      boolean isLoss,
+      long change,
+      View.Missed one,
+      Predicate<String> isOwedTo) {
+    deletions =
+        knownDeletions()
+            .plus(rules, itsTime, isLoss || !OldEntries.tellsDeletedLosses(entryFormat));
     deletedThrough = Math.max(deletedThrough, itsTime);
     Map<String, View.Missed> now = new HashMap<>(missed);
     cursors.forEach(

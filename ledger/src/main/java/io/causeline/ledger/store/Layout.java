@@ -287,7 +287,7 @@ public final class Layout {
   }
 
   static List<String> indexKeys(PackedReport report, String group) {
-    String place = sortable(report.settledAt()) + report.id();
+    String place = placeOf(report);
     List<String> keys = new ArrayList<>();
     keys.add(BY_TIME + place);
     keys.add(byRule(report.rule()) + place);
@@ -296,6 +296,15 @@ public final class Layout {
     report.actors().forEach(actor -> keys.add(byActor(actor) + place));
     report.traces().forEach(trace -> keys.add(byTrace(trace) + place));
     return keys;
+  }
+
+  static String placeOf(PackedReport report) {
+    return sortable(report.settledAt()) + report.id();
+  }
+
+  /** Begins the rows of a report's {@link FurtherKeys}. */
+  static String furtherKeysOf(String id) {
+    return prefix("further-keys/", id);
   }
 
   static String idAt(String place) {

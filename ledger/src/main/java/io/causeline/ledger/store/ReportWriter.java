@@ -23,12 +23,14 @@ final class ReportWriter {
   private final GapWriter gaps;
   private final DeletedReports deleted;
   private final ReportTriage triage;
+  private final FurtherKeys furtherKeys;
 
   ReportWriter(RuleBook rules, Head head, Database.Writing writing, GapWriter gaps) {
     this.rules = rules.current();
     this.head = head;
     this.writing = writing;
     this.gaps = gaps;
+    furtherKeys = new FurtherKeys("", head, writing);
     deleted = new DeletedReports(head, writing);
     triage = new ReportTriage(rules.current(), head.time, writing);
   }
@@ -43,6 +45,7 @@ final class ReportWriter {
     } else if (old == null) {
       addNew(report);
     } else if (old.packed() == null || !Arrays.equals(old.packed().deflated(), report.deflated())) {
+      furtherKeys.add(old.asPacked(), report);
       Report known = old.whole();
       Report stated = report.unpack();
       Report grown = known.grownWhileStored(stated);
@@ -113,6 +116,7 @@ final class ReportWriter {
       return false;
     }
     writing.delete(Layout.report(id));
+    furtherKeys.delete(id);
     writing.delete(Layout.REPORT_CHANGES + Layout.sortable(old.sequence()));
     Layout.indexKeys(old).forEach(writing::delete);
     leaveGroup(old);
@@ -122,6 +126,7 @@ final class ReportWriter {
     head.deleted(
         List.of(rule),
         old.settledMicros(),
+        /* isLoss= */ false,
         old.sequence(),
         new View.Missed(1, 0),
         cursor ->

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.report.Report;
 import io.causeline.wire.Values;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the places that fit a search, in the indexes of the reports or of the suspects. */
 final class SearchIndexes {
   private static final int PLACES_AT_ONCE = 5_000;
+  private static final int GROUP_DIGITS = 32;
+  private static final int GROUP_DIGITS_LEAST = 6;
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
@@ -52,6 +55,22 @@ final class SearchIndexes {
       places.addAll(walk(search, number, page, limit, place -> hasNumber(at(place), number)));
     }
     return places.stream().limit(limit).toList();
+  }
+
+  /** The same search, with the whole id of the group of which it has the first digits. */
+  ReportSearch withWholeGroup(ReportSearch search) {
+    String start = search.group();
+    if (start == null || start.length() >= GROUP_DIGITS) {
+      return search;
+    }
+    List<String> ids = groupIds().stream().filter(id -> id.startsWith(start)).toList();
+    if (ids.isEmpty()) {
+      return search;
+    } else if (ids.size() > 1 || start.length() < GROUP_DIGITS_LEAST) {
+      throw new RefusedException(
+          "give more digits of the group's id, and at least " + GROUP_DIGITS_LEAST);
+    }
+    return search.inGroup(ids.get(0));
   }
 
   /** It reads one key of each group. */
@@ -137,8 +156,12 @@ final class SearchIndexes {
     }
   }
 
+  /** One of its {@link FurtherKeys} is not among its bindings, and may be a number. */
   private static boolean hasNumber(Report report, String number) {
-    return report.bindings().values().stream()
-        .anyMatch(value -> value instanceof Number && value.toString().equals(number));
+    List<Object> alike =
+        report.bindings().values().stream()
+            .filter(it -> number.equals(String.valueOf(it)))
+            .toList();
+    return alike.isEmpty() || alike.stream().anyMatch(Number.class::isInstance);
   }
 }

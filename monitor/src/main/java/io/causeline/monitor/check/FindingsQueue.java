@@ -66,7 +66,7 @@ final class FindingsQueue {
 
   private final Ledger ledger;
   private final long bytesMax;
-  private final Map<String, Report> reports = new LinkedHashMap<>();
+  private final Map<List<Object>, Report> reports = new LinkedHashMap<>();
   private final List<ViolatedTrigger> violated = new ArrayList<>();
   private final Map<String, Gap> gaps = new LinkedHashMap<>();
   private final List<String> cleared = new ArrayList<>();
@@ -115,8 +115,8 @@ final class FindingsQueue {
   /** {@code told} is the {@code checkedThrough} that their gaps were held against. */
   void add(Findings findings, long told) {
     for (Report report : findings.reports()) {
-      unsentBytes -= bytes(reports.get(report.id()));
-      unsentBytes += bytes(reports.merge(report.id(), report, Report::grownBy));
+      unsentBytes -= bytes(reports.get(statementOf(report)));
+      unsentBytes += bytes(reports.merge(statementOf(report), report, Report::grownBy));
     }
     for (Gap gap : findings.gaps()) {
       goodThrough = Math.min(goodThrough, Math.max(told, Times.micros(gap.from())));
@@ -149,7 +149,7 @@ final class FindingsQueue {
   /** Drops all but the violations, which are true whatever else is stored, for a new engine. */
   void startAfresh() {
     Findings all = takeAll();
-    all.reports().forEach(report -> reports.put(report.id(), report));
+    all.reports().forEach(report -> reports.put(statementOf(report), report));
     violated.addAll(all.violated());
     unsentBytes = reports.values().stream().mapToLong(FindingsQueue::bytes).sum();
     series = new Series();
@@ -262,6 +262,11 @@ final class FindingsQueue {
     openSince = OpenSince.UNKNOWN;
     goodThrough = Long.MAX_VALUE;
     return all;
+  }
+
+  /** Each key of a race states its one report, and the ledger must hear the values of all. */
+  private static List<Object> statementOf(Report report) {
+    return List.of(report.id(), report.bindings());
   }
 
   private static long bytes(@Nullable Report report) {

@@ -99,6 +99,11 @@ final class ClusterSources implements Sources {
   }
 
   @Override
+  public long lossesDeletedThrough() {
+    return around.ledger().view().storage().deletions().ofLosses();
+  }
+
+  @Override
   public long deletedThrough(String rule) {
     return around.ledger().view().storage().deletions().through(rule);
   }

@@ -25,6 +25,35 @@ class FindingsQueueTest {
   private FindingsQueue.Round round = FindingsQueue.Round.SHORT;
 
   @Test
+  void oneReportThatTwoKeysStateIsWrittenWithTheValuesOfBoth() {
+    List<Report> stated =
+        IntStream.of(1, 2)
+            .mapToObj(
+                item ->
+                    new Report(
+                        "race",
+                        "rule",
+                        1,
+                        "",
+                        "",
+                        Map.of("i", item),
+                        "1-1",
+                        List.of(),
+                        null,
+                        true,
+                        null,
+                        Instant.EPOCH,
+                        null,
+                        List.of(),
+                        List.of()))
+            .toList();
+
+    tick(stated, List.of(), 1);
+
+    assertThat(written.get(0).reports()).isEqualTo(stated);
+  }
+
+  @Test
   void aLongRoundHasOneWriteNearItsEnd() {
     round = FindingsQueue.Round.EARLY_IN_LONG;
     Report report = Samples.report("rule", Instant.EPOCH, 3);

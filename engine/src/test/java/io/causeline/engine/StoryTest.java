@@ -1,0 +1,162 @@
+package io.causeline.engine;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.engine.Scene.Entity;
+import io.causeline.report.Cause;
+import io.causeline.report.Gap;
+import io.causeline.report.Story;
+import io.causeline.report.Story.Outcome;
+import io.causeline.report.Story.Verdict;
+import io.causeline.report.StoryQuery;
+import io.causeline.report.Times;
+import io.causeline.rules.RuleException;
+import io.causeline.wire.CapturePlan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A story stays true whatever has since been edited or deleted. */
+class StoryTest {
+  private static final String RULE =
+      """
+      rule paid {
+        when Dock sends Release(shipment: s) or Dock sends Manifest(shipments[]: s)
+        must be preceded by any sends Ack(shipment: s) within 1m
+      }
+      """;
+  private static final StoryQuery SEVEN = StoryQuery.ofKey("7", "5m");
+
+  record Manifest(List<Long> shipments) {}
+
+  private final Scene scene;
+  private final Entity dock;
+  private final Instant start;
+  private CapturePlan captured = CapturePlan.EMPTY;
+  private long lossesDeletedThrough;
+
+  StoryTest() throws RuleException {
+    scene = new Scene(RULE);
+    scene.pass(ofSeconds(2));
+    dock = scene.east.start("Dock", 1).wakes();
+    start = scene.now();
+  }
+
+  private void send(Object message) {
+    dock.sends(message);
+    scene.pass(ofSeconds(8));
+  }
+
+  private Story tell(StoryQuery query) {
+    return scene.engine.story(
+        query, captured, all -> new SceneSources(scene, all, size -> {}, lossesDeletedThrough));
+  }
+
+  private void storeGap(String id, Cause cause, @Nullable List<String> nodes) {
+    scene.learn(
+        new Gap(
+                id,
+                List.of("paid"),
+                start.minusSeconds(1),
+                start.plusSeconds(1),
+                "why",
+                nodes,
+                null,
+                null,
+                List.of())
+            .causedBy(cause));
+  }
+
+  @Test
+  void anEditOfLayoutKeepsTheVerdict() throws RuleException {
+    send(new Release(7));
+    scene.apply(RULE.replace("Ack(shipment: s)", "Ack( shipment:s )"));
+
+    assertThat(tell(SEVEN).verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(Outcome.VIOLATED);
+  }
+
+  @Test
+  void aRemovedRuleStillShowsItsReport() throws RuleException {
+    send(new Release(7));
+    scene.apply("rule other { never Dock fails }");
+
+    for (Story story : List.of(tell(SEVEN), tell(StoryQuery.ofActor("Dock/1", "5m")))) {
+      assertThat(story.verdicts())
+          .extracting(Verdict::id)
+          .containsExactly(scene.reports().get(0).id());
+      assertThat(story.notes()).anyMatch(note -> note.endsWith(": paid."));
+    }
+  }
+
+  @Test
+  void aDeletedNodeMayBeTheOneThatAGapNames() {
+    dock.sends(new Ack(7));
+    send(new Release(7));
+    storeGap("near", Cause.NEAR_LOSS, List.of("east"));
+    assertThat(tell(SEVEN).verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(Outcome.UNCHECKED);
+
+    scene.engine.roster(List.of(), Times.micros(scene.now()));
+
+    assertThat(tell(SEVEN).verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(Outcome.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unheard-1, OUTAGE, 1",
+    "loss-1, CLOCK_WRONG, 1",
+    "loss-silence-1, NODE_SILENT, 0",
+    "slow, BEHIND, 0"
+  })
+  void aStoredGapOfMissingRecordsIsALoss(String id, Cause cause, int losses) {
+    send(new Release(8));
+    storeGap(id, cause, null);
+
+    assertThat(tell(SEVEN).losses()).hasSize(losses);
+  }
+
+  @Test
+  void aLossThatTheLogAndAGapBothTellIsOneLine() {
+    scene.east.declaresLoss("a hook failed");
+    send(new Release(7));
+
+    assertThat(tell(SEVEN).losses()).extracting(Story.Loss::nodes).containsExactly(List.of("east"));
+  }
+
+  @Test
+  void timeWhoseGapsAreDeletedMayLackRecords() {
+    send(new Release(7));
+    lossesDeletedThrough = Times.micros(start);
+
+    assertThat(tell(SEVEN).losses()).extracting(Story.Loss::to).containsExactly(start);
+  }
+
+  @Test
+  void aViolationNamesItsElement() {
+    dock.sends(new Ack(7));
+    send(new Manifest(List.of(7L, 8L, 9L)));
+
+    assertThat(tell(SEVEN).verdicts().stream().map(Verdict::bindings).toList())
+        .isEqualTo(List.of(Map.of("s", 8L), Map.of("s", 9L)));
+  }
+
+  @Test
+  void aStoryWithEventsSaysWhatIsHashedToo() {
+    send(new Release(7));
+    captured = new CapturePlan(1, List.of(), List.of("item"), List.of(), List.of(), List.of());
+
+    assertThat(tell(SEVEN).notes()).anyMatch(note -> note.contains("hashes of item"));
+  }
+}
