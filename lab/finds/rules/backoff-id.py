@@ -23,7 +23,7 @@ with FreightRun(RULES) as run:
     if run.reports_of("no-bills") != 10:
         give_up("the entities did not run")
     print(*[it for it in run.causeline("reports").splitlines() if "secret-id-" in it][:3], sep="\n")
-    in_reports, on_disk = run.in_reports(IDS), run.on_disk(IDS)
+    in_reports, on_disk = run.in_reports(IDS), run.on_disk("secret-id-")
 
 print(f"ids in the clear: {in_reports} in reports, {on_disk} on the monitor's disk")
 sys.exit(1 if in_reports + on_disk else 0)

@@ -21,7 +21,7 @@ with FreightRun(RULES) as run:
     run.show_report("anyone-charged")
     missed, gaps = 10 - run.reports_of("customer-charged"), run.gap_count()
     in_reports = run.in_reports("passport-[0-9]*")
-    on_disk = run.on_disk("passport-70012345(10|[1-9])")
+    on_disk = run.on_disk("passport-")
 
 print(
     f"{missed} of 10 violations missed, {gaps} gaps;"

@@ -25,7 +25,7 @@ with FreightRun(RULES) as run:
     run.show_report("paid-lift")
     missed = 10 - run.reports_of("never-declined")
     false_reports, gaps = run.reports_of("paid-lift"), run.gap_count()
-    in_clear = run.on_disk("passport-7001234[0-9][0-9]")
+    in_clear = run.on_disk("passport-")
 
 print(
     f"{false_reports} false reports, {missed} of 10 violations missed, {gaps} gaps,"

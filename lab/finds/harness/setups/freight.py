@@ -57,7 +57,7 @@ class FreightRun(UpCluster):
         """How many different texts in the reports fit the pattern."""
         return len(set(re.findall(pattern, self.causeline("reports", "--json"))))
 
-    def on_disk(self, pattern: str) -> int:
-        """The same for the files of the running cluster."""
-        found = execute("grep", "-raohE", pattern, self.dir, check=False)
+    def on_disk(self, stem: str) -> int:
+        """The same for the cluster's files. A batch keeps a text's digits apart from its stem."""
+        found = execute("grep", "-raohE", f"{stem}[0-9]*", self.dir, check=False)
         return len(set(found.stdout.splitlines()))

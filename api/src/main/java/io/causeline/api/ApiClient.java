@@ -311,6 +311,11 @@ public final class ApiClient {
     return List.of(read("/api/v1/catalog", Sighting[].class));
   }
 
+  /** The names of the rules' messages for which some agent has found a class. */
+  public List<String> classNames() {
+    return List.of(read("/api/v1/catalog/classes", String[].class));
+  }
+
   public StorageUse stored() {
     return read("/api/v1/retention", StorageUse.class);
   }

@@ -12,6 +12,7 @@ import io.causeline.ledger.View;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
+import io.causeline.wire.Sighting;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.ByteArrayInputStream;
@@ -73,7 +74,8 @@ final class ReadRoutes {
     routes.get("/api/v1/suspects/{id}/chain", turns.inTurn(this::suspectAlone));
     routes.get("/api/v1/gaps", turns.inTurn(this::gaps));
     routes.get("/api/v1/gaps/{id}", turns.inTurn(this::gap));
-    routes.get("/api/v1/catalog", turns.inTurn(http -> http.json(archive().catalog())));
+    routes.get("/api/v1/catalog", turns.inTurn(this::catalog));
+    routes.get("/api/v1/catalog/classes", turns.inTurn(this::classes));
     routes.get("/api/v1/pages", http -> http.json(pages.probes()));
     routes.get(PageFailover.PROBE, pages::answerProbe);
     // A story takes turns of its own, and holds none while it waits for the other monitors.
@@ -199,6 +201,15 @@ final class ReadRoutes {
   private void gap(Context http) {
     String id = http.pathParam("id");
     answer(http, archive().gap(id).orElseThrow(() -> Refusal.notFound("no gap has the id " + id)));
+  }
+
+  private void catalog(Context http) {
+    http.json(archive().catalog().stream().filter(it -> !it.tellsOfNoEvent()).toList());
+  }
+
+  private void classes(Context http) {
+    http.json(
+        archive().catalog().stream().filter(Sighting::tellsOfNoEvent).map(Sighting::type).toList());
   }
 
   private void coverage(Context http) {

@@ -32,8 +32,9 @@ record CheckedRules(Path file, String text, RuleSet rules) {
   }
 
   /** The same, once the agents have run this file. */
-  List<RuleException.Problem> unseenInRun(List<Sighting> catalog) throws RuleException {
-    return CatalogCheck.checkAfterRun(file.toString(), text, catalog);
+  List<RuleException.Problem> unseenInRun(List<Sighting> catalog, List<String> classNames)
+      throws RuleException {
+    return CatalogCheck.checkAfterRun(file.toString(), text, catalog, classNames);
   }
 
   /** Replaces one set's rule file, and says what this keeps and forgets. */

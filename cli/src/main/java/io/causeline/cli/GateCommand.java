@@ -105,7 +105,7 @@ final class GateCommand implements Callable<Integer> {
         .limit(SHOWN_MOST)
         .forEach(gap -> Out.paragraph(ReportText.of(gap)));
     Out.paragraph(StatusText.ofNodesAndRules(status));
-    List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog());
+    List<RuleException.Problem> unseen = checked.unseenInRun(client.catalog(), client.classNames());
     CheckedRules.warn(unseen);
     List<String> failures = new ArrayList<>(GateResult.failures(exit, wait));
     long unheard = jvms.withActors() - status.nodes().size();

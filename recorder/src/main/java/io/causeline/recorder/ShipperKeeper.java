@@ -194,6 +194,7 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           RecordingOrder assignment = RecordingOrder.decode(encoded);
           follower.follow(
               assignment, classes.namesakesFor(assignment.plan(), recordWriter.sendFinder));
+          classes.namesWithAClass(assignment.plan()).forEach(sightings::addClass);
           worked = true;
           assigned = true;
         } else if (line.startsWith(Shipper.MEMBERS)) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a rule file against the names that agents have seen. A name that is absent may only be
  * rare or new, so nothing here is certain. Of a forbidden event, which should be absent, only a
- * name that resembles a known one is doubted.
+ * name that resembles a known one is doubted, or one for which no agent found a class.
  */
 public final class CatalogCheck {
   private final Source source;
@@ -40,7 +40,11 @@ public final class CatalogCheck {
   private final Set<String> types = new TreeSet<>();
   private final Map<String, Problem> doubts = new LinkedHashMap<>();
 
-  private CatalogCheck(Source source, List<Sighting> catalog) {
+  /** Null before the agents have run the file, and so looked for its classes. */
+  private final @Nullable List<String> classNames;
+
+  private CatalogCheck(Source source, List<Sighting> catalog, @Nullable List<String> classNames) {
+    this.classNames = classNames;
     this.source = source;
     messages = catalog.stream().filter(seen -> seen.event() != EventKind.FAIL).toList();
     actorClasses =
@@ -59,26 +63,29 @@ public final class CatalogCheck {
   /** Returns each doubt once. An empty catalog gives none. */
   public static List<Problem> check(String fileName, String text, List<Sighting> catalog)
       throws RuleException {
-    return check(fileName, text, catalog, false);
+    return check(fileName, text, catalog, null);
   }
 
   /**
    * The same for a file that the agents have run, so that they know its declared kinds too. Then an
    * empty catalog lacks every name.
    */
-  public static List<Problem> checkAfterRun(String fileName, String text, List<Sighting> catalog)
+  public static List<Problem> checkAfterRun(
+      String fileName, String text, List<Sighting> catalog, List<String> classNames)
       throws RuleException {
-    return check(fileName, text, catalog, true);
+    return check(fileName, text, catalog, classNames);
   }
 
   private static List<Problem> check(
-      String fileName, String text, List<Sighting> catalog, boolean hasRun) throws RuleException {
+      String fileName, String text, List<Sighting> catalog, @Nullable List<String> classNames)
+      throws RuleException {
+    boolean hasRun = classNames != null;
     if (catalog.isEmpty() && !hasRun) {
       return List.of();
     }
     Source source = new Source(fileName, text);
     FileContext file = source.parse();
-    CatalogCheck check = new CatalogCheck(source, catalog);
+    CatalogCheck check = new CatalogCheck(source, catalog, classNames);
     file.kindDeclaration().forEach(kind -> check.declaration(kind, hasRun));
     file.show()
         .forEach(
@@ -132,6 +139,12 @@ public final class CatalogCheck {
       String hint = hint(type, types);
       if (!hint.isEmpty() || !isForbidden(pattern)) {
         doubt(pattern.message(), "no agent has seen a message '" + type + "'" + hint);
+      } else if (classNames != null && !classNames.contains(type)) {
+        doubt(
+            pattern.message(),
+            "no agent has found a class '"
+                + type
+                + "'; if it is the framework's, write its package");
       }
       return;
     }

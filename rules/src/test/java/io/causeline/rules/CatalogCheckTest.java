@@ -60,6 +60,16 @@ class CatalogCheckTest {
   }
 
   @Test
+  void aForbiddenNameThatNoClassHasIsDoubtedAfterARun() throws RuleException {
+    String text = "rule r { never any sends Dispatch or any sends shop.Refund }";
+
+    assertThat(CatalogCheck.checkAfterRun("r.rules", text, List.of(), List.of("shop.Refund")))
+        .singleElement()
+        .asString()
+        .contains("no agent has found a class 'Dispatch'");
+  }
+
+  @Test
   void aForbiddenEventIsDoubtedOnlyIfItLooksMisspelt() throws RuleException {
     assertThat(doubts("rule r { never any sends Refund or dead letter Ship }")).isEmpty();
     assertThat(doubts("rule r { when any stops must not be caused by any sends Shop }"))

@@ -36,6 +36,9 @@ public final class OwnClasses {
   private static final String SUFFIX = ".class";
   private static final String BOOT = "BOOT-INF/classes/";
 
+  /** The agent's jar can be on the class path too. */
+  private static final String CAUSELINES = "io/causeline/";
+
   /** The first parts of packages that belong to nobody, beside the countries'. */
   private static final Set<String> DOMAINS = Set.of("com", "org", "net", "edu", "gov", "dev");
 
@@ -105,9 +108,19 @@ public final class OwnClasses {
     places.add(new Place(listing, names.build().sorted().toArray(), roots));
   }
 
-  /** Whether any class has this simple name, be it the application's or a library's. */
-  public boolean hasAnyNamed(String simpleName) {
-    return places.stream().anyMatch(place -> place.mayHave(simpleName));
+  /**
+   * Whether a rule's name fits any class, a library's too. The framework's count only for a
+   * qualified name, since its internals have most common words as names.
+   */
+  public boolean hasAnyNamed(String written) {
+    String simple = TypeNames.simpleName(written);
+    Visitor untilFound =
+        (name, contents) ->
+            !(simpleName(name).equals(simple)
+                && !name.startsWith(CAUSELINES)
+                && TypeNames.matches(written, binaryName(name))
+                && (written.contains(".") || !isFrameworks(name)));
+    return places.stream().anyMatch(it -> it.mayHave(simple) && !visitAll(it.listing, untilFound));
   }
 
   /** The binary names of those that have one of these simple names. */

@@ -23,6 +23,15 @@ public record Sighting(
   /** A field's path as a rule writes it, and its declared type. */
   public record Field(String path, String type) {}
 
+  /** Says only that a JVM has a class for this name of a rule's. No real stop has a type. */
+  public static Sighting ofClass(String written) {
+    return new Sighting("", "", EventKind.STOP, written, List.of(), List.of());
+  }
+
+  public boolean tellsOfNoEvent() {
+    return event == EventKind.STOP && !type.isEmpty();
+  }
+
   /** Whether a rule that writes this type would match the message. */
   public boolean isA(String written) {
     return TypeNames.matches(written, type)

@@ -10,9 +10,12 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The application's classes that the rules' names could mean. It is read once for each name. */
@@ -20,6 +23,7 @@ public final class ClassPath {
   private final List<Path> places = new ArrayList<>();
   private final List<URL> innerJars = new ArrayList<>();
   private final Set<String> namesSought = new HashSet<>();
+  private final Map<String, Boolean> hasClass = new HashMap<>();
   private final Set<String> found = new HashSet<>();
   private final WeakReference<@Nullable ClassLoader> loader;
   private @Nullable MessageSearch search;
@@ -60,6 +64,21 @@ public final class ClassPath {
       classes = new OwnClasses(places, innerJars);
     }
     return classes;
+  }
+
+  /** Those of the plan's names for messages that fit some class. */
+  public List<String> namesWithAClass(CapturePlan plan) {
+    return plan.captures().stream()
+        .flatMap(capture -> Stream.ofNullable(capture.type()))
+        .filter(written -> hasClass.computeIfAbsent(written, this::hasClassFor))
+        .toList();
+  }
+
+  private boolean hasClassFor(String written) {
+    String inJdk = written.contains(".") ? written : "java.lang." + written;
+    return written.endsWith(TypeNames.FAILED_REPLY)
+        || list().hasAnyNamed(written)
+        || Class.forName(Object.class.getModule(), inJdk) != null;
   }
 
   public Namesakes namesakesFor(CapturePlan plan, @Nullable SendFinder finder) {

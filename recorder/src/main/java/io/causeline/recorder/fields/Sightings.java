@@ -38,6 +38,12 @@ public final class Sightings {
     fresh.add(new Fresh(role, event, type == null ? null : new WeakReference<>(type)));
   }
 
+  public synchronized void addClass(String written) {
+    if (known.size() < Sighting.COUNT_MAX) {
+      known.putIfAbsent(written, Sighting.ofClass(written).encode());
+    }
+  }
+
   /**
    * Writes to a process until it ends, or until the application has closed. Then ends its input.
    */
