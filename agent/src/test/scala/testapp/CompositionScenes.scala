@@ -14,6 +14,7 @@ final class CompositionScenes(shared: Shared) {
   private implicit val direct: ExecutionContext = ExecutionContext.parasitic
 
   def playAll(): Unit = {
+    new UngivenReplyScenes(shared).playAll()
     play("sharedFuture")(sharedFuture())
     play("heldInLoop")(heldInLoop())
     play("completeWithInCallback")(completeWithInCallback())

@@ -1,7 +1,8 @@
 package testapp
 
 import java.util.concurrent.{CountDownLatch, Executors, LinkedBlockingQueue}
-import org.apache.pekko.actor.ActorSystem
+import org.apache.pekko.actor.{ActorSystem, Props}
+import org.apache.pekko.event.Logging
 
 /** A thread with no past gives a busy pool a task, and a step then gives it the same object. After both runs, a step gives it again. */
 object SharedTaskApp {
@@ -14,6 +15,11 @@ object SharedTaskApp {
 
     val shared = new Shared(ActorSystem("shared", Scene.config("")))
     import shared._
+    val heard = new java.util.concurrent.CountDownLatch(1)
+    system.eventStream.subscribe(system.actorOf(Props(new Runner(_ => { mark(); heard.countDown() })), "alerter"), classOf[Logging.Debug])
+    step(system.eventStream.publish(Logging.Debug("source", getClass, "line")))
+    heard.await()
+
     play("shared") {
       (1 to 3).foreach(_ => work.add(() => mark()))
       step(pool.execute(task))

@@ -28,6 +28,8 @@ final class ThreadScenes(shared: Shared) {
     })
     play("joinOfAnothersThread")(joinOfAnothersThread())
     play("poolThread")(poolThread())
+    play("ownThreadIsCaused")(startedFor(new Thread(_).start())(Claims.causes))
+    play("librarysThread")(startedFor(testlibrary.Workers.start)(Claims.mayCause))
     play("threadAsTask")(threadAsTask())
     play("cancelledTask")(cancelledTask())
     play("parallelStreamCauses")(handsOut(inParallel))
@@ -52,6 +54,12 @@ final class ThreadScenes(shared: Shared) {
     Claims.before(before, sent)
     Claims.notBefore(meanwhile, sent)
     Claims.before(reply, mark())
+  }
+
+  private def startedFor(start: Runnable => Unit)(claim: (Note, Note) => Unit): Unit = {
+    val (go, marks) = (Note.root("go"), new LinkedBlockingQueue[Note])
+    system.actorOf(Doer.props((_, _) => start(() => marks.add(mark())))) ! go
+    claim(go, take(marks))
   }
 
   private def joinOfAnothersThread(): Unit = {

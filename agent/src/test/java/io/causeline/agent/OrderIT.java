@@ -1,5 +1,8 @@
 package io.causeline.agent;
 
+import io.causeline.wire.EventKind;
+import io.causeline.wire.CapturePlan;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,12 +74,17 @@ class OrderIT {
   @ParameterizedTest
   @ValueSource(strings = {"none", "waiting", "cancelled", "discarded"})
   void aTaskThatReachesAPoolUnseenIsNoRoot(String rootsTask) throws Exception {
-    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
+    List<CapturePlan.Capture> captures = new ArrayList<>(FakeMonitor.NAMED.captures());
+    captures.add(new CapturePlan.Capture(EventKind.SEND, "Doer", "Note", List.of("id")));
+    var plan = new CapturePlan(1, List.of("id"), List.of(), List.of(), List.of(), captures);
+    try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
       App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp", rootsTask);
       assertThat(monitor.records().withUnknownPast()).hasSize(1);
       assertThat(monitor.records().of(RecordKind.ROOT))
           .map(Records::idOf)
           .noneMatch(id -> id.contains("mark"));
+assertThat(monitor.records().of(RecordKind.SEND)).filteredOn(send -> Records.idOf(send).contains("mark")).singleElement()
+ .matches(send -> send.role().mayActForAnother() && send.role().kinds().contains("Doer"));
     }
   }
 
@@ -92,6 +100,7 @@ class OrderIT {
           .map(Records::idOf)
           .contains(result.value("first"), result.value("second"))
           .doesNotContain(result.value("third"));
+assertThat(records.of(RecordKind.STEP)).as("the receive of a step's log line").filteredOn(step -> step.actorId().equals("alerter")).singleElement().matches(step -> step.cause() == Stamp.UNKNOWN);
     }
   }
 
@@ -153,7 +162,8 @@ class OrderIT {
                       at -> !at.message().equals("Note"))
                   ? expected
                   : "needs another note";
-          case "is sent" -> "is sent " + count(claim[1], true) + " times";
+          case "is received before" -> isBefore(receiveOf(claim[1]), requireNonNull(sends.get(claim[3]))) ? expected : "is received elsewhere";
+case "is sent" -> "is sent " + count(claim[1], true) + " times";
           case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];

@@ -38,7 +38,10 @@ public final class Recorder implements AutoCloseable {
   private final ActorState framework =
       new ActorState(null, "(framework)", AppliedPlan.THREAD, () -> "");
 
-  /** The side of a recorder that the sender provides. */
+  /** The owner of a continuation that any actor may have set up. */
+  public final ActorState unknownGiver = new ActorState(null, "(unknown)", AppliedPlan.THREAD, () -> "");
+
+/** The side of a recorder that the sender provides. */
   public interface Lifecycle {
     default void beginConnecting() {}
 
@@ -53,7 +56,7 @@ public final class Recorder implements AutoCloseable {
 
   public Recorder(RecordWriter recordWriter, Lifecycle lifecycle) {
     this.recordWriter = recordWriter;
-    this.lifecycle = lifecycle;
+    this.lifecycle = lifecycle; unknownGiver.setParent(AppliedPlan.ANY_GIVER);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
@@ -68,7 +69,7 @@ public final class SystemHooks {
         }
       }
       if (!ProbeRunner.isProbing()) {
-        LastingClasses.deploy(loader);
+        LastingClasses.deploy(loader); Threads.noteSystemsMaker();
       }
       Node.recorder().beginConnecting();
       Ticks.start();

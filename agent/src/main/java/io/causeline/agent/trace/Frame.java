@@ -262,7 +262,8 @@ public final class Frame extends OwnCarrier {
 
   /** The actor for which continuations are set up here. */
   public @Nullable ActorState owner() {
-    return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
+    if (mode == Mode.LOST) { return Node.recorder().unknownGiver; }
+return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
@@ -332,7 +333,8 @@ public final class Frame extends OwnCarrier {
       send(message, false, false, out);
     } else if (kind == Kind.LOG) {
       Omissions.published(message);
-      out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, message);
+// It has no record, since a handler that has only logged may still stash its message.
+out.causelineCarry(Stamp.NONE, hasPast() ? 0 : Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && MessageClasses.isCarrier(message)) {
       Stamps.copy((Carrier) message, out);
     } else if ((kind == Kind.ADAPTER || kind == Kind.TIMER) && relays == Relays.ANY) {

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Frame;
@@ -362,7 +363,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     return URLDecoder.decode((String) pathElement, StandardCharsets.UTF_8);
   }
 
-  private static Traits traitsOf(Class<?> type) {
+  private static Traits traitsOf(Class<?> type) { if (roleOf(type) == Role.APPLICATION) { OwnCode.add(type); }
     boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
     return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists);
   }

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import java.util.function.Function;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
@@ -90,17 +91,30 @@ public final class Completion {
 
   /** Both lists as one, for a future whose value is that of neither. */
   static @Nullable Completion parts(@Nullable Completion one, @Nullable Completion other) {
-    return one == other ? asParts(one) : both(asParts(one), asParts(other));
+    return merged(one, other, AskReply::asPart); }
+
+  /** Both lists as one, for a callback that is given the values of both. */
+  static @Nullable Completion arguments(@Nullable Completion one, @Nullable Completion other) {
+    return merged(one, other, AskReply::asArgument);
   }
 
-  private static @Nullable Completion asParts(@Nullable Completion sends) {
+  /** Both lists as one, for a callback that is given no value. */
+  static @Nullable Completion withoutValues(@Nullable Completion one, @Nullable Completion other) {
+    return merged(one, other, reply -> reply.isPart ? reply : null);
+  }
+
+  private static @Nullable Completion merged(@Nullable Completion one, @Nullable Completion other, Function<AskReply, @Nullable AskReply> change) {
+    return one == other ? changed(one, change) : both(changed(one, change), changed(other, change));
+  }
+
+  private static @Nullable Completion changed(@Nullable Completion sends, Function<AskReply, @Nullable AskReply> change) {
     if (sends == null || !sends.hasValue) {
       return sends;
     }
     Completion result = null;
     for (Completion c = sends; c != null; c = c.also) {
-      AskReply part = c.reply == null ? null : c.reply.asPart();
-      result = new Completion(c.record, c.tick, c.turn, part, c.thread, result);
+      AskReply reply = c.reply == null ? null : change.apply(c.reply);
+      result = new Completion(c.record, c.tick, c.turn, reply, c.thread, result);
     }
     return result;
   }
@@ -130,7 +144,10 @@ public final class Completion {
     return first ? message : BuiltIn.COMPLETION;
   }
 
-  boolean awaitsReceiver() {
+  /** Whether this is an ask's reply that a callback is given, and not only comes after. */
+boolean isGiven() { return reply != null && reply.isGiven(); }
+
+boolean awaitsReceiver() {
     return reply != null && !reply.isReceived();
   }
 

@@ -167,7 +167,7 @@ public final class Continuation {
     Recorder recorder = Node.recorder();
     EventKind earliest = soFar;
     for (Completion input = sends; input != null; input = input.also) {
-      Object reply = input.reply == null ? null : input.reply.message();
+      Object reply = input.reply == null || !input.isGiven() ? null : input.reply.message();
       // A reply with no past gets its send together with its receive.
       if (reply != null && !input.hasPast() && recorder.watchesFrameworksSend(reply)) {
         return EventKind.SEND;
@@ -190,7 +190,7 @@ public final class Continuation {
   public static void end(@Nullable Frame frame) {
     try {
       if (frame != null && !frame.continuation.bare) {
-        frame.continuation.takeReplies();
+        frame.continuation.takeReplies(); frame.continuation.letGoOfParts();
       }
     } finally {
       Frame.leave(frame);
@@ -438,14 +438,22 @@ public final class Continuation {
       return;
     }
     for (Completion input = inputs; input != null; input = input.also) {
-      if (input.reply != null && input.reply.message() != null && isApplications()) {
-        open();
-        return;
+      if (input.reply != null && input.reply.message() != null && input.isGiven() && isApplications()) { open(); return; }
+    }
+  }
+
+  /** An {@code allOf} that has had a callback keeps only replies whose receive a rule names. */
+  private void letGoOfParts() {
+    for (Completion input = passedOn ? null : inputs; input != null; input = input.also) {
+      AskReply part = input.isGiven() ? null : input.reply;
+      Object message = part == null ? null : part.message();
+      if (part != null && message != null && !Node.recorder().watchesReply(setUp().owner, message)) {
+        part.letGo();
       }
     }
   }
 
-  /** A stream's operator may set several callbacks on one future, but it reads the result once. */
+/** A stream's operator may set several callbacks on one future, but it reads the result once. */
   private boolean isOperators() {
     return setUp().owner instanceof TracedActor traced
         && traced.role == TracedActor.Role.OPAQUE
@@ -460,7 +468,7 @@ public final class Continuation {
       Object message =
           passedOn && input.value() != null
               ? BuiltIn.COMPLETION
-              : isOperators() ? input.messageForRead() : input.messageForCallback();
+              : isOperators() ? input.messageForRead() : input.isGiven() ? input.messageForCallback() : BuiltIn.COMPLETION;
       if (!input.hasPast()) {
         recorder.root(context, input.thread, message);
         recorder.join(context, message, context.stampId(), context.stampBits());

@@ -160,12 +160,20 @@ public final class JdkFutures {
   }
 
   /** Every send that the results of one or two sources came from. */
-  static @Nullable Completion received(Object first, @Nullable Object second) {
+  private static @Nullable Completion received(Object first, @Nullable Object second) {
     Completion sends = completionOfSource(first);
     return second == null ? sends : Completion.parts(sends, completionOfSource(second));
   }
 
-  static boolean isDone(@Nullable Object stage) {
+  /** The same for a callback, which may be given their values. */
+  static @Nullable Completion inputsOf(Object first, @Nullable Object second, boolean given) {
+    Completion one = completionOfSource(first);
+    Completion other = second == null ? null : completionOfSource(second);
+    if (!given) { return Completion.withoutValues(one, other); }
+    return second == null ? one : Completion.arguments(one, other);
+  }
+
+static boolean isDone(@Nullable Object stage) {
     return resultOf(stage) != null;
   }
 

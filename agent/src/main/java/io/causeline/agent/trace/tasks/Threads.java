@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
@@ -31,11 +32,14 @@ public final class Threads {
   /** Notes that the running code is about to start a thread. */
   public static void start(Thread thread) {
     Frame frame = Frames.current().top();
-    if (frame.isRecorded() && thread.getState() == Thread.State.NEW && isByApplication()) {
+    Class<?> starter = frame.isRecorded() && thread.getState() == Thread.State.NEW ? starter() : null;
+if (starter != null) {
       SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TASK);
       Waits.made(thread);
       if (setUp != null) {
-        Outcomes.noted(thread).causelineNote(new Started(setUp, Ticks.now()));
+        // A library's thread may work for everybody, so it is in doubt at once, as a long task is.
+int tick = OwnCode.includes(starter) ? Ticks.now() : Ticks.longAgo();
+Outcomes.noted(thread).causelineNote(new Started(setUp, tick));
       }
     }
   }
@@ -58,18 +62,18 @@ public final class Threads {
     }
   }
 
-  /** A pool's thread is no task of whoever happened to need it first, whatever its class is. */
-  private static boolean isByApplication() {
-    return CALLERS.walk(
-        frames ->
-            frames
-                .filter(frame -> !isPartOfStarting(frame))
-                .findFirst()
-                .map(
-                    frame ->
-                        Tasks.isApplicationsCode(frame.getDeclaringClass())
-                            && !Framework.startsWithAny(frame.getClassName(), OWN_WORKERS))
-                .orElse(false));
+  /** Notes that the code which is making an actor system is the application's own. */
+  public static void noteSystemsMaker() {
+    CALLERS.walk(frames -> frames.map(StackFrame::getDeclaringClass).filter(Tasks::isApplicationsCode).findFirst()).ifPresent(OwnCode::add);
+  }
+
+  /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
+  private static @Nullable Class<?> starter() {
+    return CALLERS.walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
+        .map(StackFrame::getDeclaringClass)
+        .filter(Tasks::isApplicationsCode)
+        .filter(type -> !Framework.startsWithAny(type.getName(), OWN_WORKERS))
+        .orElse(null);
   }
 
   private static boolean isPartOfStarting(StackFrame frame) {

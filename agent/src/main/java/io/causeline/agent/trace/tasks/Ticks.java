@@ -28,7 +28,10 @@ public final class Ticks {
     return now;
   }
 
-  /** It counts from the tick's end, so it may say yes a tick late, but never early. */
+  /** A tick from over a second ago. */
+static int longAgo() { return now - BEGUN_AT.length; }
+
+/** It counts from the tick's end, so it may say yes a tick late, but never early. */
   static boolean isOverSecondSince(int tick) {
     int passed = now - tick;
     return passed > 0
