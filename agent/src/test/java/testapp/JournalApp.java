@@ -1,5 +1,7 @@
 package testapp;
 
+import org.apache.pekko.actor.typed.javadsl.Behaviors;
+import org.apache.pekko.actor.typed.Behavior;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +51,9 @@ public final class JournalApp {
             stop(writer);
             stop(spawn(system, style, style + "-reader"));
           }
+ stop(system.actorOf(Props.create(Greeting.class), "classic-greeter"));
+ stop(Adapter.toClassic(Adapter.spawn(system, greeting(0), "typed-greeter")));
+ stop(Adapter.toClassic(Adapter.spawn(system, greeting(1000), "slow-greeter")));
         });
   }
 
@@ -66,8 +71,22 @@ public final class JournalApp {
     Patterns.gracefulStop(actor, Duration.ofSeconds(60), "stop").toCompletableFuture().get();
   }
 
+  /** It sends before it knows its persistence id. */
+  private static Behavior<String> greeting(int slowMillis) {
+    return Behaviors.setup(context -> {
+      context.spawnAnonymous(Behaviors.empty());
+      Thread.sleep(slowMillis);
+      return new Events(SHARED_ID);
+    });
+  }
+
+  /** So does this. */
+  static final class Greeting extends Classic {
+    Greeting() { getSelf().tell("hello", getSelf()); }
+  }
+
   /** It sends while it recovers its first event. */
-  static final class Classic extends AbstractPersistentActor {
+  static class Classic extends AbstractPersistentActor {
     @Override
     public String persistenceId() {
       return "classic";

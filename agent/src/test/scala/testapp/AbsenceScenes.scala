@@ -7,7 +7,7 @@ import org.apache.pekko.actor.typed.scaladsl.AskPattern._
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.pattern.{BackoffOpts, BackoffSupervisor, Patterns}
-import org.apache.pekko.routing.RoundRobinPool
+import org.apache.pekko.routing.{GetRoutees, RoundRobinPool}
 import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
 
@@ -34,6 +34,7 @@ final class AbsenceScenes(shared: Shared) {
     play("letterToPool")(letterToRelay(RoundRobinPool(1).props(brief)))
     play("letterInBackoff")(letterToRelay(backoff))
     play("letterByHand")(letterByHand())
+    play("frameworksLetter")(frameworksLetter())
     play("lettersLeftInStash")(lettersLeftInStash())
     play("saysTerminated")(saysTerminated())
     play("childrenListedElsewhere")(childrenListedElsewhere())
@@ -168,6 +169,16 @@ final class AbsenceScenes(shared: Shared) {
   }
 
   /** The application names a recipient that it never tried. */
+  private def frameworksLetter(): Unit = {
+    val ((actor, last), marks) = (ended(), new LinkedBlockingQueue[Note])
+    val listener = system.actorOf(Props(new Runner({ case DeadLetter(GetRoutees, _, `actor`) => marks.add(mark()); case _ => })))
+    system.eventStream.subscribe(listener, classOf[DeadLetter])
+    awaitEnd(actor)
+    withNoPast(actor ! GetRoutees)
+    Claims.precedes(last, take(marks))
+    system.eventStream.unsubscribe(listener)
+  }
+
   private def letterByHand(): Unit = {
     val (actor, last) = ended()
     val discarder = step(system.actorOf(Props(new Actor with org.apache.pekko.actor.Stash {

@@ -80,6 +80,18 @@ class JournalIT {
         .matches(start -> start.role().outlivesIncarnations() && start.role().home() != 0);
   }
 
+  /** A set-up that loses its core for long is a slow one too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"classic-greeter", "typed-greeter", "slow-greeter"})
+  void whatASetUpSendsIsThePersistentActorsOrElseALoss(String actor) {
+    var starts = records.of(RecordKind.START).stream().filter(start -> start.actorId().equals(actor)).toList();
+    assertThat(starts).last().matches(start -> start.role().outlivesIncarnations());
+    if (starts.size() > 1) {
+      long began = starts.get(0).clock();
+      assertThat(records.notices()).anyMatch(it -> it instanceof Notice.Loss loss && loss.from() <= began && began <= loss.to());
+    }
+  }
+
   private static List<List<@Nullable Object>> marks(String actor, Mark mark) {
     return records.all().stream()
         .filter(entry -> entry.actorId().equals(actor))

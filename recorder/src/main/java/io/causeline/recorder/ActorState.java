@@ -127,8 +127,8 @@ public class ActorState {
     neverPersistent = true;
   }
 
-  /** Whether its start may yet get a persistent actor's identity. */
-  final boolean awaitsIdentity() {
+  /** Whether its records so far may yet get a persistent actor's identity. */
+public final boolean awaitsIdentity() {
     return startOpen && !neverPersistent && entityType == null;
   }
 

@@ -62,6 +62,8 @@ final class EarlyRecords {
   /** False after a set-up that threw, when no later one need ever come to decide a record. */
   private boolean actorRuns;
 
+private boolean someHaveLeft;
+
   EarlyRecords(ActorState actor) {
     this.actor = actor;
   }
@@ -73,7 +75,7 @@ final class EarlyRecords {
       return flags;
     }
     // The id is withheld for as long as the actor may turn out to be of a hashed kind.
-    if (role.idForm == IdForm.WITHHELD || actor.awaitsIdentity()) {
+    if (role.idForm == IdForm.WITHHELD || (actor.awaitsIdentity() && event.kind() == EventKind.START)) {
       flags |= Hold.UNIDENTIFIED;
     }
     return role.lacksKindFor(event.kind(), event.type()) ? flags | Hold.KINDLESS : flags;
@@ -88,17 +90,18 @@ final class EarlyRecords {
     }
   }
 
-  /** Gives a start, the only record so far, the identity that the actor has now. */
+  /** Gives the records the identity that the actor has now. False if one has left without it. */
   boolean restate() {
-    Held start = held.peek();
-    if (start == null || start.identity == actor.identity) {
-      return start != null || actor.identity == 0;
-    }
-    RoleReader role = start.role.appliedPlan.readerOf(actor);
-    boolean inTime = start.hold.identify(actor, role, actor.identity);
-    if (inTime) {
-      start.role = role;
-      start.identity = actor.identity;
+    boolean inTime = !someHaveLeft;
+    for (Held record : held) {
+      if (inTime && record.identity != actor.identity) {
+        RoleReader role = record.role.appliedPlan.readerOf(actor);
+        inTime = record.hold.identify(actor, role, actor.identity);
+        if (inTime) {
+          record.role = role;
+          record.identity = actor.identity;
+        }
+      }
     }
     return inTime;
   }
@@ -112,7 +115,7 @@ final class EarlyRecords {
   }
 
   private void keepPresumed(Held record) {
-    record.hold.keepPresumed(actor);
+    someHaveLeft = true; record.hold.keepPresumed(actor);
     record.hold.release();
     if (record.event != null && record.role.kindOpen) {
       presumed.putIfAbsent(record.event, record);
@@ -144,7 +147,7 @@ final class EarlyRecords {
     return first;
   }
 
-  /** What it did before it became persistent stays apart from its earlier incarnations. */
+  /** A record that could not be given the identity keeps its nature. */
   private RoleReader finalRole(Held record) {
     Role was = record.role.role;
     return record.role.appliedPlan.readerOf(actor, was.nature(), was.home());

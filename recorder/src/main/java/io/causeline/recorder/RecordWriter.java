@@ -144,11 +144,11 @@ public final class RecordWriter {
     }
   }
 
-  /** Returns false if the start has left without the identity that the actor now has. */
+  /** Returns false if a record has left without the identity that the actor now has. */
   boolean closeStart(ActorState actor) {
     synchronized (actor) {
-      actor.startOpen = false;
-      boolean exact = actor.early == null ? actor.identity == 0 : actor.early.restate();
+      boolean exact = actor.identity == 0 || (actor.startOpen && actor.early != null && actor.early.restate());
+actor.startOpen = false;
       settleIfKnown(actor);
       return exact;
     }
@@ -451,7 +451,7 @@ public final class RecordWriter {
       @Nullable Object message,
       long cause,
       int causeIndex) {
-    if (reading.role.kindOpen || (kind == RecordKind.START && actor.awaitsIdentity())) {
+    if (reading.role.kindOpen || actor.awaitsIdentity()) {
       writeEarly(node, context, activity, actor, kind, reading, message, cause, causeIndex);
     } else {
       put(node, context, activity, actor, kind, reading, message, cause, causeIndex, null, 0);

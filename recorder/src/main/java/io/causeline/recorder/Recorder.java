@@ -73,18 +73,20 @@ public final class Recorder implements AutoCloseable {
 
   /** The same, for an actor that may turn out to be persistent until {@link #closeStart}. */
   public void openStart(Context context, ActorState actor, long id, long bits) {
-    actor.startOpen = recordWriter.ties.hasPersistence();
+    actor.startOpen = recordWriter.ties.hasPersistence() && actor.identity == 0;
     start(context, actor, id, bits);
   }
 
-  /** Call it before the actor's next record. Does not change what the thread is doing. */
-  public void closeStart(Context context, ActorState actor) {
+  /** Gives the actor's records the identity that it has now, if any. Returns false if it had to {@link #startAgain} instead. Does not change what the thread is doing. */
+  public boolean closeStart(Context context, ActorState actor) {
     if (actor.identity != 0) {
       recordWriter.ties.hostEntity();
     }
-    if (!recordWriter.closeStart(actor)) {
+    boolean inTime = recordWriter.closeStart(actor);
+    if (!inTime) {
       startAgain(context, actor);
     }
+    return inTime;
   }
 
   /**
@@ -460,7 +462,10 @@ public final class Recorder implements AutoCloseable {
     recordWriter.losses.once(kind, reason);
   }
 
-  /** Says that this node cannot be recorded exactly, from now until it ends. */
+  /** The same for all the time since a record's clock. */
+public void lossSince(long clock, LossCause.Kind kind, String reason) { recordWriter.losses.since(clock, kind, reason); }
+
+/** Says that this node cannot be recorded exactly, from now until it ends. */
   public void blind(String reason) {
     recordWriter.losses.fromNowOn(reason);
   }

@@ -110,7 +110,7 @@ public final class Hold {
     changeable = true;
   }
 
-  /** Says what the step is if the JVM exits before its handler ends. */
+  /** Says whether the step is withdrawn if the JVM exits before its handler ends. */
   public void presumeHandled(ActorState actor, boolean handled) {
     long next = withdrawnUnless(handled, word);
     if (next != word && !replace(next) && has(TENTATIVE)) {

@@ -210,7 +210,7 @@ class HoldTest {
   }
 
   @Test
-  void aCleanExitDecidesEachStepAsItStands() {
+void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
     holdStep();
     Hold stashing = new Hold();
     recorder.holdStep(new Context(), busy, "message", Stamp.NONE, 0, stashing);
@@ -220,8 +220,18 @@ class HoldTest {
     assertThat(entries())
         .filteredOn(entry -> entry.kind().isOutcome())
         .extracting(Entry::kind, Entry::cause)
-        .containsExactly(tuple(CONFIRMED, id(0)), tuple(WITHDRAWN, id(1)));
-    assertThat(losses()).isEmpty();
+        .containsExactly(tuple(WITHDRAWN, id(1))); assertThat(losses()).isEmpty(); }
+
+  @Test
+  void whatASetUpHasSentGetsTheIdentityThatItShowsLater() {
+    recorder.canPersist();
+    ActorState pending = new ActorState(null, "p", Berth.class, () -> "");
+    recorder.openStart(context, pending, Stamp.NONE, 0);
+    recorder.send(context, new Audit(7));
+    pending.makePersistent(5);
+    assertThat(recorder.closeStart(context, pending)).isTrue();
+    pass(SLOW_MILLIS);
+    assertThat(entries()).filteredOn(entry -> entry.actorId().equals("p")).hasSize(2).allMatch(entry -> entry.role().outlivesIncarnations());
   }
 
   @Test

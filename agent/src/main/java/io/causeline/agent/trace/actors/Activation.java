@@ -208,9 +208,19 @@ public final class Activation {
 
   /** Makes the actor an incarnation of the persistent actor with this identity. */
   void becomePersistent(long identity) {
+    if (Journals.hasOverlapped(traced(), identity)) {
+      giveUpOnIdentity();
+    }
     traced().makePersistent(identity);
     if (traced().started) {
-      Node.recorder().startAgain(frame.context, traced());
+      opening.closeStart();
+    }
+  }
+
+  /** Lets the records so far go as those of an actor that is not persistent. */
+  private void giveUpOnIdentity() {
+    if (traced().started && traced().awaitsIdentity()) {
+      opening.closeStart();
     }
   }
 
@@ -289,7 +299,7 @@ public final class Activation {
     if (traced().isTypePending() && !waitsForSetUp()) {
       traced().endSetUp();
     }
-    settle();
+    settle(); giveUpOnIdentity();
     if (traced().isTypePending()) {
       Node.recorder().releaseEarly(traced());
     }
@@ -421,7 +431,7 @@ public final class Activation {
     TracedActor traced = traced();
     if (!traced.started) {
       start();
-    }
+    } giveUpOnIdentity();
     if (frame.payload != payload) {
       frame.payload = payload;
     }

@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the application's messages that end in dead letters. */
 public final class DeadLetters {
-  /** The application sends these, and may hear that they are lost, but no rule sees them. */
-  private static final Set<String> REQUESTS =
-      Set.of("actor.Identify", "actor.PoisonPill$", "actor.Kill$");
+  
 
   private DeadLetters() {}
 
@@ -49,8 +47,8 @@ public final class DeadLetters {
               ? null
               : Misses.of(sending, lost, recipient);
       record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
-    } else if (recipient != null
-        && REQUESTS.contains(Framework.nameOf(MessageClasses.unwrap(lost).getClass()))) {
+    } else if (recipient != null) {
+// No rule sees this dead letter, but a listener still learns that the recipient is gone.
       Gone gone = Misses.of(sending, lost, recipient);
       if (gone != null) {
         Refusals.putAfter(gone, frame);

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.actors;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
@@ -32,7 +33,12 @@ public final class Journals {
   /** By a hash, the identities under which two actors have run at once. A clash costs a gap. */
   private static final boolean[] DOUBLED = new boolean[1 << 16];
 
-  /** A request to save a snapshot, with the stamp of the step that made it. */
+  private record End(long identity, long clock) {}
+
+  /** By a hash of the identity, the latest end of a persistent actor. */
+  private static final AtomicReferenceArray<@Nullable End> ENDS = new AtomicReferenceArray<>(1 << 12);
+
+/** A request to save a snapshot, with the stamp of the step that made it. */
   private record Save(TracedActor traced, JournalPlace place, OwnCarrier asked) {}
 
   private Journals() {}
@@ -125,8 +131,24 @@ public final class Journals {
   /** Notes that an actor has stopped. */
   static void end(TracedActor traced) {
     if (traced.identity != 0) {
-      LIVING.remove(traced.identity ^ traced.home(), traced);
+      ENDS.set(slotOfEnd(traced.identity), new End(traced.identity, traced.clock));
+LIVING.remove(traced.identity ^ traced.home(), traced);
     }
+  }
+
+  /** False if no earlier incarnation of this persistent actor has stopped in this JVM. */
+  static boolean mayHavePredecessor(TracedActor traced) {
+    return ENDS.get(slotOfEnd(traced.identity)) != null;
+  }
+
+  /** Whether an actor of this identity has stopped since this one, which is in its set-up, began. */
+  static boolean hasOverlapped(TracedActor traced, long identity) {
+    End end = ENDS.get(slotOfEnd(identity));
+    return end != null && end.identity == identity && end.clock > Stamp.clock(traced.tick);
+  }
+
+  private static int slotOfEnd(long identity) {
+    return (int) (identity >>> 32) & (ENDS.length() - 1);
   }
 
   private static void recover(

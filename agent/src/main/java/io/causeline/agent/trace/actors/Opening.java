@@ -47,7 +47,7 @@ final class Opening {
     if (held) {
       held = false;
       traced().started = true;
-      Node.recorder().closeStart(frame.context, traced());
+      if (traced().identity != 0) { closeStart(); }
     } else {
       deferred.beginPaying();
       writeStart(frame.context);
@@ -55,7 +55,16 @@ final class Opening {
     }
   }
 
-  /** Whether a step is recorded as tentative. */
+  /** Settles which actor the start, and all that the set-up has recorded, belong to. */
+  void closeStart() {
+    TracedActor traced = traced();
+    if (!Node.recorder().closeStart(frame.context, traced) && Journals.mayHavePredecessor(traced)) {
+      long started = Stamp.isRecord(traced.record) ? Stamp.clock(traced.tick) : traced.clock;
+      Node.recorder().lossSince(started, LossCause.Kind.NOT_FOLLOWED, "a persistent actor acted long before it knew its persistence id");
+    }
+  }
+
+/** Whether a step is recorded as tentative. */
   static boolean isHeld(TracedActor traced, Object message) {
     return isAlwaysHeld(traced)
         || (traced.mayStash && Node.recorder().watchesBeginning(traced, message));
@@ -178,7 +187,7 @@ final class Opening {
   private void writeStart(Context context) {
     traced().started = true;
     long spawn = prepareStart(context);
-    Node.recorder().start(context, traced(), spawn, traced().tick);
+    Node.recorder().openStart(context, traced(), spawn, traced().tick);
   }
 
   private Object payload() {
