@@ -168,7 +168,6 @@ final class AbsenceScenes(shared: Shared) {
     Claims.precedes(last, heard)
   }
 
-  /** The application names a recipient that it never tried. */
   private def frameworksLetter(): Unit = {
     val ((actor, last), marks) = (ended(), new LinkedBlockingQueue[Note])
     val listener = system.actorOf(Props(new Runner({ case DeadLetter(GetRoutees, _, `actor`) => marks.add(mark()); case _ => })))
@@ -179,6 +178,7 @@ final class AbsenceScenes(shared: Shared) {
     system.eventStream.unsubscribe(listener)
   }
 
+  /** The application names a recipient that it never tried. */
   private def letterByHand(): Unit = {
     val (actor, last) = ended()
     val discarder = step(system.actorOf(Props(new Actor with org.apache.pekko.actor.Stash {

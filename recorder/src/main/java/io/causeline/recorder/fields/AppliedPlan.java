@@ -37,6 +37,9 @@ public final class AppliedPlan {
   /** The class of the stand-in actors that roots and dead letters have. */
   public static final Class<?> THREAD = Thread.class;
 
+  /** In place of the actor that gave a task, where that may have been any. */
+  public static final ActorState ANY_GIVER = new ActorState(null, "", THREAD, () -> "");
+
   final CapturePlan plan;
 
   /** The number of the assignment that this catalog belongs to. */
@@ -230,6 +233,11 @@ public final class AppliedPlan {
 
   /** A thread has a parent only while it goes on with that actor's long task. */
   private List<String> kindsOfGiver(ActorState thread) {
+    if (thread.parent == ANY_GIVER) {
+      Set<String> all = new LinkedHashSet<>(RoleReader.possibleKinds(Role.THREAD, plan));
+      plan.kinds().forEach(declared -> all.add(declared.name()));
+      return List.copyOf(all);
+    }
     return thread.parent == null ? List.of() : readerOf(thread.parent).role.kinds();
   }
 
