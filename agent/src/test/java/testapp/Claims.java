@@ -68,9 +68,11 @@ final class Claims {
     claim(note, "is received after", earlier);
   }
 
-  static void receivedBefore(Note note, Note later) { claim(note, "is received before", later); }
+  static void receivedBefore(Note note, Note later) {
+    claim(note, "is received before", later);
+  }
 
-static void sent(Note note, int times) {
+  static void sent(Note note, int times) {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent", times + " times"));
   }
 

@@ -1,7 +1,5 @@
 package testapp;
 
-import org.apache.pekko.actor.typed.javadsl.Behaviors;
-import org.apache.pekko.actor.typed.Behavior;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,7 +8,9 @@ import java.util.concurrent.Semaphore;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.Props;
+import org.apache.pekko.actor.typed.Behavior;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
+import org.apache.pekko.actor.typed.javadsl.Behaviors;
 import org.apache.pekko.pattern.Patterns;
 import org.apache.pekko.persistence.AbstractPersistentActor;
 import org.apache.pekko.persistence.SaveSnapshotSuccess;
@@ -51,9 +51,9 @@ public final class JournalApp {
             stop(writer);
             stop(spawn(system, style, style + "-reader"));
           }
- stop(system.actorOf(Props.create(Greeting.class), "classic-greeter"));
- stop(Adapter.toClassic(Adapter.spawn(system, greeting(0), "typed-greeter")));
- stop(Adapter.toClassic(Adapter.spawn(system, greeting(1000), "slow-greeter")));
+          stop(system.actorOf(Props.create(Greeting.class), "classic-greeter"));
+          stop(Adapter.toClassic(Adapter.spawn(system, greeting(0), "typed-greeter")));
+          stop(Adapter.toClassic(Adapter.spawn(system, greeting(1000), "slow-greeter")));
         });
   }
 
@@ -73,16 +73,19 @@ public final class JournalApp {
 
   /** It sends before it knows its persistence id. */
   private static Behavior<String> greeting(int slowMillis) {
-    return Behaviors.setup(context -> {
-      context.spawnAnonymous(Behaviors.empty());
-      Thread.sleep(slowMillis);
-      return new Events(SHARED_ID);
-    });
+    return Behaviors.setup(
+        context -> {
+          context.spawnAnonymous(Behaviors.empty());
+          Thread.sleep(slowMillis);
+          return new Events(SHARED_ID);
+        });
   }
 
   /** So does this. */
   static final class Greeting extends Classic {
-    Greeting() { getSelf().tell("hello", getSelf()); }
+    Greeting() {
+      getSelf().tell("hello", getSelf());
+    }
   }
 
   /** It sends while it recovers its first event. */

@@ -84,11 +84,16 @@ class JournalIT {
   @ParameterizedTest
   @ValueSource(strings = {"classic-greeter", "typed-greeter", "slow-greeter"})
   void whatASetUpSendsIsThePersistentActorsOrElseALoss(String actor) {
-    var starts = records.of(RecordKind.START).stream().filter(start -> start.actorId().equals(actor)).toList();
+    var starts =
+        records.of(RecordKind.START).stream()
+            .filter(start -> start.actorId().equals(actor))
+            .toList();
     assertThat(starts).last().matches(start -> start.role().outlivesIncarnations());
     if (starts.size() > 1) {
       long began = starts.get(0).clock();
-      assertThat(records.notices()).anyMatch(it -> it instanceof Notice.Loss loss && loss.from() <= began && began <= loss.to());
+      assertThat(records.notices())
+          .anyMatch(
+              it -> it instanceof Notice.Loss loss && loss.from() <= began && began <= loss.to());
     }
   }
 

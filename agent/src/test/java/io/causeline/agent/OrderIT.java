@@ -1,17 +1,17 @@
 package io.causeline.agent;
 
-import io.causeline.wire.EventKind;
-import io.causeline.wire.CapturePlan;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,8 +83,10 @@ class OrderIT {
       assertThat(monitor.records().of(RecordKind.ROOT))
           .map(Records::idOf)
           .noneMatch(id -> id.contains("mark"));
-assertThat(monitor.records().of(RecordKind.SEND)).filteredOn(send -> Records.idOf(send).contains("mark")).singleElement()
- .matches(send -> send.role().mayActForAnother() && send.role().kinds().contains("Doer"));
+      assertThat(monitor.records().of(RecordKind.SEND))
+          .filteredOn(send -> Records.idOf(send).contains("mark"))
+          .singleElement()
+          .matches(send -> send.role().mayActForAnother() && send.role().kinds().contains("Doer"));
     }
   }
 
@@ -100,7 +102,11 @@ assertThat(monitor.records().of(RecordKind.SEND)).filteredOn(send -> Records.idO
           .map(Records::idOf)
           .contains(result.value("first"), result.value("second"))
           .doesNotContain(result.value("third"));
-assertThat(records.of(RecordKind.STEP)).as("the receive of a step's log line").filteredOn(step -> step.actorId().equals("alerter")).singleElement().matches(step -> step.cause() == Stamp.UNKNOWN);
+      assertThat(records.of(RecordKind.STEP))
+          .as("the receive of a step's log line")
+          .filteredOn(step -> step.actorId().equals("alerter"))
+          .singleElement()
+          .matches(step -> step.cause() == Stamp.UNKNOWN);
     }
   }
 
@@ -162,8 +168,11 @@ assertThat(records.of(RecordKind.STEP)).as("the receive of a step's log line").f
                       at -> !at.message().equals("Note"))
                   ? expected
                   : "needs another note";
-          case "is received before" -> isBefore(receiveOf(claim[1]), requireNonNull(sends.get(claim[3]))) ? expected : "is received elsewhere";
-case "is sent" -> "is sent " + count(claim[1], true) + " times";
+          case "is received before" ->
+              isBefore(receiveOf(claim[1]), requireNonNull(sends.get(claim[3])))
+                  ? expected
+                  : "is received elsewhere";
+          case "is sent" -> "is sent " + count(claim[1], true) + " times";
           case "is received" -> "is received " + count(claim[1], false) + " times";
           default ->
               relation(first, claim[2], requireNonNull(sends.get(claim[3]))) + " " + claim[3];

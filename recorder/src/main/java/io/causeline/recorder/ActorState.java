@@ -128,7 +128,7 @@ public class ActorState {
   }
 
   /** Whether its records so far may yet get a persistent actor's identity. */
-public final boolean awaitsIdentity() {
+  public final boolean awaitsIdentity() {
     return startOpen && !neverPersistent && entityType == null;
   }
 

@@ -62,7 +62,7 @@ final class EarlyRecords {
   /** False after a set-up that threw, when no later one need ever come to decide a record. */
   private boolean actorRuns;
 
-private boolean someHaveLeft;
+  private boolean someHaveLeft;
 
   EarlyRecords(ActorState actor) {
     this.actor = actor;
@@ -75,7 +75,8 @@ private boolean someHaveLeft;
       return flags;
     }
     // The id is withheld for as long as the actor may turn out to be of a hashed kind.
-    if (role.idForm == IdForm.WITHHELD || (actor.awaitsIdentity() && event.kind() == EventKind.START)) {
+    if (role.idForm == IdForm.WITHHELD
+        || (actor.awaitsIdentity() && event.kind() == EventKind.START)) {
       flags |= Hold.UNIDENTIFIED;
     }
     return role.lacksKindFor(event.kind(), event.type()) ? flags | Hold.KINDLESS : flags;
@@ -115,7 +116,8 @@ private boolean someHaveLeft;
   }
 
   private void keepPresumed(Held record) {
-    someHaveLeft = true; record.hold.keepPresumed(actor);
+    someHaveLeft = true;
+    record.hold.keepPresumed(actor);
     record.hold.release();
     if (record.event != null && record.role.kindOpen) {
       presumed.putIfAbsent(record.event, record);

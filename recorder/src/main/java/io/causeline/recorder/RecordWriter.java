@@ -147,8 +147,9 @@ public final class RecordWriter {
   /** Returns false if a record has left without the identity that the actor now has. */
   boolean closeStart(ActorState actor) {
     synchronized (actor) {
-      boolean exact = actor.identity == 0 || (actor.startOpen && actor.early != null && actor.early.restate());
-actor.startOpen = false;
+      boolean exact =
+          actor.identity == 0 || (actor.startOpen && actor.early != null && actor.early.restate());
+      actor.startOpen = false;
       settleIfKnown(actor);
       return exact;
     }

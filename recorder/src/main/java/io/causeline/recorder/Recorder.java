@@ -39,9 +39,10 @@ public final class Recorder implements AutoCloseable {
       new ActorState(null, "(framework)", AppliedPlan.THREAD, () -> "");
 
   /** The owner of a continuation that any actor may have set up. */
-  public final ActorState unknownGiver = new ActorState(null, "(unknown)", AppliedPlan.THREAD, () -> "");
+  public final ActorState unknownGiver =
+      new ActorState(null, "(unknown)", AppliedPlan.THREAD, () -> "");
 
-/** The side of a recorder that the sender provides. */
+  /** The side of a recorder that the sender provides. */
   public interface Lifecycle {
     default void beginConnecting() {}
 
@@ -56,7 +57,8 @@ public final class Recorder implements AutoCloseable {
 
   public Recorder(RecordWriter recordWriter, Lifecycle lifecycle) {
     this.recordWriter = recordWriter;
-    this.lifecycle = lifecycle; unknownGiver.setParent(AppliedPlan.ANY_GIVER);
+    this.lifecycle = lifecycle;
+    unknownGiver.setParent(AppliedPlan.ANY_GIVER);
   }
 
   /**
@@ -77,7 +79,10 @@ public final class Recorder implements AutoCloseable {
     start(context, actor, id, bits);
   }
 
-  /** Gives the actor's records the identity that it has now, if any. Returns false if it had to {@link #startAgain} instead. Does not change what the thread is doing. */
+  /**
+   * Gives the actor's records the identity that it has now, if any. Returns false if it had to
+   * {@link #startAgain} instead. Does not change what the thread is doing.
+   */
   public boolean closeStart(Context context, ActorState actor) {
     if (actor.identity != 0) {
       recordWriter.ties.hostEntity();
@@ -463,9 +468,11 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** The same for all the time since a record's clock. */
-public void lossSince(long clock, LossCause.Kind kind, String reason) { recordWriter.losses.since(clock, kind, reason); }
+  public void lossSince(long clock, LossCause.Kind kind, String reason) {
+    recordWriter.losses.since(clock, kind, reason);
+  }
 
-/** Says that this node cannot be recorded exactly, from now until it ends. */
+  /** Says that this node cannot be recorded exactly, from now until it ends. */
   public void blind(String reason) {
     recordWriter.losses.fromNowOn(reason);
   }

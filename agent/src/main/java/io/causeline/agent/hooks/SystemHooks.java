@@ -1,11 +1,11 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.ProbeRunner;
 import io.causeline.agent.trace.Build;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.tasks.Threads;
 import io.causeline.agent.trace.tasks.Ticks;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
@@ -69,7 +69,8 @@ public final class SystemHooks {
         }
       }
       if (!ProbeRunner.isProbing()) {
-        LastingClasses.deploy(loader); Threads.noteSystemsMaker();
+        LastingClasses.deploy(loader);
+        Threads.noteSystemsMaker();
       }
       Node.recorder().beginConnecting();
       Ticks.start();

@@ -50,7 +50,10 @@ public final class Frame extends OwnCarrier {
     ANY
   }
 
-  public final Frames stack;
+  /** The log's other messages only start its loggers. */
+private static final ClassFacts<Boolean> LOG_LINES = ClassFacts.from(type -> Framework.isA(type, "event.Logging$LogEvent"));
+
+public final Frames stack;
   public final Context context;
   public final Activation activation = new Activation(this);
 
@@ -262,8 +265,10 @@ public final class Frame extends OwnCarrier {
 
   /** The actor for which continuations are set up here. */
   public @Nullable ActorState owner() {
-    if (mode == Mode.LOST) { return Node.recorder().unknownGiver; }
-return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
+    if (mode == Mode.LOST) {
+      return Node.recorder().unknownGiver;
+    }
+    return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().owner : standIn;
   }
 
   /** Stamps what is passed on through shared memory. A relayed message keeps its own stamp. */
@@ -333,8 +338,9 @@ return mode == Mode.ACTOR ? traced : mode == Mode.STRAND ? continuation.setUp().
       send(message, false, false, out);
     } else if (kind == Kind.LOG) {
       Omissions.published(message);
-// It has no record, since a handler that has only logged may still stash its message.
-out.causelineCarry(Stamp.NONE, hasPast() ? 0 : Stamps.NO_PAST, message);
+      // It has no record, since a handler that has only logged may still stash its message.
+      boolean unknown = hasPast() && LOG_LINES.get(message.getClass());
+out.causelineCarry(Stamp.NONE, unknown ? 0 : Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && MessageClasses.isCarrier(message)) {
       Stamps.copy((Carrier) message, out);
     } else if ((kind == Kind.ADAPTER || kind == Kind.TIMER) && relays == Relays.ANY) {

@@ -89,10 +89,13 @@ final class Undecided {
   }
 
   /**
-   * At a clean exit nothing can change any more, so records from this slot on stand as they are. But nobody can know whether a handler that still runs would have stashed its message.
+   * At a clean exit nothing can change any more, so records from this slot on stand as they are.
+   * But nobody can know whether a handler that still runs would have stashed its message.
    */
   void concludeFrom(long slot, long clock) {
-    bySlot.tailMap(slot).values().stream().filter(entry -> (entry.flags & (Hold.TENTATIVE | Hold.WITHDRAWN)) != Hold.TENTATIVE).forEach(entry -> conclude(entry, clock));
+    bySlot.tailMap(slot).values().stream()
+        .filter(entry -> (entry.flags & (Hold.TENTATIVE | Hold.WITHDRAWN)) != Hold.TENTATIVE)
+        .forEach(entry -> conclude(entry, clock));
     bySlot.clear();
   }
 

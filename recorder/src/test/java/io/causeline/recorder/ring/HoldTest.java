@@ -210,7 +210,7 @@ class HoldTest {
   }
 
   @Test
-void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
+  void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
     holdStep();
     Hold stashing = new Hold();
     recorder.holdStep(new Context(), busy, "message", Stamp.NONE, 0, stashing);
@@ -220,7 +220,9 @@ void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
     assertThat(entries())
         .filteredOn(entry -> entry.kind().isOutcome())
         .extracting(Entry::kind, Entry::cause)
-        .containsExactly(tuple(WITHDRAWN, id(1))); assertThat(losses()).isEmpty(); }
+        .containsExactly(tuple(WITHDRAWN, id(1)));
+    assertThat(losses()).isEmpty();
+  }
 
   @Test
   void whatASetUpHasSentGetsTheIdentityThatItShowsLater() {
@@ -231,7 +233,10 @@ void aCleanExitWithdrawsAStashedStepAndLeavesARunningOneTentative() {
     pending.makePersistent(5);
     assertThat(recorder.closeStart(context, pending)).isTrue();
     pass(SLOW_MILLIS);
-    assertThat(entries()).filteredOn(entry -> entry.actorId().equals("p")).hasSize(2).allMatch(entry -> entry.role().outlivesIncarnations());
+    assertThat(entries())
+        .filteredOn(entry -> entry.actorId().equals("p"))
+        .hasSize(2)
+        .allMatch(entry -> entry.role().outlivesIncarnations());
   }
 
   @Test

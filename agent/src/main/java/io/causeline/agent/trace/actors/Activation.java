@@ -299,7 +299,8 @@ public final class Activation {
     if (traced().isTypePending() && !waitsForSetUp()) {
       traced().endSetUp();
     }
-    settle(); giveUpOnIdentity();
+    settle();
+    giveUpOnIdentity();
     if (traced().isTypePending()) {
       Node.recorder().releaseEarly(traced());
     }
@@ -431,7 +432,8 @@ public final class Activation {
     TracedActor traced = traced();
     if (!traced.started) {
       start();
-    } giveUpOnIdentity();
+    }
+    giveUpOnIdentity();
     if (frame.payload != payload) {
       frame.payload = payload;
     }

@@ -11,12 +11,10 @@ import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.Context;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Stamp;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the application's messages that end in dead letters. */
 public final class DeadLetters {
-  
 
   private DeadLetters() {}
 
@@ -48,7 +46,7 @@ public final class DeadLetters {
               : Misses.of(sending, lost, recipient);
       record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
     } else if (recipient != null) {
-// No rule sees this dead letter, but a listener still learns that the recipient is gone.
+      // No rule sees this dead letter, but a listener still learns that the recipient is gone.
       Gone gone = Misses.of(sending, lost, recipient);
       if (gone != null) {
         Refusals.putAfter(gone, frame);

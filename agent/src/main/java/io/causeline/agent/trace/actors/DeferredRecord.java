@@ -17,7 +17,10 @@ import java.util.concurrent.locks.LockSupport;
  * exiting thread if the JVM exits first.
  */
 public final class DeferredRecord {
-  /** A handler that has not stashed its message by then is taken to be handling it. No rule names or counts such a step, or it would be tentative. */
+  /**
+   * A handler that has not stashed its message by then is taken to be handling it. No rule names or
+   * counts such a step, or it would be tentative.
+   */
   private static final Duration PATIENCE = Duration.ofMillis(50);
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(1);

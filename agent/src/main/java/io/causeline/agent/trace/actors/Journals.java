@@ -1,6 +1,5 @@
 package io.causeline.agent.trace.actors;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
@@ -18,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +36,10 @@ public final class Journals {
   private record End(long identity, long clock) {}
 
   /** By a hash of the identity, the latest end of a persistent actor. */
-  private static final AtomicReferenceArray<@Nullable End> ENDS = new AtomicReferenceArray<>(1 << 12);
+  private static final AtomicReferenceArray<@Nullable End> ENDS =
+      new AtomicReferenceArray<>(1 << 12);
 
-/** A request to save a snapshot, with the stamp of the step that made it. */
+  /** A request to save a snapshot, with the stamp of the step that made it. */
   private record Save(TracedActor traced, JournalPlace place, OwnCarrier asked) {}
 
   private Journals() {}
@@ -132,7 +133,7 @@ public final class Journals {
   static void end(TracedActor traced) {
     if (traced.identity != 0) {
       ENDS.set(slotOfEnd(traced.identity), new End(traced.identity, traced.clock));
-LIVING.remove(traced.identity ^ traced.home(), traced);
+      LIVING.remove(traced.identity ^ traced.home(), traced);
     }
   }
 
@@ -141,7 +142,9 @@ LIVING.remove(traced.identity ^ traced.home(), traced);
     return ENDS.get(slotOfEnd(traced.identity)) != null;
   }
 
-  /** Whether an actor of this identity has stopped since this one, which is in its set-up, began. */
+  /**
+   * Whether an actor of this identity has stopped since this one, which is in its set-up, began.
+   */
   static boolean hasOverlapped(TracedActor traced, long identity) {
     End end = ENDS.get(slotOfEnd(identity));
     return end != null && end.identity == identity && end.clock > Stamp.clock(traced.tick);

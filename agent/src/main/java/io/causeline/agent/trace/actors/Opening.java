@@ -7,6 +7,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;
+import io.causeline.wire.LossCause;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,9 @@ final class Opening {
     if (held) {
       held = false;
       traced().started = true;
-      if (traced().identity != 0) { closeStart(); }
+      if (traced().identity != 0) {
+        closeStart();
+      }
     } else {
       deferred.beginPaying();
       writeStart(frame.context);
@@ -60,11 +63,15 @@ final class Opening {
     TracedActor traced = traced();
     if (!Node.recorder().closeStart(frame.context, traced) && Journals.mayHavePredecessor(traced)) {
       long started = Stamp.isRecord(traced.record) ? Stamp.clock(traced.tick) : traced.clock;
-      Node.recorder().lossSince(started, LossCause.Kind.NOT_FOLLOWED, "a persistent actor acted long before it knew its persistence id");
+      Node.recorder()
+          .lossSince(
+              started,
+              LossCause.Kind.NOT_FOLLOWED,
+              "a persistent actor acted long before it knew its persistence id");
     }
   }
 
-/** Whether a step is recorded as tentative. */
+  /** Whether a step is recorded as tentative. */
   static boolean isHeld(TracedActor traced, Object message) {
     return isAlwaysHeld(traced)
         || (traced.mayStash && Node.recorder().watchesBeginning(traced, message));

@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.actors;
 
-import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.OwnCarrier;
+import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
@@ -363,7 +363,10 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     return URLDecoder.decode((String) pathElement, StandardCharsets.UTF_8);
   }
 
-  private static Traits traitsOf(Class<?> type) { if (roleOf(type) == Role.APPLICATION) { OwnCode.add(type); }
+  private static Traits traitsOf(Class<?> type) {
+    if (roleOf(type) == Role.APPLICATION) {
+      OwnCode.add(type);
+    }
     boolean persists = PERSISTENT.stream().anyMatch(name -> Framework.isA(type, name));
     return new Traits(roleOf(type), Framework.isA(type, "actor.StashSupport"), persists);
   }

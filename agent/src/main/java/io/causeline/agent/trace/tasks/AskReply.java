@@ -12,8 +12,8 @@ final class AskReply {
   private boolean received;
   private @Nullable AskReply part;
 
-/** For one of two arguments of a callback: the reply that it stands for. */
-private @Nullable AskReply argument;
+  /** For one of two arguments of a callback: the reply that it stands for. */
+  private @Nullable AskReply argument;
 
   AskReply(Object message) {
     this(message, false);
@@ -40,25 +40,36 @@ private @Nullable AskReply argument;
 
   /** For a callback that is given two values, of which its own future will have neither. */
   AskReply asArgument() {
-    if (isPart) { return this; }
+    if (isPart) {
+      return this;
+    }
     AskReply made = new AskReply(message, true);
     made.argument = this;
     return made;
   }
 
   /** Whether a callback that takes a value is given this reply. */
-  boolean isGiven() { return !isPart || argument != null; }
+  boolean isGiven() {
+    return !isPart || argument != null;
+  }
 
   /** Lets go of a part's message. The ask's own future may still be read. */
-  void letGo() { message = null; }
+  void letGo() {
+    message = null;
+  }
 
-  boolean isReceived() { return received || (part != null && part.received);
+  boolean isReceived() {
+    return received || (part != null && part.received);
   }
 
   /** Null if this is a part that has been received before. */
   @Nullable Object receive() {
     Object taken = message;
-    received = true; if (argument != null) { argument.receive(); } if (isPart) {
+    received = true;
+    if (argument != null) {
+      argument.receive();
+    }
+    if (isPart) {
       message = null;
     } else if (part != null) {
       part.received = true;

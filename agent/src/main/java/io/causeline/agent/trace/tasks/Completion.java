@@ -1,12 +1,12 @@
 package io.causeline.agent.trace.tasks;
 
-import java.util.function.Function;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The send that completed a future. A list of them, where a future waited for several. */
@@ -91,7 +91,8 @@ public final class Completion {
 
   /** Both lists as one, for a future whose value is that of neither. */
   static @Nullable Completion parts(@Nullable Completion one, @Nullable Completion other) {
-    return merged(one, other, AskReply::asPart); }
+    return merged(one, other, AskReply::asPart);
+  }
 
   /** Both lists as one, for a callback that is given the values of both. */
   static @Nullable Completion arguments(@Nullable Completion one, @Nullable Completion other) {
@@ -103,11 +104,15 @@ public final class Completion {
     return merged(one, other, reply -> reply.isPart ? reply : null);
   }
 
-  private static @Nullable Completion merged(@Nullable Completion one, @Nullable Completion other, Function<AskReply, @Nullable AskReply> change) {
+  private static @Nullable Completion merged(
+      @Nullable Completion one,
+      @Nullable Completion other,
+      Function<AskReply, @Nullable AskReply> change) {
     return one == other ? changed(one, change) : both(changed(one, change), changed(other, change));
   }
 
-  private static @Nullable Completion changed(@Nullable Completion sends, Function<AskReply, @Nullable AskReply> change) {
+  private static @Nullable Completion changed(
+      @Nullable Completion sends, Function<AskReply, @Nullable AskReply> change) {
     if (sends == null || !sends.hasValue) {
       return sends;
     }
@@ -145,9 +150,11 @@ public final class Completion {
   }
 
   /** Whether this is an ask's reply that a callback is given, and not only comes after. */
-boolean isGiven() { return reply != null && reply.isGiven(); }
+  boolean isGiven() {
+    return reply != null && reply.isGiven();
+  }
 
-boolean awaitsReceiver() {
+  boolean awaitsReceiver() {
     return reply != null && !reply.isReceived();
   }
 

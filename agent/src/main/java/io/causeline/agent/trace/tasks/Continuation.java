@@ -190,7 +190,8 @@ public final class Continuation {
   public static void end(@Nullable Frame frame) {
     try {
       if (frame != null && !frame.continuation.bare) {
-        frame.continuation.takeReplies(); frame.continuation.letGoOfParts();
+        frame.continuation.takeReplies();
+        frame.continuation.letGoOfParts();
       }
     } finally {
       Frame.leave(frame);
@@ -438,7 +439,13 @@ public final class Continuation {
       return;
     }
     for (Completion input = inputs; input != null; input = input.also) {
-      if (input.reply != null && input.reply.message() != null && input.isGiven() && isApplications()) { open(); return; }
+      if (input.reply != null
+          && input.reply.message() != null
+          && input.isGiven()
+          && isApplications()) {
+        open();
+        return;
+      }
     }
   }
 
@@ -447,13 +454,15 @@ public final class Continuation {
     for (Completion input = passedOn ? null : inputs; input != null; input = input.also) {
       AskReply part = input.isGiven() ? null : input.reply;
       Object message = part == null ? null : part.message();
-      if (part != null && message != null && !Node.recorder().watchesReply(setUp().owner, message)) {
+      if (part != null
+          && message != null
+          && !Node.recorder().watchesReply(setUp().owner, message)) {
         part.letGo();
       }
     }
   }
 
-/** A stream's operator may set several callbacks on one future, but it reads the result once. */
+  /** A stream's operator may set several callbacks on one future, but it reads the result once. */
   private boolean isOperators() {
     return setUp().owner instanceof TracedActor traced
         && traced.role == TracedActor.Role.OPAQUE
@@ -468,7 +477,9 @@ public final class Continuation {
       Object message =
           passedOn && input.value() != null
               ? BuiltIn.COMPLETION
-              : isOperators() ? input.messageForRead() : input.isGiven() ? input.messageForCallback() : BuiltIn.COMPLETION;
+              : isOperators()
+                  ? input.messageForRead()
+                  : input.isGiven() ? input.messageForCallback() : BuiltIn.COMPLETION;
       if (!input.hasPast()) {
         recorder.root(context, input.thread, message);
         recorder.join(context, message, context.stampId(), context.stampBits());

@@ -169,11 +169,13 @@ public final class JdkFutures {
   static @Nullable Completion inputsOf(Object first, @Nullable Object second, boolean given) {
     Completion one = completionOfSource(first);
     Completion other = second == null ? null : completionOfSource(second);
-    if (!given) { return Completion.withoutValues(one, other); }
+    if (!given) {
+      return Completion.withoutValues(one, other);
+    }
     return second == null ? one : Completion.arguments(one, other);
   }
 
-static boolean isDone(@Nullable Object stage) {
+  static boolean isDone(@Nullable Object stage) {
     return resultOf(stage) != null;
   }
 

@@ -107,7 +107,8 @@ public abstract class StageCallback {
             && given
             && !JdkFutures.holds(source, value)
             && JdkFutures.holds(rival, value);
-    return JdkFutures.inputsOf(overtaken ? Objects.requireNonNull(rival) : source, otherSource(), given);
+    return JdkFutures.inputsOf(
+        overtaken ? Objects.requireNonNull(rival) : source, otherSource(), given);
   }
 
   final @Nullable Frame begin(@Nullable Object input) {

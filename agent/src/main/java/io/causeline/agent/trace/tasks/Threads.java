@@ -1,15 +1,16 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.OwnCode;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.OwnCode;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Privileged;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A thread that the application starts is a task, and joining a thread is a wait. */
 public final class Threads {
@@ -32,14 +33,15 @@ public final class Threads {
   /** Notes that the running code is about to start a thread. */
   public static void start(Thread thread) {
     Frame frame = Frames.current().top();
-    Class<?> starter = frame.isRecorded() && thread.getState() == Thread.State.NEW ? starter() : null;
-if (starter != null) {
+    Class<?> starter =
+        frame.isRecorded() && thread.getState() == Thread.State.NEW ? starter() : null;
+    if (starter != null) {
       SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TASK);
       Waits.made(thread);
       if (setUp != null) {
         // A library's thread may work for everybody, so it is in doubt at once, as a long task is.
-int tick = OwnCode.includes(starter) ? Ticks.now() : Ticks.longAgo();
-Outcomes.noted(thread).causelineNote(new Started(setUp, tick));
+        int tick = OwnCode.includes(starter) ? Ticks.now() : Ticks.longAgo();
+        Outcomes.noted(thread).causelineNote(new Started(setUp, tick));
       }
     }
   }
@@ -64,12 +66,20 @@ Outcomes.noted(thread).causelineNote(new Started(setUp, tick));
 
   /** Notes that the code which is making an actor system is the application's own. */
   public static void noteSystemsMaker() {
-    CALLERS.walk(frames -> frames.map(StackFrame::getDeclaringClass).filter(Tasks::isApplicationsCode).findFirst()).ifPresent(OwnCode::add);
+    CALLERS
+        .walk(
+            frames ->
+                frames
+                    .map(StackFrame::getDeclaringClass)
+                    .filter(Tasks::isApplicationsCode)
+                    .findFirst())
+        .ifPresent(OwnCode::add);
   }
 
   /** Null for a known pool, whose thread is no task of whoever happened to need it first. */
   private static @Nullable Class<?> starter() {
-    return CALLERS.walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
+    return CALLERS
+        .walk(frames -> frames.filter(frame -> !isPartOfStarting(frame)).findFirst())
         .map(StackFrame::getDeclaringClass)
         .filter(Tasks::isApplicationsCode)
         .filter(type -> !Framework.startsWithAny(type.getName(), OWN_WORKERS))

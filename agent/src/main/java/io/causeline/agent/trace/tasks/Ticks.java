@@ -29,9 +29,11 @@ public final class Ticks {
   }
 
   /** A tick from over a second ago. */
-static int longAgo() { return now - BEGUN_AT.length; }
+  static int longAgo() {
+    return now - BEGUN_AT.length;
+  }
 
-/** It counts from the tick's end, so it may say yes a tick late, but never early. */
+  /** It counts from the tick's end, so it may say yes a tick late, but never early. */
   static boolean isOverSecondSince(int tick) {
     int passed = now - tick;
     return passed > 0

@@ -47,10 +47,12 @@ public final class Waits {
     }
     boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
     for (Completion send = Outcomes.of(future); send != null; send = send.also) {
-      if (send.awaitsReceiver() && frame.continuation.follows(send) && frame.continuation.isApplications()) {
-// The reply has led to this callback, which was not given it.
-receive(frame, send.messageForRead(), send.record, send.tick, send.thread, true);
-} else if ((send.hasPast() ? !follows(frame, send) : made && frame.mode != Frame.Mode.THREAD)
+      if (send.awaitsReceiver()
+          && frame.continuation.follows(send)
+          && frame.continuation.isApplications()) {
+        // The reply has led to this callback, which was not given it.
+        receive(frame, send.messageForRead(), send.record, send.tick, send.thread, true);
+      } else if ((send.hasPast() ? !follows(frame, send) : made && frame.mode != Frame.Mode.THREAD)
           && (isNews(frame, send.record, send.tick, made) || send.awaitsReceiver())) {
         receive(frame, send.messageForRead(), send.record, send.tick, send.thread, made);
       }
