@@ -51,9 +51,10 @@ public final class Frame extends OwnCarrier {
   }
 
   /** The log's other messages only start its loggers. */
-private static final ClassFacts<Boolean> LOG_LINES = ClassFacts.from(type -> Framework.isA(type, "event.Logging$LogEvent"));
+  private static final ClassFacts<Boolean> LOG_LINES =
+      ClassFacts.from(type -> Framework.isA(type, "event.Logging$LogEvent"));
 
-public final Frames stack;
+  public final Frames stack;
   public final Context context;
   public final Activation activation = new Activation(this);
 
@@ -340,7 +341,7 @@ public final Frames stack;
       Omissions.published(message);
       // It has no record, since a handler that has only logged may still stash its message.
       boolean unknown = hasPast() && LOG_LINES.get(message.getClass());
-out.causelineCarry(Stamp.NONE, unknown ? 0 : Stamps.NO_PAST, message);
+      out.causelineCarry(Stamp.NONE, unknown ? 0 : Stamps.NO_PAST, message);
     } else if (kind == Kind.INTERNAL && MessageClasses.isCarrier(message)) {
       Stamps.copy((Carrier) message, out);
     } else if ((kind == Kind.ADAPTER || kind == Kind.TIMER) && relays == Relays.ANY) {
