@@ -48,16 +48,20 @@ object LateApp {
     hesitant ! new Parcel("open")
     await(1)
 
-    system.actorOf(Props(new Loader), "blocked") ! new Parcel("block")
+    val loader = system.actorOf(Props(new Loader), "blocked")
+    loader ! new Parcel("block")
     system.actorOf(Props(new Crane), "crane")
     val replier = system.actorOf(Doer.props((_, context) => context.sender() ! new Parcel("reply")))
     Patterns.ask(replier, Note.root("ask"), 60000).foreach(_ => block())(ExecutionContext.global)
-    system.actorOf(Props(new Truck), "truck") ! "unnamed"
+    val truck = system.actorOf(Props(new Truck), "truck")
+    truck ! "unnamed"
     await(4)
     listener ! new Parcel("afterwards")
     StdIn.readLine()
     println("blocked")
     StdIn.readLine()
+    never.release(4)
+    List(loader, truck).foreach(Patterns.gracefulStop(_, java.time.Duration.ofSeconds(60)).toCompletableFuture.get())
   }
 }
 
