@@ -15,4 +15,12 @@ Nor does the vote move first while the old monitor stays a member, which needs a
 In one run on four cores that two clusters and a build shared, shift-3's five turns did not end within its 120 s. Alone they took 55 s, with the start of the new monitors.
 
 **Cost.** With two members down in a cluster of six or more, the rest copy their records. While most voters are low on disk new reports are a gap, which now lasts for three turns.
-If checking stays late for 30 s, a monitor that is low on disk still leaves with its copies, under a gap.
+
+## shift-3 (rest)
+
+The 30 s were a way out of a hang, and let a monitor that was low on disk leave with its copies whenever checking stayed late that long. They are deleted.
+`SuccessionTest.soDoesOneThatIsLowOnDiskHoweverLongThatTakes` shows it. The cost is that reports stay a gap for longer if most voters are low on disk and checking is late.
+
+**What failed.** With only that, anew-2 hung again. Backups pull checkpoints from the owner's disk, so a partition whose owner can write none never gets a copy. A replacement now waits for all copies but those.
+
+**What is left.** Such a partition's open matches that are older than the log still go with its monitor, under a gap. To save them, checkpoints would have to be served from the heap.

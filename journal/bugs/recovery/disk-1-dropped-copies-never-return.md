@@ -6,4 +6,13 @@
 
 **Cause,** read from the code. `OldSlices.store` drops volumes when `DiskArchive.append` finds no room, and tells nobody. `ArchiveRepair.tick` counts old slices only at a start, or when a monitor is first heard or removed.
 
-**It is open.** `lab/finds/disk/disk-1-dropped-copies-never-return.py` shows it.
+The same code dropped two volumes for every slice that found no room. So a disk that all monitors share, filled for a few seconds, lost every copy.
+
+**Fix.** `ArchiveRoom` gives up a quarter at most in the first 30 s of a shortage, and only if that ends it. New slices wait in the queue while the disk takes no writes.
+A lasting shortage, its end, and room that returns each begin [a new count](../../decisions/archives-count-their-copies.md).
+
+**Cost.** If something else takes more than a quarter of the archive's size out of the reserve, the log and the ledger get the archive's room 30 s later. A shortage that lasts still empties the archive, on a shared disk too: reports come first.
+
+**What failed.** The first version timed a shortage from the start of the one before it, if that was under 30 s ago. Two short ones then passed for a long one, which the test found.
+
+**Tests.** `ArchiveCopiesTest.disksThatAreAllFullForAMomentLoseNothing`, `whatDisksThatStayFullGiveUpInTurnIsFetchedAgain`, and `lab/finds/run disk-1`.

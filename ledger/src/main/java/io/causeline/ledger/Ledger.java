@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,9 @@ public interface Ledger extends Changes, AutoCloseable {
    * has left, no other that runs is replaced or removed until this is said again.
    */
   void copiesAreWholeOn(Set<String> monitors);
+
+  /** A monitor that runs is replaced or removed only once this says yes to its name. */
+  void askBeforeOneLeaves(Predicate<String> canSpare);
 
   /** Stores which monitors share the checking. The ledger does not look at the names. */
   CompletableFuture<Void> assign(List<String> workers);

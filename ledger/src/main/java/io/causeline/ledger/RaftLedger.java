@@ -44,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -289,6 +290,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public void copiesAreWholeOn(Set<String> monitors) {
     supervisor.succession().copiesAreWholeOn(monitors);
+  }
+
+  @Override
+  public void askBeforeOneLeaves(Predicate<String> canSpare) {
+    supervisor.succession().askBeforeOneLeaves(canSpare);
   }
 
   @Override

@@ -82,6 +82,7 @@ public final class Exchange {
     oldGaps = new OldGaps(around.ledger(), machine.compilerThread());
     watchdog = new Watchdog(around.ledger());
     wholeCopies = new WholeCopies(around.ledger());
+    around.ledger().askBeforeOneLeaves(stages.old::canSpare);
     outages = new Outages(around.ledger(), clock);
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }

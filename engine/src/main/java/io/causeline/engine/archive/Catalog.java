@@ -5,8 +5,12 @@ import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Slices that were stored one after the other, and the postings of all their keys. A catalog of
@@ -37,6 +41,15 @@ final class Catalog {
   Holdings spares = new Holdings();
   long firstHeld;
 
+  /** The numbers of the slices that were dropped, or that a sound copy has replaced. */
+  private final BitSet gone = new BitSet(0);
+
+  /** The numbers of the slices of which some part could not be read. */
+  private final BitSet damaged = new BitSet(0);
+
+  private boolean keysAreDamaged;
+  private @Nullable Holdings sound;
+
   Catalog(int level, long firstSerial, long nextSerial, List<Stored> slices, Postings postings) {
     this.level = level;
     this.firstSerial = firstSerial;
@@ -45,23 +58,94 @@ final class Catalog {
     this.postings = postings;
     firstSlice = slices.stream().mapToLong(stored -> stored.head().slice()).min().orElseThrow();
     lastSlice = slices.stream().mapToLong(stored -> stored.head().lastSlice()).max().orElseThrow();
-    holdFrom(0);
+    listHoldings();
   }
 
-  /** Takes the slices of earlier volumes out of its holdings. */
-  void holdFrom(long volume) {
-    holdings = new Holdings();
-    spares = new Holdings();
-    List<Stored.Head> held =
-        slices.stream()
-            .filter(stored -> stored.volume() >= volume)
-            .map(Stored::head)
-            .sorted(Comparator.comparingLong(Stored.Head::slice))
-            .toList();
-    held.forEach(
-        head ->
-            (head.spare() ? spares : holdings).add(head.lacking(), head.slice(), head.lastSlice()));
-    firstHeld = held.isEmpty() ? 0 : held.get(0).slice();
+  boolean holds(int number) {
+    return !gone.get(number);
+  }
+
+  /** The numbers of the slices that it holds. */
+  IntStream held() {
+    return IntStream.range(0, slices.size()).filter(this::holds);
+  }
+
+  int heldCount() {
+    return slices.size() - gone.cardinality();
+  }
+
+  boolean isReadable(int number) {
+    return !damaged.get(number);
+  }
+
+  /** Whether a slice can be both found and read, as far as is known. */
+  boolean isSound(int number) {
+    return !keysAreDamaged && isReadable(number);
+  }
+
+  boolean hasDamage() {
+    return keysAreDamaged || !damaged.isEmpty();
+  }
+
+  /** Returns whether that is news. */
+  boolean noteDamage(int number) {
+    boolean isNews = holds(number) && isReadable(number);
+    damaged.set(number, holds(number));
+    sound = null;
+    return isNews;
+  }
+
+  /** Returns whether that is news. */
+  boolean noteDamagedKeys() {
+    boolean isNews = !keysAreDamaged;
+    keysAreDamaged = true;
+    sound = null;
+    return isNews;
+  }
+
+  /** Takes slices out of its holdings, by their numbers. */
+  void giveUp(IntPredicate isGone) {
+    int before = gone.cardinality();
+    held().filter(isGone).forEach(gone::set);
+    damaged.andNot(gone);
+    if (gone.cardinality() > before) {
+      listHoldings();
+    }
+  }
+
+  /** Takes over what is gone or damaged from the catalogs that it was merged from. */
+  void inheritFrom(List<Catalog> inputs) {
+    int own = 0;
+    for (Catalog input : inputs) {
+      for (int number = 0; number < input.slices.size(); number++, own++) {
+        gone.set(own, input.gone.get(number));
+        damaged.set(own, input.damaged.get(number));
+      }
+    }
+    listHoldings();
+  }
+
+  /** The slices that count as copies. */
+  Holdings sound() {
+    sound = sound != null ? sound : holdingsOf(this::isSound);
+    return sound;
+  }
+
+  private void listHoldings() {
+    sound = null;
+    holdings = holdingsOf(number -> !slices.get(number).head().spare());
+    spares = holdingsOf(number -> slices.get(number).head().spare());
+    firstHeld = held().mapToLong(number -> slices.get(number).head().slice()).min().orElse(0);
+  }
+
+  Holdings holdingsOf(IntPredicate counts) {
+    Holdings some = new Holdings();
+    held()
+        .filter(counts)
+        .mapToObj(number -> slices.get(number).head())
+        .sorted(Comparator.comparingLong(Stored.Head::slice))
+        .forEach(head -> some.add(head.lacking(), head.slice(), head.lastSlice()));
+    return some;
   }
 
   /** Ends the file that has its postings, and returns the address after it. */

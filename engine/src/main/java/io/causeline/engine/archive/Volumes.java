@@ -9,15 +9,18 @@ import java.util.List;
 
 /**
  * The format of a volume, which is a file of slices and is named by the serial of its first. Each
- * slice begins on a page: four words with the format and three lengths, its head and its content.
- * Its postings are a file of their own, which goes once they have been merged.
+ * slice begins on a page: four words with the format and three lengths, its head, its serial and
+ * its content. Its postings are a file of their own, which goes once they have been merged.
  */
 final class Volumes {
   static final String SUFFIX = ".slices";
-  private static final long FORMAT = 0x434c_534c_4943_0002L;
+  private static final long FORMAT = 0x434c_534c_4943_0003L;
+
+  /** Up to release 0.6.0, no serial was written: those of a volume followed each other. */
+  private static final long FORMAT_WITHOUT_SERIAL = FORMAT - 1;
 
   /** Up to release 0.5.0, a slice's postings lay before its content, and were not packed. */
-  private static final long FORMAT_WITH_POSTINGS = FORMAT - 1;
+  private static final long FORMAT_WITH_POSTINGS = FORMAT_WITHOUT_SERIAL - 1;
 
   private static final int PREFIX_WORDS = 4;
 
@@ -53,6 +56,7 @@ final class Volumes {
       throws IOException {
     ByteWriter written = new ByteWriter();
     head.write(written);
+    written.varint(serial);
     List<ByteBuffer> parts =
         new ArrayList<>(content.at(volume, address + PREFIX_WORDS * Long.BYTES + written.size()));
     long[] prefix = {
@@ -68,14 +72,18 @@ final class Volumes {
     return place(volume, address, serial, head, prefix);
   }
 
+  /** {@code serial} is taken only for a slice of an earlier release. */
   static Placed read(ChecksummedPages pages, long volume, long address, long serial)
       throws IOException {
     long[] prefix = pages.readWords(name(volume), address, PREFIX_WORDS);
-    if (prefix[0] != FORMAT && prefix[0] != FORMAT_WITH_POSTINGS) {
+    if (prefix[0] > FORMAT || prefix[0] < FORMAT_WITH_POSTINGS) {
       throw new IOException(name(volume) + " is of another format");
     }
-    byte[] head = pages.read(name(volume), address + PREFIX_WORDS * Long.BYTES, (int) prefix[1]);
-    return place(volume, address, serial, Stored.Head.read(new ByteReader(head)), prefix);
+    var in =
+        new ByteReader(
+            pages.read(name(volume), address + PREFIX_WORDS * Long.BYTES, (int) prefix[1]));
+    Stored.Head head = Stored.Head.read(in);
+    return place(volume, address, prefix[0] == FORMAT ? in.varint() : serial, head, prefix);
   }
 
   static int contentBytes(ChecksummedPages pages, Stored slice) throws IOException {
@@ -86,7 +94,7 @@ final class Volumes {
       long volume, long address, long serial, Stored.Head head, long[] prefix) {
     long contentAt = address + PREFIX_WORDS * Long.BYTES + prefix[1];
     Postings postings;
-    if (prefix[0] == FORMAT) {
+    if (prefix[0] != FORMAT_WITH_POSTINGS) {
       postings =
           Postings.packed(
               keysName(serial), prefix[2] & Integer.MAX_VALUE, prefix[2] >>> Integer.SIZE);

@@ -6,13 +6,18 @@ import java.util.Map;
 /** The disk under a monitor's old slices. One thread calls it, and any call may be slow or fail. */
 public interface ArchiveFiles {
 
-  /** Says that the disk has no more room for the archive. */
-  final class NoRoom extends IOException {
-    private static final long serialVersionUID = 1;
+  /**
+   * How the disk stands.
+   *
+   * @param spareBytes how much the archive may grow. Below 0, it should give up that much
+   * @param takesWrites false if what is left is needed for reports and recent batches
+   */
+  record Room(long spareBytes, boolean takesWrites) {
+    public static final Room PLENTY = new Room(Long.MAX_VALUE / 2, true);
+  }
 
-    public NoRoom(String message) {
-      super(message);
-    }
+  default Room room() {
+    return Room.PLENTY;
   }
 
   /** The size of each file, by name. */

@@ -11,11 +11,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -149,38 +149,57 @@ public final class Holdings {
     return false;
   }
 
-  /** The slices that some of these hold, but fewer than so many. */
-  public static Holdings inFewerThan(int copies, Collection<Holdings> archives) {
-    // Entry n has the slices that more than n hold.
-    Holdings[] more = new Holdings[copies];
-    Arrays.setAll(more, unused -> new Holdings());
-    for (Holdings archive : archives) {
-      for (int count = copies - 1; count >= 0; count--) {
-        Holdings next = count == 0 ? archive : archive.without(archive.without(more[count - 1]));
-        more[count].addAll(next, 0, Long.MAX_VALUE);
-      }
-    }
-    return more[0].without(more[copies - 1]);
+  /** Whether any of {@code first..last} is held as a copy that lacks exactly these nodes. */
+  public boolean hasAny(IntList lacking, long first, long last) {
+    Bits own = held.get(lacking);
+    return own != null && own.hasAny(first, last);
   }
 
-  /** Exactly those of {@code first..last}, with no word of what they lack. */
+  public boolean isEmpty() {
+    return !hasAny(0, Long.MAX_VALUE);
+  }
+
+  /** The same slices, by the nodes of which their copies lack a piece. */
+  public Map<IntList, Holdings> byLacking() {
+    Map<IntList, Holdings> parts = new LinkedHashMap<>();
+    held.forEach(
+        (lacking, own) ->
+            parts
+                .computeIfAbsent(lacking, unused -> new Holdings())
+                .of(lacking)
+                .add(own.first, own.bits));
+    return parts;
+  }
+
+  public LongStream newestFirst() {
+    Bits all = merged(0, Long.MAX_VALUE, node -> false);
+    return IntStream.iterate(
+            all.bits.length() - 1, bit -> bit >= 0, bit -> all.bits.previousSetBit(bit - 1))
+        .mapToLong(bit -> all.first + bit);
+  }
+
+  /** Exactly those of {@code first..last}. */
   public Holdings within(long first, long last) {
-    Bits left = merged(first, last, node -> false);
-    left.bits.clear(0, (int) Math.max(0, Math.min(left.bits.length(), first - left.first)));
     Holdings result = new Holdings();
-    result.held.put(IntList.of(), left);
+    result.addAll(this, first, last);
+    for (Bits left : result.held.values()) {
+      left.bits.clear(0, (int) Math.max(0, Math.min(left.bits.length(), first - left.first)));
+    }
     return result;
   }
 
-  /** The slices that the other does not hold, with no word of what they lack. */
+  /** The copies that have a piece which the other's copies lack, or of which it has none. */
   public Holdings without(Holdings other) {
-    Bits left = merged(0, Long.MAX_VALUE, node -> false);
-    Bits theirs = other.merged(left.first, Long.MAX_VALUE, node -> false);
-    if (!theirs.bits.isEmpty()) {
-      left.bits.andNot(Bits.shifted(theirs.bits, theirs.first - left.first));
-    }
-    Holdings result = new Holdings();
-    result.held.put(IntList.of(), left);
+    Holdings result = within(0, Long.MAX_VALUE);
+    result.held.forEach(
+        (lacking, left) -> {
+          Bits theirs =
+              other.merged(
+                  left.first, left.first + left.bits.length(), node -> !lacking.contains(node));
+          if (!theirs.bits.isEmpty()) {
+            left.bits.andNot(Bits.shifted(theirs.bits, theirs.first - left.first));
+          }
+        });
     return result;
   }
 

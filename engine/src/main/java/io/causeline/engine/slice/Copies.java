@@ -1,6 +1,5 @@
 package io.causeline.engine.slice;
 
-import io.causeline.engine.archive.Archive;
 import io.causeline.engine.archive.Stored;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.SpareTime;
@@ -13,10 +12,7 @@ import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Span;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +28,6 @@ final class Copies {
   private static final int BYTES_A_TURN = 4 << 20;
 
   private static final int SLICES_A_TURN = 256;
-  private static final int LEGEND_BYTES_MAX = 4 << 20;
 
   /** The log of an idle cluster can span hours, which are passed over so many slices at a time. */
   private static final int BLOCK = 1024;
@@ -45,10 +40,7 @@ final class Copies {
   private final Situation situation;
   private final String self;
 
-  /** By volume and address. An archived piece's legend may lie in an earlier slice. */
-  private final Map<List<Long>, byte[]> legends = new HashMap<>();
-
-  private long legendBytes;
+  private final WholeSlices reader = new WholeSlices();
   private final Map<Long, Sealed> sealed = new HashMap<>();
 
   Copies(PieceSource log, OldSlices old, Situation situation, String self, SpareTime spare) {
@@ -120,42 +112,12 @@ final class Copies {
               List<Optional<List<byte[]>>> some = new ArrayList<>();
               long bytes = 0;
               while (some.size() < Math.min(slices.size(), SLICES_A_TURN) && bytes < BYTES_A_TURN) {
-                Optional<List<byte[]>> batches = read(archive, slices.get(some.size()));
+                Optional<List<byte[]>> batches = reader.read(archive, slices.get(some.size()));
                 bytes += batches.orElse(List.of()).stream().mapToLong(it -> it.length).sum();
                 some.add(batches);
               }
               return some;
             });
     return read == null ? List.of(Optional.empty()) : read;
-  }
-
-  private Optional<List<byte[]>> read(Archive archive, Stored slice) {
-    try {
-      byte[] content = archive.read(slice, 0, archive.contentBytes(slice));
-      ArchivedSlice.Content parts =
-          (offset, length) ->
-              offset >= 0
-                  ? Arrays.copyOfRange(content, (int) offset, (int) offset + length)
-                  : legend(archive, slice, offset, length);
-      return Optional.ofNullable(
-          Unstored.bytesOf(new ArchivedSlice(slice, parts).slice.sealed.pieces()));
-    } catch (IOException | UncheckedIOException droppedOrDamaged) {
-      return Optional.empty();
-    }
-  }
-
-  private byte[] legend(Archive archive, Stored slice, long offset, int length) throws IOException {
-    if (legendBytes > LEGEND_BYTES_MAX) {
-      legends.clear();
-      legendBytes = 0;
-    }
-    List<Long> place = List.of(slice.volume(), slice.address() + offset);
-    byte[] legend = legends.get(place);
-    if (legend == null) {
-      legend = archive.read(slice, offset, length);
-      legends.put(place, legend);
-      legendBytes += length;
-    }
-    return legend;
   }
 }

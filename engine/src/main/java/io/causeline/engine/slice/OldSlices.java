@@ -38,9 +38,6 @@ public final class OldSlices {
   /** The asker waits a little longer than this. */
   private static final long REFUSED_AFTER = Timing.ARCHIVE_AWAITED - Timing.RETRY;
 
-  /** When the disk is full, so many volumes may make room for one slice. */
-  private static final int DROPS_FOR_ROOM = 2;
-
   private static final int REPAIRS_QUEUED_MAX = 128;
 
   /** A slice, the monitors that are to store it too, and when it came. */
@@ -51,7 +48,12 @@ public final class OldSlices {
   private record Asked(Question question, @Nullable Holdings searched, long at) {}
 
   private record Opened(
-      Archive archive, SliceLayout layout, ArchiveAnswerer answerer, ArchiveRepair repair) {}
+      Archive archive,
+      SliceLayout layout,
+      ArchiveAnswerer answerer,
+      ArchiveRoom room,
+      DamageSearch damageSearch,
+      ArchiveRepair repair) {}
 
   /** A short piece of work on the archive, for another thread. */
   interface Task<T> {
@@ -75,6 +77,7 @@ public final class OldSlices {
   private final Queue<Consumer<@Nullable Archive>> tasks = new ConcurrentLinkedQueue<>();
 
   private final Queue<Queued> unsent = new ConcurrentLinkedQueue<>();
+  private final Departures departures = new Departures();
   private long unstoredBytes;
 
   /** Up to this age, a slice is searched without the archive. */
@@ -117,9 +120,23 @@ public final class OldSlices {
     return hasItsShare;
   }
 
+  /**
+   * Whether the other archives have all their copies without a monitor's. While it is asked again
+   * and again, they make those copies. Any thread may ask.
+   */
+  public boolean canSpare(String monitor) {
+    wake.run();
+    return departures.allows(monitor, now);
+  }
+
   /** How far back its slices go. Any thread may ask. */
   public long reachMicros() {
     return firstSlice == 0 ? 0 : Math.max(0, now - Slices.firstMicro(firstSlice));
+  }
+
+  /** How many other monitors are to store a slice that this one has linked. */
+  int backupsWanted() {
+    return config.archiveCopies - (departures.leavesItself(now) ? 0 : 1);
   }
 
   /** A question that comes after this finds the slice, if it is stored at all. */
@@ -218,7 +235,8 @@ public final class OldSlices {
     opened = null;
     try {
       open = open != null ? open : open();
-      for (; slices > 0; slices--) {
+      // Slices that find no room wait for it, as far as the queue holds them.
+      for (; open.room.make(now) && slices > 0; slices--) {
         sendToBackups();
         if (question == null && mayWait()) {
           opened = open;
@@ -229,13 +247,19 @@ public final class OldSlices {
       for (var message = repairs.poll(); message != null; message = repairs.poll()) {
         open.repair.take(message.getKey(), message.getValue());
       }
+      open.archive.dropBefore(Slices.of(now - config.archiveMicros));
+      if (config.slicesMove) {
+        open.damageSearch.tick(known);
+      }
       open.repair.tick(known);
       hasItsShare = open.repair.hasItsShare() || known.roster().isEmpty();
-      open.archive.dropBefore(Slices.of(now - config.archiveMicros));
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();
     } catch (IOException failure) {
       warn.accept("cannot keep old slices on disk: " + failure);
+      if (open != null) {
+        open.room.noteFailure(now);
+      }
     }
     if (question != null) {
       answer(open, question.getKey(), question.getValue());
@@ -282,13 +306,16 @@ public final class OldSlices {
   }
 
   private Opened open() throws IOException {
-    Archive archive = new Archive(files.get(), config.archiveBytes, config.sliceBytes / 4);
-    SliceLayout layout = new SliceLayout();
+    ArchiveFiles disk = files.get();
+    Archive archive = new Archive(disk, config.archiveBytes, config.sliceBytes / 4);
+    ArchiveRoom room = new ArchiveRoom(archive, disk);
     return new Opened(
         archive,
-        layout,
+        new SliceLayout(),
         new ArchiveAnswerer(archive, config.sliceBytes / 16),
-        new ArchiveRepair(archive, layout, config, post));
+        room,
+        new DamageSearch(archive, warn),
+        new ArchiveRepair(archive, room, departures, config, post));
   }
 
   private synchronized Queued nextUnstored() {
@@ -305,20 +332,9 @@ public final class OldSlices {
       queue(next);
     }
     List<byte[]> batches = held == null ? null : Unstored.bytesOf(held);
-    if (batches == null) {
-      return;
-    }
-    for (int drops = 0; ; drops++) {
-      try {
-        open.archive.add(
-            slice.head(), slice.keys(), open.layout.content(batches, slice.directory()));
-        return;
-      } catch (ArchiveFiles.NoRoom full) {
-        if (drops == DROPS_FOR_ROOM) {
-          throw full;
-        }
-        open.archive.dropOldest();
-      }
+    if (batches != null) {
+      open.archive.add(slice.head(), slice.keys(), open.layout.content(batches, slice.directory()));
+      open.room.noteWrite();
     }
   }
 
@@ -329,7 +345,6 @@ public final class OldSlices {
         open.answerer.answer(asked.question, asked.searched, reply);
       }
     } catch (IOException failure) {
-
       warn.accept("cannot read old slices: " + failure);
     } finally {
       synchronized (this) {

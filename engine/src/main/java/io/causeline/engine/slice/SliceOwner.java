@@ -468,9 +468,7 @@ public final class SliceOwner {
       slice.archived = true;
       old.store(
           forArchives,
-          situation.owners().backups(slice.number()).stream()
-              .limit(config.archiveCopies - 1L)
-              .toList());
+          situation.owners().backups(slice.number()).stream().limit(old.backupsWanted()).toList());
     }
     slice.take(done.linked, now);
     witnesses.begin(slice, done.linked, isWantedOnlyLate(slice.number()), situation);

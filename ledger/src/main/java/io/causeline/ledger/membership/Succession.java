@@ -3,12 +3,13 @@ package io.causeline.ledger.membership;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the replacement and removal of monitors that still run. Each takes its copies of the
  * records with it, so they leave one at a time, and the next only once the others have made those
- * copies again.
+ * copies again. Those of its archive are made before it leaves, since they may be the only ones.
  */
 public final class Succession {
   /** After this another may take the turn, so that one which cannot join keeps no one out. */
@@ -17,21 +18,22 @@ public final class Succession {
   /** By then the monitor around this ledger has seen a removal, and taken back its word. */
   private static final long NOTICED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** While disks are nearly full reports are at stake, and some copies may never be made. */
-  private static final long LOW_DISK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   /** Null for a ledger with no monitor around it. */
   private volatile @Nullable Set<String> wholeOn;
 
+  private volatile Predicate<String> canSpare = monitor -> true;
   private String turnOf = "";
   private long turnSinceNanos;
   private long turnNanos = TURN_NANOS;
-  private @Nullable Long lowDiskWaitsSinceNanos;
   private @Nullable String leaver;
   private long leaverSinceNanos;
 
   public void copiesAreWholeOn(Set<String> monitors) {
     wholeOn = monitors;
+  }
+
+  public void askBeforeOneLeaves(Predicate<String> archives) {
+    canSpare = archives;
   }
 
   /**
@@ -44,13 +46,14 @@ public final class Succession {
     if (whole == null) {
       return true;
     }
+    String replaced = Objects.requireNonNull(members.replacing().get(successor));
     if (isReplacing(members, nowNanos)) {
-      return turnOf.equals(successor);
+      return turnOf.equals(successor) && canSpare.test(replaced);
     }
     boolean spare =
         whole.stream().allMatch(members::admits)
             && (whole.contains(successor) || (whole.size() > 2 && !lowOnDisk));
-    if (isRemoving(members, nowNanos) || !(spare || (lowOnDisk && hasWaitedEnough(nowNanos)))) {
+    if (isRemoving(members, nowNanos) || !spare || !canSpare.test(replaced)) {
       return false;
     }
     boolean unfinished = members.replacing().containsKey(turnOf);
@@ -59,7 +62,6 @@ public final class Succession {
       turnNanos = unfinished ? 2 * turnNanos : TURN_NANOS;
       turnSinceNanos = nowNanos;
       turnOf = successor;
-      lowDiskWaitsSinceNanos = null;
     }
     return true;
   }
@@ -73,19 +75,15 @@ public final class Succession {
     if (isRemoving(members, nowNanos)) {
       return name.equals(leaver);
     }
-    if (whole.stream().allMatch(name::equals)
-        || !whole.stream().allMatch(members::admits)
-        || (isReplacing(members, nowNanos) && !turnOf.equals(name))) {
+    if ((isReplacing(members, nowNanos) && !turnOf.equals(name))
+        || !canSpare.test(name)
+        || whole.stream().allMatch(name::equals)
+        || !whole.stream().allMatch(members::admits)) {
       return false;
     }
     leaver = name;
     leaverSinceNanos = nowNanos;
     return true;
-  }
-
-  private boolean hasWaitedEnough(long nowNanos) {
-    lowDiskWaitsSinceNanos = Objects.requireNonNullElse(lowDiskWaitsSinceNanos, nowNanos);
-    return nowNanos - lowDiskWaitsSinceNanos >= LOW_DISK_WAIT_NANOS;
   }
 
   private boolean isReplacing(Membership members, long nowNanos) {

@@ -114,6 +114,38 @@ class SuccessionTest {
   }
 
   @Test
+  void soDoesOneThatIsLowOnDiskHoweverLongThatTakes() {
+    var members =
+        new Membership(
+            List.of(TestCluster.member(0, 1), TestCluster.member(1, 2)),
+            Map.of("m1", "m0"),
+            List.of());
+    var succession = new Succession();
+    succession.copiesAreWholeOn(Set.of("m0"));
+
+    for (long second = 0; second < 600; second++) {
+      assertThat(succession.allows("m1", true, members, second * 1_000_000_000)).isFalse();
+    }
+  }
+
+  @Test
+  void noneLeavesUntilTheArchivesCanSpareIt() {
+    var members =
+        new Membership(
+            IntStream.range(0, 5).mapToObj(i -> TestCluster.member(i, i)).toList(),
+            Map.of("m4", "m0"),
+            List.of());
+    var succession = new Succession();
+    succession.copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3", "m4"));
+    succession.askBeforeOneLeaves("m2"::equals);
+    assertThat(succession.allows("m4", false, members, 0)).isFalse();
+    assertThat(succession.allowsRemoval("m1", members, 0)).isFalse();
+
+    succession.askBeforeOneLeaves("m0"::equals);
+    assertThat(succession.allows("m4", false, members, 0)).isTrue();
+  }
+
+  @Test
   void aMonitorThatHasTheOnlyCopiesIsNotRemoved() {
     var members =
         new Membership(
@@ -167,13 +199,14 @@ class SuccessionTest {
   }
 
   @Test
-  void aMonitorWhoseDiskIsNearlyFullIsReplacedThoughNoCopyCanBeMade() throws Exception {
+  void aMonitorWhoseDiskIsNearlyFullIsReplacedOnceItsSuccessorHasTheCopies() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1).startAll()) {
       Ledger old = cluster.get(0);
       old.copiesAreWholeOn(Set.of());
       old.replaceMonitor("m0", cluster.member(1)).get();
       cluster.freeBytes.put(0, 70L << 20);
       cluster.start(1);
+      old.copiesAreWholeOn(Set.of("m0", "m1"));
 
       cluster.await(
           "it votes", () -> cluster.get(1).view().health().voters().equals(List.of("m1")));

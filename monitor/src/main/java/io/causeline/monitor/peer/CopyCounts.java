@@ -16,7 +16,7 @@ public final class CopyCounts {
   /** Why no further monitor may be stopped yet, for an operator; null if nothing lacks a copy. */
   public static @Nullable String shortage(View view, List<MonitorState> live, int members) {
     int wanted = Math.min(MonitorState.COPIES, members);
-    int lacking = partitionsInFewerThan(wanted, view, live);
+    int lacking = Long.bitCount(partitionsInFewerThan(wanted, view, live));
     if (lacking > 0) {
       return "%d of %d partitions have fewer than %d current copies: %s"
           .formatted(lacking, Keys.PARTITIONS, wanted, Status.STOP_NO_MONITOR);
@@ -28,16 +28,30 @@ public final class CopyCounts {
             .formatted(fetching, members, Status.STOP_NO_MONITOR);
   }
 
-  /** Whether these monitors have made all the copies that they can, and at least one of each. */
-  public static boolean areWhole(View view, Collection<MonitorState> monitors) {
+  /**
+   * Whether these monitors have made all the copies that they can, and at least one of each.
+   *
+   * @param leftOut as bits, the partitions whose checkpoints are not awaited
+   */
+  public static boolean areWhole(View view, Collection<MonitorState> monitors, long leftOut) {
     List<MonitorState> withRoom = monitors.stream().filter(it -> !it.diskFails()).toList();
     int wanted = Math.max(1, Math.min(MonitorState.COPIES, withRoom.size()));
-    return partitionsInFewerThan(wanted, view, withRoom) == 0
+    return (partitionsInFewerThan(wanted, view, withRoom) & ~leftOut) == 0
         && monitors.stream().allMatch(MonitorState::hasItsShare);
   }
 
-  private static int partitionsInFewerThan(int wanted, View view, List<MonitorState> monitors) {
-    int lacking = 0;
+  /** As bits, the partitions that have no current checkpoint, and whose owner can write none. */
+  public static long beyondCopying(View view, Collection<MonitorState> monitors) {
+    long unwritten = 0;
+    for (MonitorState standing : monitors) {
+      unwritten |= standing.diskFails() ? standing.judging().held() : 0;
+    }
+    return unwritten & partitionsInFewerThan(1, view, List.copyOf(monitors));
+  }
+
+  /** As bits. */
+  private static long partitionsInFewerThan(int wanted, View view, List<MonitorState> monitors) {
+    long lacking = 0;
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       long recent = Slices.of(view.checkedThrough().get(partition) - Keeper.RECENT_MICROS);
       int copies = 0;
@@ -45,7 +59,7 @@ public final class CopyCounts {
         ChainTip chain = standing.chains().get(partition);
         copies += chain.exists() && chain.nextSlice() >= recent ? 1 : 0;
       }
-      lacking += copies < wanted ? 1 : 0;
+      lacking |= copies < wanted ? 1L << partition : 0;
     }
     return lacking;
   }

@@ -141,7 +141,17 @@ public final class Assignment implements Owners {
         .toList();
   }
 
-  /** The live monitors that take pieces, in the order in which they should hold a slice's. */
+  @Override
+  public boolean isSelf(String monitor) {
+    return monitor.equals(self);
+  }
+
+  @Override
+  public boolean awaitsCopies() {
+    return partitions.members().stream().anyMatch(it -> keepsCopies(it) && !answering.contains(it));
+  }
+
+  @Override
   public List<String> holders(long slice) {
     List<String> holders = SliceOrder.of(slice, partitions.members());
     holders.retainAll(storing);

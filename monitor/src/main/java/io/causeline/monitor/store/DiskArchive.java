@@ -28,15 +28,12 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
   /** Each question reads every catalog. */
   private static final int KEPT_OPEN = 160;
 
-  private static final long ROOM_CHECKED_EVERY = 8 << 20;
-
   private static final int DIRECT_BYTES_MIN = 128 << 10;
 
   private final DirectWriter direct = new DirectWriter();
   private final Path folder;
   private final String prefix;
   private final Map<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
-  private long unchecked = ROOM_CHECKED_EVERY;
 
   public DiskArchive(Path folder, long cluster) {
     this.folder = folder;
@@ -62,16 +59,16 @@ public final class DiskArchive implements ArchiveFiles, AutoCloseable {
     return sizes;
   }
 
+  /** Recent batches and checkpoints stop at the reserve itself, so old slices make way for them. */
+  @Override
+  public Room room() {
+    long free = folder.toFile().getUsableSpace();
+    long reserve = DiskRoom.bytesToLeave(folder);
+    return new Room(free - 2 * reserve, free > reserve + reserve / 4);
+  }
+
   @Override
   public synchronized void append(String name, byte[] bytes, int length) throws IOException {
-    unchecked += length;
-    if (unchecked > ROOM_CHECKED_EVERY) {
-      // Recent batches and checkpoints stop at the reserve itself, so old slices make way for them.
-      if (folder.toFile().getUsableSpace() < 2 * DiskRoom.bytesToLeave(folder)) {
-        throw new NoRoom("the rest of the disk is kept for reports and recent batches");
-      }
-      unchecked = 0;
-    }
     FileChannel file = channel(name, CREATE, READ, WRITE);
     ByteBuffer content = ByteBuffer.wrap(bytes, 0, length);
     // Most of a slice is never read, and filling the file cache with it costs processor time.

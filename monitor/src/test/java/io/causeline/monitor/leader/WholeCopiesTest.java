@@ -27,6 +27,7 @@ class WholeCopiesTest {
 
   private final List<String> members = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
   private final Map<String, MonitorState> live = new HashMap<>();
+  private final Map<String, String> successors = new HashMap<>();
   private final Set<Object> whole = new HashSet<>();
   private final UnreachableMembers unreachableMembers = new UnreachableMembers();
   private final WholeCopies copies = new WholeCopies(ledger());
@@ -86,6 +87,24 @@ class WholeCopiesTest {
     assertThat(after(1)).containsOnly("a", "b");
   }
 
+  @Test
+  void onlyAReplacementGoesWithoutTheCheckpointsThatAFullDiskCannotWrite() {
+    members.retainAll(Set.of("a", "b"));
+    live.clear();
+    var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
+    live.put(
+        "a",
+        new MonitorState(true, true, true, true, 0, List.of(), judgesAll, ChainTip.NONE_OF_ANY));
+    stands("b", true, false, ChainTip.NONE_OF_ANY);
+    assertThat(after(60)).isEmpty();
+
+    successors.put("b", "a");
+    stands("b", false, false, ChainTip.NONE_OF_ANY);
+    assertThat(after(60)).isEmpty();
+    stands("b", true, false, ChainTip.NONE_OF_ANY);
+    assertThat(after(1)).containsOnly("a", "b");
+  }
+
   private Assignment assignment() {
     return Assignment.initial("a", members).givingUp(unreachableMembers.givenUp());
   }
@@ -112,7 +131,10 @@ class WholeCopiesTest {
         Proxy.newProxyInstance(
             Ledger.class.getClassLoader(),
             new Class<?>[] {Ledger.class},
-            (self, copiesAreWholeOn, given) -> {
+            (self, method, given) -> {
+              if (method.getName().equals("successors")) {
+                return successors;
+              }
               whole.clear();
               whole.addAll((Set<?>) given[0]);
               return null;

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a ledger that only the HTTP API uses. */
@@ -165,4 +166,7 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public void copiesAreWholeOn(Set<String> monitors) {}
+
+  @Override
+  public void askBeforeOneLeaves(Predicate<String> canSpare) {}
 }
