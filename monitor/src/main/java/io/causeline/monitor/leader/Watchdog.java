@@ -81,7 +81,7 @@ public final class Watchdog {
             && (gapIsOpen || sinceOutage >= Timing.OVERDUE);
     boolean opens =
         view.isUnderOpenGap()
-            ? view.promisedThrough() - openedAfter >= NARROWED_BY_MICROS
+            ? isWorthNarrowing(view.promisedThrough() - openedAfter, now)
             : now - view.toldThrough() >= overload.lagMax();
     if (opens && opening.isDone()) {
       open(view, rules, now);
@@ -93,6 +93,12 @@ public final class Watchdog {
         && writes.size() < WRITES_MAX) {
       flag(view, rules, now - Timing.OVERDUE + AHEAD_MICROS);
     }
+  }
+
+  /** The slower checking is, the longer a gap would otherwise cover what has been checked. */
+  private boolean isWorthNarrowing(long checkedSince, long now) {
+    return checkedSince
+        >= (now - openedAt < NARROWED_BY_MICROS ? NARROWED_BY_MICROS : AHEAD_MICROS);
   }
 
   /**

@@ -64,6 +64,30 @@ class WatchdogTest {
   }
 
   @Test
+  void itsOpenGapNarrowsAsOftenWhenCheckingIsSlow() {
+    store.found(false, BORN);
+    apply(BORN, "kept");
+    store.registerNode("run", "shop", 0, BORN, BORN);
+    var rulebook = new Rulebook(Runnable::run, new Counters());
+    rulebook.follow(store.view());
+    var busy =
+        new MonitorState(
+            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
+    var watchdog = new Watchdog(ledger());
+    long now = BORN + 108 * SECOND;
+    store.flag(List.of(), BORN + 100 * SECOND, now);
+    watchAt(watchdog, now, now, rulebook.current().rules(), Map.of("a", busy));
+    store.flag(gaps, Ledger.UNTIL_CAUGHT_UP, now);
+
+    now += 3 * SECOND;
+    store.flag(List.of(), BORN + 102 * SECOND, now);
+    watchAt(watchdog, now, now, rulebook.current().rules(), Map.of("a", busy));
+
+    gaps.removeIf(gap -> gap.to() != null);
+    assertThat(startsOfLateness()).containsExactly(97.5, 99.5);
+  }
+
+  @Test
   void aBusyMomentAfterWaitingForANodeBringsNoEarlierGap() {
     store.found(false, BORN);
     var busy =
@@ -161,20 +185,31 @@ class WatchdogTest {
 
   private void watchAt(
       long now, long ledgersTime, RuleEdition compiled, Map<String, MonitorState> live) {
+    watchAt(new Watchdog(ledger()), now, ledgersTime, compiled, live);
+  }
+
+  private void watchAt(
+      Watchdog watchdog,
+      long now,
+      long ledgersTime,
+      RuleEdition compiled,
+      Map<String, MonitorState> live) {
     store.assign(List.of("a"), ledgersTime);
-    var ledger =
-        (Ledger)
-            Proxy.newProxyInstance(
-                Ledger.class.getClassLoader(),
-                new Class<?>[] {Ledger.class},
-                (self, flag, given) -> {
-                  ((List<?>) given[0]).forEach(gap -> gaps.add((Gap) gap));
-                  return CompletableFuture.completedFuture(null);
-                });
     View view = SimStore.withHealth(store.view(), new View.Health("a", List.of("a"), null, null));
     var overload = new Overload();
     overload.follow(view, live, now, now, 0);
-    new Watchdog(ledger).watch(view, compiled, overload, now, now);
+    watchdog.watch(view, compiled, overload, now, now);
+  }
+
+  private Ledger ledger() {
+    return (Ledger)
+        Proxy.newProxyInstance(
+            Ledger.class.getClassLoader(),
+            new Class<?>[] {Ledger.class},
+            (self, flag, given) -> {
+              ((List<?>) given[0]).forEach(gap -> gaps.add((Gap) gap));
+              return CompletableFuture.completedFuture(null);
+            });
   }
 
   private static double second(Instant time) {
