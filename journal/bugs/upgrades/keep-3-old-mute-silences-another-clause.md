@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. Such a group has no fingerprint, so `GroupMarks.mark` stores a mark that knows only a number, even in place of one that was tied to its clause. `tieToClauses` takes that number's present clause for the one of the reports.
 
-**It is open.** `lab/finds/keep/keep-3-old-mute-silences-another-clause.py` shows it.
+**Fix.** A mark takes the wording of the clause in its group's latest report at the time of marking. Where a fingerprint is missing, that decides. The number is left only for an old mark whose reports are all deleted.
+
+**Cost.** While a rule has a mark on old reports, each of its new reports is unpacked once more. Such a mark ends if a variable of its clause is renamed.
+
+**Test.** `QuietReportsTest.suchAMuteGoesByItsReportsTextIfTheClausesWereSwappedUnnoticed`, seen failing, and `lab/finds/run keep-3`.

@@ -279,6 +279,13 @@ final class ArchiveReader implements StoredFindings {
   }
 
   private Group group(String id, StoredGroup stored, long count, String first, String last) {
+    GroupMarks marks = GroupMarks.of(stored.rule(), reading);
+    StoredGroup described =
+        marks.all().isEmpty()
+            ? stored
+            : stored(Layout.idAt(last))
+                .map(it -> marks.described(stored, it.asPacked()))
+                .orElse(stored);
     return new Group(
         id,
         stored.rule(),
@@ -289,7 +296,7 @@ final class ArchiveReader implements StoredFindings {
         Layout.timeAt(first),
         Layout.timeAt(last),
         Layout.idAt(last),
-        GroupMarks.of(stored.rule(), reading).shown(stored, this::now));
+        marks.shown(described, this::now));
   }
 
   private long now() {

@@ -93,11 +93,14 @@ final class ChainShape {
     return mayGrow(one, other) && mayGrow(other, one);
   }
 
-  /** Of reports that have no fingerprint, only the clause's number is known. */
+  /** Old reports have no fingerprint. Once they are deleted, only the clause's number is known. */
   private static boolean isSameClause(Layout.StoredGroup one, Layout.StoredGroup other) {
-    return one.fingerprint() == null || other.fingerprint() == null
-        ? one.clause() == other.clause()
-        : one.fingerprint().equals(other.fingerprint());
+    if (one.fingerprint() != null && other.fingerprint() != null) {
+      return one.fingerprint().equals(other.fingerprint());
+    }
+    return one.wording() != null && other.wording() != null
+        ? one.wording().equals(other.wording())
+        : one.clause() == other.clause();
   }
 
   static String groupId(Report report) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -245,6 +246,13 @@ public final class Database implements AutoCloseable {
           .filter(key -> key.startsWith(prefix))
           .forEach(key -> keys.add(key.substring(prefix.length())));
       return keys;
+    }
+
+    /** The last such key up to a bound, as it was before this writing. */
+    Optional<String> lastKeyUnder(String prefix, String bound) {
+      List<String> last = new ArrayList<>();
+      new Reading(LATEST).descend(prefix, bound, (key, value) -> !last.add(key));
+      return last.stream().findAny();
     }
 
     void put(String key, Object value) {

@@ -3,6 +3,7 @@ package io.causeline.ledger.store;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.Times;
@@ -41,12 +42,23 @@ record GroupMarks(List<Marked> all) {
     }
 
     private Stream<Marked> tiedTo(List<InstalledClause> clauses) {
-      return group.fingerprint() != null
+      return group.fingerprint() != null || group.wording() != null
           ? Stream.of(this)
           : clauses.stream()
               .skip(group.clause() - 1L)
               .limit(1)
               .map(clause -> with(group.ofClause(clause.fingerprint(), 0), returns));
+    }
+
+    /** A mark is about the clause of its group's latest report at the time. */
+    private Marked worded(Database.Writing writing) {
+      return group.wording() != null
+          ? this
+          : writing
+              .lastKeyUnder(Layout.byGroup(id), Layout.sortable(since))
+              .map(it -> writing.get(Layout.report(Layout.idAt(it)), Layout.StoredReport.class))
+              .map(latest -> with(group.wordedAs(latest.whole()), returns))
+              .orElse(this);
     }
 
     private boolean hasEnded(long now) {
@@ -65,32 +77,54 @@ record GroupMarks(List<Marked> all) {
     return Objects.requireNonNullElse(stored.get(Layout.MARKS + rule, GroupMarks.class), NONE);
   }
 
-  static void mark(Command.MarkGroup wish, long now, Database.Writing writing) {
+  /** The same for a command, with the wording that marks on old reports lack. */
+  static GroupMarks of(String rule, Head head, Database.Writing writing) {
+    return of(rule, writing).worded(head, writing);
+  }
+
+  private GroupMarks worded(Head head, Database.Writing writing) {
+    return OldEntries.keepsAlertsThroughEdits(head.entryFormat)
+        ? new GroupMarks(all.stream().map(mark -> mark.worded(writing)).toList())
+        : this;
+  }
+
+  /** A report's group, with all that these marks need in order to tell its clause. */
+  StoredGroup described(StoredGroup group, PackedReport report) {
+    return all.stream().anyMatch(mark -> mark.group.fingerprint() == null)
+        ? group.wordedAs(report.unpack())
+        : group;
+  }
+
+  static void mark(Command.MarkGroup wish, Head head, Database.Writing writing) {
+    long now = head.time;
+    long until = wish.seconds() == 0 ? Long.MAX_VALUE : now + wish.seconds() * 1_000_000;
+    boolean muted = wish.state() == GroupMark.State.MUTED;
     StoredGroup group = find(wish.group(), writing);
-    List<Marked> all = new ArrayList<>(of(group.rule(), writing).all);
-    all.removeIf(old -> old.isAbout(group) || old.hasEnded(now));
+    var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0);
+    Marked next = new GroupMarks(List.of(bare)).worded(head, writing).all.get(0);
+    List<Marked> all = new ArrayList<>(of(group.rule(), head, writing).all);
+    all.removeIf(old -> old.isAbout(next.group) || old.hasEnded(now));
     if (wish.state() != null) {
       if (all.size() == MOST) {
         throw new RefusedException(
             "a rule has at most %d muted and resolved groups; reopen one, such as %s"
                 .formatted(MOST, all.get(0).id));
       }
-      long until = wish.seconds() == 0 ? Long.MAX_VALUE : now + wish.seconds() * 1_000_000;
-      boolean muted = wish.state() == GroupMark.State.MUTED;
-      all.add(new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0));
+      all.add(next);
     }
     store(group.rule(), all, writing);
   }
 
   /**
-   * A mark on reports with no fingerprint knows only its clause's number. So before an edit, it
+   * A mark on old reports that are deleted knows only its clause's number. So before an edit, it
    * takes the fingerprint of the clause that has this number, and ends if none has.
    */
   static void tieToClauses(RuleBook before, Database.Writing writing) {
     for (String rule : writing.keysUnder(Layout.MARKS)) {
       List<InstalledClause> clauses = before.find(rule).map(Installed::clauses).orElse(List.of());
       List<Marked> marks = of(rule, writing).all;
-      List<Marked> tied = marks.stream().flatMap(mark -> mark.tiedTo(clauses)).toList();
+      List<Marked> tied =
+          marks.stream().flatMap(mark -> mark.worded(writing).tiedTo(clauses)).toList();
       if (!tied.equals(marks)) {
         store(rule, tied, writing);
       }

@@ -152,6 +152,7 @@ public final class Layout {
    * @param fingerprint that of the clause of its latest report, if that has one. Earlier reports
    *     may be of another clause that had the same number
    * @param fingerprintAt when that report was settled, or 0
+   * @param wording the clause's text with no white space. It stands in for a fingerprint in marks
    */
   record StoredGroup(
       String rule,
@@ -160,7 +161,8 @@ public final class Layout {
       @Nullable List<String> matches,
       long count,
       @Nullable String fingerprint,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fingerprintAt) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fingerprintAt,
+      @Nullable String wording) {
     static StoredGroup emptyLike(Report example) {
       return new StoredGroup(
           example.rule(),
@@ -169,16 +171,23 @@ public final class Layout {
           ChainShape.ofMatches(example),
           0,
           null,
-          0);
+          0,
+          null);
     }
 
     StoredGroup plus(long reports) {
       return new StoredGroup(
-          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt);
+          rule, clause, shape, matches, count + reports, fingerprint, fingerprintAt, wording);
     }
 
     StoredGroup ofClause(@Nullable String print, long at) {
-      return new StoredGroup(rule, clause, shape, matches, count, print, print == null ? 0 : at);
+      return new StoredGroup(
+          rule, clause, shape, matches, count, print, print == null ? 0 : at, wording);
+    }
+
+    StoredGroup wordedAs(Report report) {
+      String text = report.clauseText().replaceAll("\\s", "");
+      return new StoredGroup(rule, clause, shape, matches, count, fingerprint, fingerprintAt, text);
     }
   }
 

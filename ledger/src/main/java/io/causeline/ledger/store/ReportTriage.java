@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Decides, for the reports of one command, which alert nobody and which are a bug's return. */
 final class ReportTriage {
   private final StoredRules rules;
+  private final Head head;
   private final long now;
   private final Database.Writing writing;
   private final Map<String, GroupMarks> marksByRule = new HashMap<>();
 
-  ReportTriage(StoredRules rules, long now, Database.Writing writing) {
+  ReportTriage(StoredRules rules, Head head, Database.Writing writing) {
     this.rules = rules;
-    this.now = now;
+    this.head = head;
+    now = head.time;
     this.writing = writing;
   }
 
@@ -40,7 +42,7 @@ final class ReportTriage {
     if (marks.all().isEmpty()) {
       return null;
     } else if (!Triage.isQuiet(byOwnMark(group, report))
-        && marks.mayQuieten(group, report.settledAt(), now)) {
+        && marks.mayQuieten(marks.described(group, report), report.settledAt(), now)) {
       WaitingReports.add(report.id(), now, writing);
       return Triage.WAITING;
     }
@@ -52,7 +54,7 @@ final class ReportTriage {
       StoredReport old, StoredGroup left, StoredGroup joined, PackedReport grown) {
     // If the group has been resolved again since, its count began anew without this report.
     if (old.triage() == Triage.REGRESSED && byOwnMark(left, old.asPacked()) == Triage.REGRESSED) {
-      countReturns(left, -1);
+      countReturns(left, old.asPacked(), -1);
     }
     if (!Triage.isQuiet(old.triage())) {
       // It has paged, so it is still owed to a webhook that is behind, and must not page again.
@@ -65,22 +67,24 @@ final class ReportTriage {
   @Nullable Triage afterWaiting(StoredGroup group, PackedReport report) {
     Triage triage = byOwnMark(group, report);
     if (triage == Triage.REGRESSED) {
-      countReturns(group, 1);
+      countReturns(group, report, 1);
     }
     return triage;
   }
 
   private @Nullable Triage byOwnMark(StoredGroup group, PackedReport report) {
-    return marksOf(group).triage(group, report.settledAt(), now);
+    GroupMarks marks = marksOf(group);
+    return marks.triage(marks.described(group, report), report.settledAt(), now);
   }
 
-  private void countReturns(StoredGroup group, int change) {
-    GroupMarks next = marksOf(group).plusReturns(group, change);
+  private void countReturns(StoredGroup group, PackedReport report, int change) {
+    GroupMarks marks = marksOf(group);
+    GroupMarks next = marks.plusReturns(marks.described(group, report), change);
     marksByRule.put(group.rule(), next);
     writing.put(Layout.MARKS + group.rule(), next);
   }
 
   private GroupMarks marksOf(StoredGroup group) {
-    return marksByRule.computeIfAbsent(group.rule(), rule -> GroupMarks.of(rule, writing));
+    return marksByRule.computeIfAbsent(group.rule(), rule -> GroupMarks.of(rule, head, writing));
   }
 }

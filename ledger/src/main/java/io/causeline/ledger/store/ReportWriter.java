@@ -32,7 +32,7 @@ final class ReportWriter {
     this.gaps = gaps;
     furtherKeys = new FurtherKeys("", head, writing);
     deleted = new DeletedReports(head, writing);
-    triage = new ReportTriage(rules.current(), head.time, writing);
+    triage = new ReportTriage(rules.current(), head, writing);
   }
 
   void add(PackedReport report) {

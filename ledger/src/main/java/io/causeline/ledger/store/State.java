@@ -193,7 +193,7 @@ public final class State {
     } else if (command instanceof Command.EditSet set) {
       edit(set.edit(), gaps, writing);
     } else if (command instanceof Command.MarkGroup wish) {
-      GroupMarks.mark(wish, head.time, writing);
+      GroupMarks.mark(wish, head, writing);
       // A reader who watches the position, as the web page does, then asks for the groups again.
       head.sequence++;
     } else if (command instanceof Command.AddWebhook add) {

@@ -268,8 +268,7 @@ class QuietReportsTest {
   @Test
   void aMuteOfReportsWithNoFingerprintStaysWithTheClauseThatHadItsNumber() {
     installClauses("weighed", "paid");
-    add(missing());
-    mark(NEVER, GroupMark.State.MUTED, 0);
+    muteAnOldReportAndDeleteIt();
     assertThat(add(breaking(1, "weighed"))).isEqualTo(Triage.MUTED);
     assertThat(add(breaking(2, "paid"))).isNull();
 
@@ -279,10 +278,24 @@ class QuietReportsTest {
     assertThat(add(breaking(2, "weighed"))).isEqualTo(Triage.MUTED);
   }
 
+  @ParameterizedTest(name = "muted in format {0}")
+  @ValueSource(ints = {6, Format.CURRENT})
+  void suchAMuteGoesByItsReportsTextIfTheClausesWereSwappedUnnoticed(int format) {
+    store.format = 6;
+    installClauses("weighed", "paid");
+    add(worded(missing(), "must be weighed"));
+    installClauses("paid", "weighed");
+    store.format = format;
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    store.format = Format.CURRENT;
+
+    assertThat(add(worded(breaking(1, "paid"), "must be paid"))).isNull();
+    assertThat(add(worded(breaking(2, "weighed"), "must  be\nweighed"))).isEqualTo(Triage.MUTED);
+  }
+
   @Test
   void suchAMuteEndsIfNoClauseHasItsNumber() {
-    add(missing());
-    mark(NEVER, GroupMark.State.MUTED, 0);
+    muteAnOldReportAndDeleteIt();
 
     installClauses("paid");
 
@@ -299,6 +312,20 @@ class QuietReportsTest {
     ObjectNode json = Json.MAPPER.valueToTree(missing());
     json.put("clause", clause).put("clauseFingerprint", fingerprint);
     return Json.MAPPER.convertValue(json, Report.class);
+  }
+
+  private static Report worded(Report report, String clauseText) {
+    ObjectNode json = Json.MAPPER.valueToTree(report);
+    return Json.MAPPER.convertValue(json.put("clauseText", clauseText), Report.class);
+  }
+
+  private void muteAnOldReportAndDeleteIt() {
+    store.format = 6;
+    Report old = missing();
+    add(old);
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    store.apply(new Command.DeleteReports(List.of(old.id())));
+    store.format = Format.CURRENT;
   }
 
   private void submit(Gap gap) {
