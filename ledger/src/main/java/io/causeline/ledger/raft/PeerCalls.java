@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.com.google.common.net.HostAndPort;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
@@ -105,6 +106,7 @@ public final class PeerCalls implements AutoCloseable {
     this.tls = tls;
     this.format = format;
     ServerOwnerCheck.install();
+    KnownNames.install();
   }
 
   public static ServerServiceDefinition service(Map<Call, Handler> handlers) {
@@ -191,12 +193,8 @@ public final class PeerCalls implements AutoCloseable {
   }
 
   private ManagedChannel connect(String address) {
-    InetSocketAddress target = NetUtils.createSocketAddr(address);
-    if (tls == null && !Loopback.holds(target)) {
-      throw new RefusedException(Loopback.refusal(target.getHostString()));
-    }
-    // Without TLS the name is not looked up again, since it might then lead off loopback.
-    String host = tls == null ? target.getAddress().getHostAddress() : target.getHostString();
+    HostAndPort target = HostAndPort.fromString(address);
+    String host = tls == null ? onLoopback(address) : target.getHost();
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(host, target.getPort())
             .intercept(new FormatCheck(format).forCalls())
@@ -208,6 +206,15 @@ public final class PeerCalls implements AutoCloseable {
             ? builder.usePlaintext()
             : builder.sslContext(GrpcUtil.buildSslContextForClient(tls)))
         .build();
+  }
+
+  /** Without TLS the name is not looked up again, since it might then lead off loopback. */
+  private static String onLoopback(String address) {
+    InetSocketAddress target = NetUtils.createSocketAddr(address);
+    if (!Loopback.holds(target)) {
+      throw new RefusedException(Loopback.refusal(target.getHostString()));
+    }
+    return target.getAddress().getHostAddress();
   }
 
   private static MethodDescriptor<byte[], byte[]> method(Call call) {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.net;
 
+import io.causeline.ledger.security.KnownAddresses;
 import io.causeline.ledger.security.Loopback;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.peer.Counters;
@@ -125,10 +126,11 @@ public final class PeerNetwork {
 
   private void open(PeerLink link, String peer) {
     MonitorAddress name = MonitorAddress.parse(peer);
-    var address = new InetSocketAddress(name.host(), name.peerPort());
-    if (address.isUnresolved()) {
+    List<InetSocketAddress> found = KnownAddresses.OF_THIS_PROCESS.of(name.host(), name.peerPort());
+    if (found.isEmpty()) {
       return;
     }
+    InetSocketAddress address = found.get(0);
     if (sockets.mayConnectTo(address)) {
       link.connect(address);
     } else {
