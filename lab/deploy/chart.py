@@ -218,6 +218,8 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
 
 def check_upgrade_and_removal() -> None:
     helm("upgrade", "--set", "monitors.count=9,witness.enabled=false")
+    strategy = "-n watch get statefulset causeline -o jsonpath={.spec.updateStrategy.type}"
+    expect("an upgrade stops no monitor", server.kubectl(*strategy.split()).strip(), "OnDelete")
     expect_soon("nine monitors have a machine each", lambda: len(set(machines())), 9)
     left = server.kubectl("get", "clusterroles,roles,deployments", "-A", "-o", "name")
     expect("a witness that is off has no rights", "causeline" in left, False)

@@ -1,4 +1,9 @@
 {{- $name := quote .Release.Name }}
+{{- $present := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- /* Helm cannot take away the settings that Kubernetes has added for a rolling update. */}}
+{{- if eq (dig "spec" "updateStrategy" "type" "" $present) "RollingUpdate" }}
+{{- fail (printf "first run: kubectl -n %s patch statefulset %s -p '%s'" .Release.Namespace .Release.Name `{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}`) }}
+{{- end }}
 {{- $monitors := .Values.monitors -}}
 apiVersion: v1
 kind: ConfigMap
@@ -35,8 +40,8 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ $monitors.count }}
   podManagementPolicy: Parallel
-  # A rollout leaves each monitor time to warm up.
-  minReadySeconds: 120
+  # A rolling update would stop a monitor while others are down, since no disruption budget binds it.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: {{ $name }}}
   template:
