@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Proves that one cell leads to another, from what the cells hold. False means not shown. */
 final class Witnesses {
+  /** A walk goes on for so many parents, though it has passed the first event by the clocks. */
+  private static final int PARENTS_ASSURED = 64;
+
   private final Key key;
   private final Row row;
 
@@ -28,12 +31,26 @@ final class Witnesses {
     row = key.row;
   }
 
+  /** In a loop of messages, the parents of each event are all the earlier ones of its key. */
+  private boolean goesOn(int walked, int cell, int a) {
+    if (walked < PARENTS_ASSURED) {
+      return true;
+    }
+    key.spend(1);
+    key.budget.spend(1);
+    return row.clock(cell) >= row.clock(a);
+  }
+
   /** Whether {@code a} is sure to cause {@code b}. */
   boolean showCause(int a, int b, @Nullable Through through) {
     if (mayChangeStrands(a, b, through)) {
       return false;
     }
-    for (int cell = b; row.is(cell, Cell.SHARES_PARENTS_CAUSES) && passes(cell, a, b, through); ) {
+    for (int cell = b, walked = 0;
+        row.is(cell, Cell.SHARES_PARENTS_CAUSES)
+            && passes(cell, a, b, through)
+            && goesOn(walked, cell, a);
+        walked++) {
       int parent = row.find(row.words[cell + Cell.PARENT]);
       if (parent == Row.NO_CELL) {
         // The way from a read to a further write shows only an order.
@@ -54,7 +71,12 @@ final class Witnesses {
   /** Whether the key's events among the causes of {@code b} are all here, and none is {@code a}. */
   boolean showNoCause(int a, int b) {
     int cell = b;
-    while (cell != Row.NO_CELL && row.id(cell) != row.id(a) && row.is(cell, Cell.NO_OTHER_CAUSES)) {
+    for (int walked = 0;
+        cell != Row.NO_CELL
+            && row.id(cell) != row.id(a)
+            && row.is(cell, Cell.NO_OTHER_CAUSES)
+            && goesOn(walked, cell, a);
+        walked++) {
       if (row.words[cell + Cell.PARENT] == Stamp.NONE) {
         return true;
       }
@@ -104,7 +126,9 @@ final class Witnesses {
     if (mayChangeStrands(a, b, through)) {
       return false;
     }
-    for (int cell = b; cell != Row.NO_CELL && admitsCell(cell, a, b, through); ) {
+    for (int cell = b, walked = 0;
+        cell != Row.NO_CELL && admitsCell(cell, a, b, through) && goesOn(walked, cell, a);
+        walked++) {
       long head = row.words[cell];
       if (cell == a
           || test.passes((head & Cell.ON_STRAND) == 0 ? row.id(cell) : 0, row.actor(cell))) {
