@@ -1,6 +1,7 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.shipments;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,9 @@ import io.causeline.report.Report;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,11 +30,11 @@ class CrowdedSliceTest {
 
   record Manifest(long number, String remark, List<Long> shipments) {}
 
+  private final EngineConfig config = new EngineConfig(256 << 20);
   private Scene scene;
   private Entity dock;
 
   private void begin(String rules) throws RuleException {
-    var config = new EngineConfig(256 << 20);
     config.sliceCellBytesMax = ROOM;
     scene = new Scene(config, "show remark " + rules);
     dock = scene.east.start("Dock", 1);
@@ -97,6 +101,35 @@ class CrowdedSliceTest {
     assertThat(scene.gaps()).isNotEmpty().allMatch(gap -> gap.rules().equals(List.of("listed")));
     assertThat(scene.counts("listed").held()).isPositive();
     assertThat(scene.counts("listed").errors()).isEmpty();
+  }
+
+  /** Each slice takes over half of the room, and so more than its first share. */
+  @Test
+  void largeSlicesAreLinkedOneAtATimeAndLoseNothing() throws RuleException {
+    Map<Long, Integer> linkedByTurn = new TreeMap<>();
+    var turn = new AtomicLong();
+    config.threads = 4;
+    config.recordsWorthAThread = 1;
+    config.stopwatch = turn::incrementAndGet;
+    config.executor =
+        task -> {
+          linkedByTurn.merge(turn.get(), 1, Integer::sum);
+          task.run();
+        };
+    begin(
+        "rule r { when Dock sends Release(shipment: s) must be preceded by"
+            + " Dock receives Manifest(shipments[]: s) within 1m }");
+    scene.east.delayed = true;
+    for (int slice = 0; slice < 12; slice++) {
+      LongStream.range(10L * slice, 10L * slice + 10).forEach(this::receiveManifest);
+      scene.pass(ofMillis(100));
+    }
+    linkedByTurn.clear();
+    scene.east.delayed = false;
+    scene.pass(ofSeconds(2));
+
+    assertThat(linkedByTurn.values()).filteredOn(atOnce -> atOnce == 1).hasSize(12);
+    assertThat(scene.gaps()).isEmpty();
   }
 
   @Test

@@ -496,6 +496,7 @@ final class Pass {
       clocks.unstableSort(null);
       long median = clocks.getLong(clocks.size() / 2);
       forget(clocks.getLong(0), median, "old matches were forgotten to make room");
+      rows.forgetChanges();
       worker.visit.forgetBefore = median + 1;
       visitAll(worker, keys, 0, false);
       worker.visit.forgetBefore = 0;

@@ -46,7 +46,7 @@ final class CellRoom {
   }
 
   void beginSlice(long bytesMax) {
-    perByte = 1.0 / (double) bytesMax;
+    perByte = 1.0 / (double) Math.max(1, bytesMax);
     reserve = RESERVE;
     tried = 0;
     promised = 0;
@@ -55,6 +55,11 @@ final class CellRoom {
 
   boolean isFull() {
     return used() > 1;
+  }
+
+  /** Whether it has left out events that more bytes might have saved. */
+  boolean hasLackedBytes() {
+    return tried < 1 && bySlot.values().stream().anyMatch(own -> own.count > 0);
   }
 
   private double used() {

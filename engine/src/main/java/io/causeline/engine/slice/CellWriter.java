@@ -78,6 +78,7 @@ final class CellWriter {
 
   private long[] drafts = new long[1024];
   private int draftsEnd;
+  private long largestBytes;
 
   // Of the piece at hand: its values, and a record's id less its position.
   private @SuppressWarnings("NullAway.Init") BatchValues pieceValues;
@@ -171,7 +172,7 @@ final class CellWriter {
     int valuesAt = cell + Cell.USES + uses.length;
     draftsEnd = valuesAt + valueWords;
     if (draftsEnd > drafts.length) {
-      drafts = Arrays.copyOf(drafts, 2 * draftsEnd);
+      drafts = Arrays.copyOf(drafts, draftsEnd + draftsEnd / 2);
     }
     long[] out = drafts;
     out[cell - 2] = needs | position;
@@ -257,10 +258,20 @@ final class CellWriter {
     return cell;
   }
 
-  SliceCells cells() {
+  long largestBytes() {
+    return largestBytes;
+  }
+
+  /** Unless it {@code keepsArrays} for the next slice, it frees each as soon as it can. */
+  SliceCells cells(boolean keepsArrays) {
+    largestBytes = keepsArrays ? Math.max(largestBytes, draftBytes()) : 0;
+    drafts = keepsArrays ? drafts : new long[0];
     SliceCells all = new SliceCells(Arrays.copyOf(ends, Keys.PARTITIONS));
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       System.arraycopy(cells[partition], 0, all.words, all.start(partition), ends[partition]);
+    }
+    if (!keepsArrays) {
+      Arrays.fill(cells, new long[0]);
     }
     open.steps.writeTo(all, open.cells);
     return all;
@@ -308,7 +319,7 @@ final class CellWriter {
     int at = ends[partition] + 1;
     ends[partition] = at + Cell.length(head);
     if (ends[partition] > cells[partition].length) {
-      cells[partition] = Arrays.copyOf(cells[partition], 2 * ends[partition]);
+      cells[partition] = Arrays.copyOf(cells[partition], ends[partition] + ends[partition] / 2);
     }
     long[] out = cells[partition];
     int beforeWitnesses = Cell.firstReceiveAt(head);

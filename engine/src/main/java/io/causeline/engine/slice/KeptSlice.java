@@ -32,6 +32,10 @@ final class KeptSlice {
   @Nullable Piece lostPiece;
 
   boolean beingLinked;
+
+  /** Whether its cells have outgrown a share of the {@link Linkers}' room. */
+  boolean needsAllRoom;
+
   boolean counted;
   boolean archived;
 
@@ -57,6 +61,9 @@ final class KeptSlice {
   SliceCells cells = SliceCells.NONE;
   long[][] edges = new long[0][];
   long cellBytes;
+
+  /** As bits, the partitions whose cells have been sent since it was linked. */
+  private long partitionsSent;
 
   /** Whether the cells are held back for the {@link WitnessExchange}. */
   boolean awaitsWitnesses;
@@ -97,6 +104,7 @@ final class KeptSlice {
     keysOfUnreceived = linked.keysOfUnreceived();
     falls = linked.falls();
     linkedAt = now;
+    partitionsSent = 0;
   }
 
   void takeLate(OpenWitnesses witnesses) {
@@ -110,7 +118,6 @@ final class KeptSlice {
     cells = SliceCells.NONE;
     edges = new long[0][];
     lateReceives = new LongArrayList[0];
-    falls = null;
     lastSent.clear();
     cellBytes = 0;
   }
@@ -123,6 +130,11 @@ final class KeptSlice {
 
   void noteSent(String monitor, Request request, long now) {
     lastSent.put(monitor, new Sending(request, now));
+    partitionsSent |= request.partitions();
+  }
+
+  boolean wasSentInFull() {
+    return Long.bitCount(partitionsSent) >= edges.length;
   }
 
   /** Returns null if the cells have been dropped. */

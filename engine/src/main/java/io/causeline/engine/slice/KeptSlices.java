@@ -40,6 +40,7 @@ final class KeptSlices {
   private final Map<IndexPages.Paged, KeptSlice> offHeap = new LinkedHashMap<>();
   final IndexPages pages;
   private long heapIndexBytes;
+  private long cellBytes;
   private long tidiedAt;
   private long decodedSinceTidied;
 
@@ -96,9 +97,23 @@ final class KeptSlices {
     decodedSinceTidied += bytes;
   }
 
+  void noteCells(KeptSlice slice) {
+    cellBytes += slice.cellBytes;
+    decodedSinceTidied += slice.cellBytes;
+  }
+
+  /**
+   * New cells are kept beyond their room until all owners have had time to ask. A replay could link
+   * more than the heap holds in that time.
+   */
+  boolean hasRoomForCells() {
+    return cellBytes <= Math.max(config.sliceBytes * 3 / 8, config.sliceCellBytesMax);
+  }
+
   void tidy(long now) {
     // Tidying looks at every slice, which an idle monitor need not do often.
-    long every = decodedSinceTidied < FEW_BYTES ? 3 * Timing.RETRY : TIDY_EVERY_MICROS;
+    long every =
+        decodedSinceTidied < FEW_BYTES && hasRoomForCells() ? 3 * Timing.RETRY : TIDY_EVERY_MICROS;
     if (now - tidiedAt < every && decodedSinceTidied < config.sliceBytes / 8) {
       return;
     }
@@ -109,6 +124,7 @@ final class KeptSlices {
     decodedRoom -= tidyPieces(now);
     long cellRoom = config.sliceBytes / 4;
     heapIndexBytes = 0;
+    cellBytes = 0;
     long indexRoom = config.sliceBytes / 4;
     // Late checking links old slices, and all key owners should still find them.
     List<KeptSlice> lastLinkedFirst = new ArrayList<>(slices.descendingMap().values());
@@ -124,12 +140,16 @@ final class KeptSlices {
       cellRoom -= slice.cellBytes;
       // Cells that were just made may not have been asked for by all their owners yet.
       long age = now - slice.linkedAt;
-      if (slice.outline == null) {
-        slice.falls = null;
-      } else if (!slice.awaitsWitnesses
-          && ((cellRoom < 0 && age > Timing.RETRY) || age > CELLS_MICROS)) {
+      if (slice.outline != null
+          && !slice.awaitsWitnesses
+          && ((cellRoom < 0 && (age > Timing.RETRY || slice.wasSentInFull()))
+              || age > CELLS_MICROS)) {
         slice.dropCells();
       }
+      if (slice.outline == null && age > Timing.RETRY) {
+        slice.falls = null;
+      }
+      cellBytes += slice.cellBytes;
       long indexBytes = slice.index == null ? 0 : slice.index.heapBytes();
       indexRoom -= indexBytes;
       boolean idle =

@@ -59,6 +59,9 @@ final class Linker {
   /** The size of a slice's {@link CellRoom}. */
   long cellBytesMax = Long.MAX_VALUE;
 
+  /** After a slice with more cells than this, it keeps no arrays for the next. */
+  long keptBytesMax = Long.MAX_VALUE;
+
   WitnessHints hints = WitnessHints.NONE;
 
   Linker(RecordTypes types, long searchMicros) {
@@ -129,7 +132,7 @@ final class Linker {
     if (withCells && !cells.carriers.isEmpty()) {
       cells.carriers.walk(records, handlings.seen, cells.open.effects);
     }
-    SliceCells finished = cells.cells();
+    SliceCells finished = cells.cells(cells.draftBytes() <= keptBytesMax);
     RecordIndex built = index.toIndex(table.size());
     byte[] outline = outline(records, sealed.extent(), lacking, plan, source.retentionMicros());
     long[][] edges = cells.edges();
@@ -147,6 +150,20 @@ final class Linker {
         cells.keysOfUnreceived,
         lacking,
         scan.messages);
+  }
+
+  /** What the last slice's cells took of their room. */
+  long cellBytes() {
+    return cells.draftBytes();
+  }
+
+  /** The same for the largest slice whose arrays it still has. */
+  long largestCellBytes() {
+    return cells.largestBytes();
+  }
+
+  boolean hasLackedBytes() {
+    return room.hasLackedBytes();
   }
 
   /** Finds only the keys of pieces that are all at hand. They last until the next call. */

@@ -42,12 +42,6 @@ public final class SliceOwner {
   /** An asker repeats what it still wants, so what is older than this has been given up. */
   private static final long WANTED_MICROS = 3 * Timing.RETRY;
 
-  /** Roughly what a record takes while it is linked: decoded, indexed, and as cells twice. */
-  private static final int LINKING_BYTES_PER_RECORD = 180;
-
-  /** Cells are drafted and then written, in arrays that double, and are then copied. */
-  private static final int COPIES_OF_CELLS = 5;
-
   private static final long ANSWERING_MICROS_MAX = 20_000;
   private static final int QUESTIONS_AT_ONCE = 48;
 
@@ -91,14 +85,10 @@ public final class SliceOwner {
   private final NavigableMap<Long, Map<Asker, Wanted>> requests = new TreeMap<>();
   private final Queue<Asked> questions = new ArrayDeque<>();
   private final NavigableMap<Long, Attempt> failedSeals = new TreeMap<>();
-  private final ArrayDeque<Linker> idleLinkers = new ArrayDeque<>();
+  private final Linkers linkers;
   private Plan plan = new Plan();
   private RecordTypes types = new RecordTypes();
   private Answering answering;
-  private int linking;
-
-  /** With many rules, a record's cells take far more than is usual. */
-  private long cellBytesPerRecord;
 
   private Runnable wake = () -> {};
   private final AtomicLong messages = new AtomicLong();
@@ -110,6 +100,7 @@ public final class SliceOwner {
     this.post = post;
     sealer = new Sealer(source);
     kept = new KeptSlices(config);
+    linkers = new Linkers(config);
     answering = new Answering(config, types, kept);
     witnesses = new WitnessExchange(kept, post, config);
   }
@@ -138,8 +129,9 @@ public final class SliceOwner {
       // Each version has types of its own. The old ones go with the last records that have them.
       types = new RecordTypes();
       answering = new Answering(config, types, kept);
-      idleLinkers.clear();
+      linkers.dropIdle();
     }
+    linkers.beginTurn();
     long now = situation.now();
     old.advance(situation, source.retentionMicros(), letters);
     for (Letter letter = inbox.poll(); letter != null; letter = inbox.poll()) {
@@ -248,7 +240,7 @@ public final class SliceOwner {
     int threads = late ? lateThreads() : config.threads;
     KeptSlice slice = kept.get(request.slice());
     // A slice that is sealed anew answers no question until it is linked.
-    if (late && linking >= threads && slice != null && !slice.sealed.holes().isEmpty()) {
+    if (late && linkers.busy() >= threads && slice != null && !slice.sealed.holes().isEmpty()) {
       return false;
     }
     slice = sealed(request.slice(), situation);
@@ -387,26 +379,21 @@ public final class SliceOwner {
   }
 
   private void link(KeptSlice slice, Product product, int threads, long now) {
-    if (slice.beingLinked || slice.awaitsWitnesses || linking >= threads || now < slice.notBefore) {
+    if (slice.beingLinked
+        || slice.awaitsWitnesses
+        || linkers.busy() >= threads
+        || now < slice.notBefore) {
       return;
     }
-    long bytes =
-        slice.table.size()
-            * Math.max(LINKING_BYTES_PER_RECORD, COPIES_OF_CELLS * cellBytesPerRecord);
-    long linkersMax = Math.max(1, config.sliceBytes / 2 / (bytes + 1));
-    if (linking >= linkersMax) {
+    Linker linker =
+        product == Product.CELLS && !kept.hasRoomForCells()
+            ? null
+            : linkers.take(slice, product != Product.INDEX, types);
+    if (linker == null) {
       return;
-    }
-    // An idle linker keeps the arrays of the largest slice that it has read.
-    while (linking + idleLinkers.size() > linkersMax) {
-      idleLinkers.removeLast();
     }
     slice.beingLinked = true;
-    linking++;
-    Linker linker =
-        idleLinkers.isEmpty() ? new Linker(types, config.searchMicros) : idleLinkers.pop();
     linker.hints = hints.at(now);
-    linker.cellBytesMax = config.sliceCellBytesMax;
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords(types);
     Plan rules = plan;
     RecordTypes numbering = types;
@@ -439,11 +426,10 @@ public final class SliceOwner {
           "linking slice " + done.slice.number() + " failed", done.failure);
     }
     KeptSlice slice = done.slice;
-    linking--;
-    if (done.types.equals(types)) {
-      idleLinkers.push(done.linker);
-    }
     slice.beingLinked = false;
+    if (!linkers.giveBack(done.linker, slice, done.types.equals(types))) {
+      return;
+    }
     if (done.linked == null || done.index == null) {
       slice.notBefore = now + Slices.MICROS;
       if (source.index().changes(slice.number()) != slice.sealed.changes()) {
@@ -460,9 +446,6 @@ public final class SliceOwner {
       kept.giveBack(done.linked.records());
       return;
     }
-    if (slice.table.size() >= config.recordsWorthAThread) {
-      cellBytesPerRecord = done.linked.cellBytes() / Math.max(1, slice.table.size());
-    }
     Unstored forArchives = done.linked.forArchives();
     if (forArchives != null && !slice.archived) {
       slice.archived = true;
@@ -473,6 +456,7 @@ public final class SliceOwner {
     slice.take(done.linked, now);
     witnesses.begin(slice, done.linked, isWantedOnlyLate(slice.number()), situation);
     kept.noteDecoded(done.linked.records().heapBytes());
+    kept.noteCells(slice);
     messages.addAndGet(slice.counted ? 0 : done.linked.messages());
     slice.counted = true;
   }

@@ -57,8 +57,8 @@ public final class Rows {
   private final HashTable blocks = new HashTable();
 
   private final Wheel due = new Wheel();
-  private final LongArrayList changed = new LongArrayList();
-  private final LongArrayList removed = new LongArrayList();
+  private LongArrayList changed = new LongArrayList();
+  private LongArrayList removed = new LongArrayList();
   private boolean tracksChanges;
   private long slice;
 
@@ -294,6 +294,7 @@ public final class Rows {
     }
     arena.trim();
     blocks.trim();
+    due.keepOnly(key -> blockOf(key) != Arena.NONE);
   }
 
   /** Moves on to a slice. Timers that are set from now on go off after it. */
@@ -376,10 +377,16 @@ public final class Rows {
     }
     out.varint(0);
     if (saves) {
-      changed.clear();
-      removed.clear();
+      forgetChanges();
       tracksChanges = true;
     }
+  }
+
+  /** The next checkpoint is then a whole one. Call it before most rows change. */
+  public void forgetChanges() {
+    tracksChanges = false;
+    changed = new LongArrayList();
+    removed = new LongArrayList();
   }
 
   /**

@@ -5,9 +5,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Keys by the tick at which they are due, at eight bytes each. Nothing is ever cancelled. */
+/**
+ * Keys by the tick at which they are due, at eight bytes each. A timer is not cancelled with its
+ * row.
+ */
 final class Wheel {
   private static final int RECENT = 128;
 
@@ -44,6 +48,14 @@ final class Wheel {
     recent[placeOf(ticks.firstLong())] = null;
     recentTicks[placeOf(ticks.firstLong())] = 0;
     return keysByTick.remove(ticks.dequeueLong());
+  }
+
+  /** Drops the timers of the keys that are gone, which would take heap until they are due. */
+  void keepOnly(LongPredicate exists) {
+    for (LongArrayList keys : keysByTick.values()) {
+      keys.removeIf(exists.negate());
+      keys.trim();
+    }
   }
 
   /** Far ticks are multiples of a power of two, which must not all take one place. */

@@ -1,12 +1,14 @@
 package io.causeline.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.MAP;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -73,6 +75,18 @@ class RowsTest {
       assertThat(lost.keySet().toLongArray()).isEmpty();
       assertHoldsWhatWasStored(restored);
     }
+  }
+
+  @Test
+  void compactingDropsTheTimersOfRowsThatAreGone() {
+    Rows rows = new Rows(new Arena(new Chunks(LongBuffer::allocate)));
+    LongStream.range(0, 50_000).forEach(key -> store(rows, key, 1, 3_600_000_000L));
+    LongStream.range(1, 50_000).forEach(key -> store(rows, key, 0, Rows.NEVER));
+    rows.compact(row);
+
+    assertThat(rows).extracting("due.keysByTick", MAP).values().containsExactly(LongList.of(0));
+    rows.moveTo(36_000);
+    assertThat((Object) rows.pollDue()).isEqualTo(LongList.of(0));
   }
 
   @Test
