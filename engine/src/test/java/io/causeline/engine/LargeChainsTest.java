@@ -65,6 +65,26 @@ class LargeChainsTest {
         .containsOnly("[p0, p1, p2, p3, p4, p5, p6, p7, p8, p9, and 990 more]");
   }
 
+  @Test
+  void aLoopOnOneKeyGivesWayOnceItsSearchesFillTheRoom() throws RuleException {
+    var config = new EngineConfig(256 << 20);
+    config.chainBytesMax = 1 << 20;
+    scene =
+        new Scene(
+            config,
+            "rule r { when Dock receives Done(label: l) must not be preceded by Dock receives Done(label: l) within 10s }");
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    for (int retry = 0; retry < 3_000; retry++) {
+      dock.receives(dock.sends(new Done("again")));
+    }
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.engine.questions()).isLessThan(1_000);
+    assertThat(scene.counts("r").violated() + scene.counts("r").unchecked())
+        .isBetween(2_999L, 3_000L);
+    assertThat(scene.gaps()).anyMatch(gap -> gap.reason().contains(Doubt.COSTLY.text));
+  }
+
   /** The smaller room does not even hold the records from which the chains are made. */
   @ParameterizedTest
   @CsvSource({"10000000, FLOOD", "1000000, COSTLY"})

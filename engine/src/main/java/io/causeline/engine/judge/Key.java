@@ -185,6 +185,11 @@ final class Key {
     return work + (graph == null ? 0 : graph.work());
   }
 
+  /** As {@link Graph#expectedBytes}. */
+  long expectedBytes() {
+    return graph == null ? 0 : graph.expectedBytes();
+  }
+
   /** How many questions the key waits for. */
   int questions() {
     return graph == null ? 0 : graph.open().size();

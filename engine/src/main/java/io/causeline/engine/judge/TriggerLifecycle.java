@@ -93,7 +93,12 @@ final class TriggerLifecycle {
     }
     // No gap could say that a report lacks the matches that it should have gained.
     boolean mayGiveWay = !state.isReported() || !check.clause.needsMatch();
-    if (mayGiveWay && effort.mustNotJudge()) {
+    // The searches that a key begins need room to grow.
+    boolean isFull =
+        key.hasWaited
+            ? key.expectedBytes() / 2 > limits.chainBytesMax
+            : key.expectedBytes() > limits.chainBytesMax / 2;
+    if (mayGiveWay && (isFull || effort.mustNotJudge())) {
       return giveWay(check, use, Doubt.COSTLY);
     }
     refused = false;

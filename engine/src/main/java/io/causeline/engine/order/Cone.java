@@ -68,6 +68,7 @@ final class Cone {
 
   /** Only this cone's own answers have been followed through their slice on its terms. */
   private void add(Vertex record, Reached.@Nullable Visit from, boolean answered) {
+    graph.noteReached();
     Reached.Visit visit = reached.add(record, from);
     long firstSlice = graph.firstKnownToReach(record.clock);
     visit.askedThrough = answered && record.followedIn == firstSlice ? firstSlice : firstSlice - 1;

@@ -47,6 +47,11 @@ public final class Graph {
   private static final int WORK_PER_QUESTION = 300;
   private static final int WORK_PER_QUESTION_OF_ARCHIVES = 2_000;
 
+  /** Roughly the heap that a record takes in a search, and that a usual reply does. */
+  private static final int BYTES_PER_REACHED = 80;
+
+  private static final int BYTES_PER_REPLY = 4_000;
+
   /** Only the archives know in which slice an old time begins. */
   static final long ANY_OLD_SLICE = 0;
 
@@ -95,6 +100,7 @@ public final class Graph {
   private long undecidedInChain;
   private long work;
   private long fetchedBytes;
+  private long searchBytes;
   private int rounds;
   private int archiveRounds;
   private boolean unanswered;
@@ -179,7 +185,12 @@ public final class Graph {
     Question question = lookup.question;
     Reply reply = lookup.reply;
     for (Vertex record : reply.records) {
-      fetchedBytes += known.putIfAbsent(record.id, record) == null ? record.heapBytes() : 0;
+      if (known.putIfAbsent(record.id, record) == null) {
+        fetchedBytes += record.heapBytes();
+      } else if (question != null && question.kind() != Question.Kind.PAST) {
+        // Whoever asked keeps this copy.
+        searchBytes += record.heapBytes();
+      }
     }
     firstInSlice.putAll(reply.firstInSlice);
     if (question != null && lookup.ofArchives) {
@@ -278,6 +289,20 @@ public final class Graph {
   /** The heap that the records take which its questions have brought. */
   public long fetchedBytes() {
     return fetchedBytes;
+  }
+
+  void noteReached() {
+    searchBytes += BYTES_PER_REACHED;
+  }
+
+  /** The heap that it takes with all its searches, of which a busy key can have thousands. */
+  public long heapBytes() {
+    return fetchedBytes + searchBytes;
+  }
+
+  /** About what it will take once its open questions are answered. */
+  public long expectedBytes() {
+    return heapBytes() + (long) open.size() * BYTES_PER_REPLY;
   }
 
   public int size() {

@@ -238,6 +238,7 @@ public final class Related {
     }
     if (future == null && record.clock >= from) {
       graph.spend(Graph.WORK_PER_RECORD);
+      graph.noteReached();
       reached.add(record, via);
     } else if (future != null && record.clock <= to) {
       future.add(record, via);

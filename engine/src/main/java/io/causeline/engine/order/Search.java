@@ -294,6 +294,7 @@ public final class Search {
 
   private void goOnFrom(Reached.Visit visit) {
     Vertex record = visit.record;
+    graph.noteReached();
     meet(visit, forward.reached, false);
     if (repeated.letsCrossAt(record)) {
       crossings.noteIfRead(visit);

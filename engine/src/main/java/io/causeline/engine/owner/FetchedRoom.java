@@ -21,15 +21,15 @@ final class FetchedRoom {
             .filter(Objects::nonNull)
             .flatMap(Pass::waitingGraphs)
             .toList();
-    if (graphs.stream().mapToLong(Graph::fetchedBytes).sum() <= bytesMax) {
+    if (graphs.stream().mapToLong(Graph::heapBytes).sum() <= bytesMax) {
       graphs.forEach(graph -> graph.isCrowdedOut = false);
       return;
     }
     long left = bytesMax;
     for (Graph graph :
-        graphs.stream().sorted(Comparator.comparingLong(Graph::fetchedBytes)).toList()) {
-      graph.isCrowdedOut = left <= 0 || graph.fetchedBytes() > left + bytesMax;
-      left -= graph.fetchedBytes();
+        graphs.stream().sorted(Comparator.comparingLong(Graph::heapBytes)).toList()) {
+      graph.isCrowdedOut = left <= 0 || graph.heapBytes() > left + bytesMax;
+      left -= graph.heapBytes();
     }
   }
 }
