@@ -5,7 +5,7 @@ image: {repository: causeline, tag: "", pullSecrets: []}
 secrets:
   monitor: causeline-monitor
   agent: causeline-agent # In each application's namespace.
-  admin: causeline-admin # For the witness.
+  witness: causeline-witness
   reader: causeline-reader # For the PodMonitor.
 
 monitors:

@@ -10,4 +10,4 @@ A lost machine has no successor, so only an operator could end its nodes. `cause
 `lab/finds/run fleet-witness` passed against Kubernetes 1.34.3 and etcd 3.4.16, with the shipped manifest's rights. An account with no rights was refused.
 There was no kubelet: the script writes the statuses, and freezes real Pekko applications so that all are silent.
 
-**Left.** The witness needs Causeline's admin credentials, where a role of its own would serve. There is no manifest for `causeline spool`.
+**Left.** There is no manifest for `causeline spool`.

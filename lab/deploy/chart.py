@@ -86,7 +86,7 @@ def check_values() -> None:
 
 
 def install() -> None:
-    for namespace, roles in {"watch": ["monitor", "admin"], "shop": ["agent"]}.items():
+    for namespace, roles in {"watch": ["monitor", "witness"], "shop": ["agent"]}.items():
         server.kubectl("create", "namespace", namespace)
         for role in roles:
             secret = f"create secret generic causeline-{role} -n {namespace}".split()

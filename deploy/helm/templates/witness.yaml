@@ -80,5 +80,6 @@ spec:
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
         - name: credentials
-          secret: {secretName: {{ quote .Values.secrets.admin }}, defaultMode: 0440}
+          {{- /* The values of 0.6.0 call the witness's secret `admin`. */}}
+          secret: {secretName: {{ .Values.secrets.admin | default .Values.secrets.witness | quote }}, defaultMode: 0440}
 {{- end }}

@@ -26,6 +26,12 @@ final class Guard implements Handler {
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]", Pattern.CASE_INSENSITIVE);
   private static final String CONTENT_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'; img-src 'self' ";
+  private static final Set<String> OF_A_WITNESS =
+      Set.of(
+          "GET /api/v1/ready",
+          "GET /api/v1/status",
+          "GET /api/v1/basis",
+          "POST /api/v1/nodes/ended");
   private static final String TRUSTED = "causeline.trusted";
   private static final String RECHECK = "causeline.recheck";
 
@@ -59,7 +65,7 @@ final class Guard implements Handler {
     http.header("Referrer-Policy", "no-referrer");
     boolean changes = !Set.of(HandlerType.GET, HandlerType.HEAD).contains(http.method());
     if (tls != null) {
-      checkRole(roleOf(http, tls), changes);
+      checkRole(roleOf(http, tls), http, changes);
     } else {
       checkUser(http);
       checkHost(http);
@@ -67,11 +73,15 @@ final class Guard implements Handler {
     checkSite(http, changes);
   }
 
-  private static void checkRole(Access role, boolean changes) {
+  private static void checkRole(Access role, Context http, boolean changes) {
     if (role == Access.AGENT) {
       throw Refusal.forbidden("an agent's credential cannot use the API; use a reader's");
     }
-    if (changes && role != Access.ADMIN) {
+    if (role == Access.WITNESS) {
+      if (!OF_A_WITNESS.contains(http.req().getMethod() + " " + http.path())) {
+        throw Refusal.forbidden("a witness's credential can only read the status and end nodes");
+      }
+    } else if (changes && role != Access.ADMIN) {
       throw Refusal.forbidden(
           "a " + role.unit() + "'s credential cannot change anything; use an admin's");
     }

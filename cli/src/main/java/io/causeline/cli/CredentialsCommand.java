@@ -1,8 +1,10 @@
 package io.causeline.cli;
 
 import io.causeline.api.Refusal;
+import io.causeline.wire.protocol.Credentials;
 import io.causeline.wire.protocol.Credentials.Access;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "credentials",
     description =
-        "Make a cluster's credentials: a folder for monitors, agents, readers and admins.")
+        "Make a cluster's credentials: a folder for monitors, agents, readers, admins and the witness.")
 final class CredentialsCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FOLDER", description = "Where they go. Those already there are kept.")
   Path root;
@@ -34,18 +36,31 @@ final class CredentialsCommand implements Callable<Integer> {
         throw Refusal.badInput("--host: '" + host + "' is not a host name or an address");
       }
     }
+    Out.lines(issue());
+    return Exit.OK;
+  }
+
+  /** Returns what to tell the operator. */
+  String issue() throws IOException {
+    Path agentsKey = root.resolve(Access.AGENT.unit()).resolve(Credentials.HASH_KEY_FILE);
+    Path keptKey = root.resolve("authority").resolve(Credentials.HASH_KEY_FILE);
+    boolean lacksKey = Files.exists(keptKey) && !Files.exists(agentsKey);
     List<Access> made = Authority.issueMissing(root, hosts);
     Table table = new Table("folder", "", "for");
     for (Access role : Access.values()) {
       table.row(root.resolve(role.unit()), made.contains(role) ? "made" : "kept", purpose(role));
     }
     table.row(root.resolve("authority"), "", "issuing these again; keep it off the cluster");
-    Out.lines(table.toString());
+    List<String> lines = new ArrayList<>(table.toString().lines().toList());
     if (!hosts.isEmpty() && !made.contains(Access.MONITOR)) {
-      Out.line(
+      lines.add(
           "--host changed nothing. To use it, first remove " + root.resolve(Access.MONITOR.unit()));
     }
-    return Exit.OK;
+    if (lacksKey && made.contains(Access.AGENT)) {
+      lines.add("The agents' hash key was missing, and is now the one in " + keptKey + ".");
+      lines.add("If you had replaced it, copy yours from an application's node to " + agentsKey);
+    }
+    return String.join("\n", lines) + "\n";
   }
 
   private static String purpose(Access role) {
@@ -54,6 +69,7 @@ final class CredentialsCommand implements Callable<Integer> {
       case AGENT -> "every application node; it can only send records";
       case READER -> "people and tools that read reports, gaps and metrics";
       case ADMIN -> "people and tools that also change rules and the cluster";
+      case WITNESS -> "causeline witness; it can only read the status and end silent nodes";
     };
   }
 }

@@ -8,8 +8,6 @@ import io.fabric8.kubernetes.client.ConfigBuilder;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.KubernetesClientBuilder;
 import io.fabric8.kubernetes.client.KubernetesClientException;
-import io.fabric8.kubernetes.client.informers.ResourceEventHandler;
-import io.fabric8.kubernetes.client.informers.SharedIndexInformer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -17,11 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lists and watches pods and nodes. It takes no setting from the environment. */
 final class KubernetesWatch implements AutoCloseable {
-  private final KubernetesClient client;
-  private final List<SharedIndexInformer<?>> informers = new ArrayList<>();
+  private final Config config;
+  private final List<ResumedWatch<?>> watches = new ArrayList<>();
+  private @Nullable KubernetesClient client;
 
   KubernetesWatch(URI server, Path account) {
     Path token = account.resolve("token");
@@ -29,14 +29,13 @@ final class KubernetesWatch implements AutoCloseable {
     if (!Files.isReadable(token) || !Files.isReadable(authority)) {
       throw Refusal.badInput(account + " must have the files token and ca.crt");
     }
-    Config config =
+    config =
         new ConfigBuilder(Config.empty())
             .withMasterUrl(server.toString())
             .withCaCertFile(authority.toString())
             .withOauthTokenProvider(() -> read(token))
             .withRequestRetryBackoffLimit(3)
             .build();
-    client = new KubernetesClientBuilder().withConfig(config).build();
   }
 
   /** The kubelet renews the token. */
@@ -49,56 +48,45 @@ final class KubernetesWatch implements AutoCloseable {
   }
 
   void start(List<String> namespaces, KubernetesEnds ends) {
+    watches.add(
+        new ResumedWatch<Node>(
+            () -> client().nodes().list(),
+            (options, watcher) -> client().nodes().watch(options, watcher),
+            (before, node, deleted) -> ends.note(before, node)));
+    for (String namespace : namespaces) {
+      watches.add(
+          new ResumedWatch<Pod>(
+              () -> client().pods().inNamespace(namespace).list(),
+              (options, watcher) -> client().pods().inNamespace(namespace).watch(options, watcher),
+              (before, pod, deleted) -> ends.note(pod, deleted)));
+    }
+    keepUp();
+  }
+
+  /** Call it every few seconds. After a refusal, the next call reads {@code ca.crt} again. */
+  void keepUp() {
     try {
-      informers.add(client.nodes().inform(new Nodes(ends)));
-      for (String namespace : namespaces) {
-        informers.add(client.pods().inNamespace(namespace).inform(new Pods(ends)));
-      }
+      watches.forEach(watch -> watch.keepUp(System.nanoTime()));
     } catch (KubernetesClientException e) {
+      close();
       String cause = e.getStatus() == null ? "" + e.getCause() : e.getStatus().getMessage();
-      throw Refusal.unavailable("cannot watch " + client.getMasterUrl() + ": " + cause);
+      throw Refusal.unavailable("cannot watch " + config.getMasterUrl() + ": " + cause);
     }
   }
 
-  /** A broken connection is made again, and does not count. */
-  boolean isRunning() {
-    return informers.stream().noneMatch(it -> it.stopped().toCompletableFuture().isDone());
+  private KubernetesClient client() {
+    if (client == null) {
+      client = new KubernetesClientBuilder().withConfig(config).build();
+    }
+    return client;
   }
 
   @Override
   public void close() {
-    client.close();
-  }
-
-  private record Pods(KubernetesEnds ends) implements ResourceEventHandler<Pod> {
-    @Override
-    public void onAdd(Pod pod) {
-      ends.note(pod, false);
+    watches.forEach(ResumedWatch::disconnect);
+    if (client != null) {
+      client.close();
+      client = null;
     }
-
-    @Override
-    public void onUpdate(Pod before, Pod pod) {
-      ends.note(pod, false);
-    }
-
-    @Override
-    public void onDelete(Pod pod, boolean lastStateUnknown) {
-      ends.note(pod, true);
-    }
-  }
-
-  private record Nodes(KubernetesEnds ends) implements ResourceEventHandler<Node> {
-    @Override
-    public void onAdd(Node node) {
-      ends.note(node, node);
-    }
-
-    @Override
-    public void onUpdate(Node before, Node node) {
-      ends.note(before, node);
-    }
-
-    @Override
-    public void onDelete(Node node, boolean lastStateUnknown) {}
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,34 +54,48 @@ final class WitnessCommand implements Callable<Integer> {
       description = "How long a container's successor gets to ship its last records.")
   int waitSeconds = 30;
 
+  private @Nullable ApiClient monitors;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (waitSeconds < 0 || !"https".equals(server.getScheme())) {
       throw Refusal.badInput("--kubernetes must be an https URL, and --wait-seconds at least 0");
     }
-    ApiClient monitors = cluster.client();
+    monitors = cluster.client();
     var ends = new KubernetesEnds();
     var witness = new Witness(ends, Duration.ofSeconds(waitSeconds));
     try (var watch = new KubernetesWatch(server, account)) {
       watch.start(namespaces, ends);
       Out.line("Watching " + server);
-      while (watch.isRunning()) {
-        declareEnded(monitors, witness);
+      while (true) {
+        // Whatever fails is tried again by the next look. Ends that are known need no API server.
+        try {
+          declareEnded(witness);
+        } catch (Refusal | IOException failure) {
+          warn(failure);
+        }
         Thread.sleep(LOOK_EVERY.toMillis());
+        try {
+          watch.keepUp();
+        } catch (Refusal failure) {
+          warn(failure);
+        }
       }
     }
-    throw Refusal.unavailable("it can no longer watch " + server);
   }
 
-  /** Whatever fails is tried again by the next look, if it is still called for. */
-  private static void declareEnded(ApiClient monitors, Witness witness) {
-    try {
-      for (Status.Node node : witness.due(monitors.status().nodes(), System.nanoTime())) {
-        monitors.runGone(node.id());
-        Out.line("Node " + node.name() + " (" + node.id() + ") is gone");
-      }
-    } catch (Refusal refusal) {
-      System.err.println("causeline: " + refusal.getMessage());
+  /** A client that fails is dropped, since the credentials may have been renewed. */
+  void declareEnded(Witness witness) throws IOException {
+    ApiClient client = monitors != null ? monitors : cluster.client();
+    monitors = null;
+    for (Status.Node node : witness.due(client.status().nodes(), System.nanoTime())) {
+      client.runGone(node.id());
+      Out.line("Node " + node.name() + " (" + node.id() + ") is gone");
     }
+    monitors = client;
+  }
+
+  private static void warn(Exception failure) {
+    System.err.println("causeline: " + failure.getMessage());
   }
 }

@@ -307,6 +307,18 @@ class MonitorTest extends WithMonitors {
     assertThatIOException()
         .isThrownBy(() -> Monitor.start(config(0)))
         .withMessageContaining("another monitor is using");
+    assertThatAWitnessCanOnlyEndNodes(address);
+  }
+
+  private void assertThatAWitnessCanOnlyEndNodes(MonitorAddress address) throws IOException {
+    var witness =
+        new ApiClient(
+            List.of(address.member().httpAddress()), Credentials.load(credentials(Access.WITNESS)));
+    assertThat(witness.status().nodes()).hasSize(1);
+    assertThatThrownBy(() -> witness.runGone(999)).hasMessageContaining("no node has the id");
+    assertThatThrownBy(() -> witness.report("0")).hasMessageContaining("a witness's credential");
+    assertThatThrownBy(() -> witness.deleteReports(List.of("0")))
+        .hasMessageContaining("a witness's credential");
   }
 
   private boolean isAt(Status.Monitor monitor, int index) {

@@ -50,7 +50,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     AGENT,
     MONITOR,
     READER,
-    ADMIN;
+    ADMIN,
+    WITNESS;
 
     /** The role as a certificate's {@code OU} spells it. */
     public String unit() {

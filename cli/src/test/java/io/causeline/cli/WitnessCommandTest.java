@@ -1,0 +1,38 @@
+package io.causeline.cli;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.causeline.api.Refusal;
+import io.causeline.monitor.MonitorAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WitnessCommandTest {
+  @Test
+  void afterARefusalItReadsItsCredentialsAgain(@TempDir Path root) throws IOException {
+    Authority.issueMissing(root, List.of());
+    var witness = new Witness(new KubernetesEnds(), Duration.ZERO);
+    var command = new WitnessCommand();
+    command.cluster = new ClusterOptions();
+    command.cluster.credentials = root.resolve("witness");
+    try (Socket deaf = new Socket()) {
+      deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      int firstPort = deaf.getLocalPort() + 1 - new MonitorAddress("127.0.0.1", 1).httpPort();
+      command.cluster.addresses = List.of(new MonitorAddress("127.0.0.1", firstPort));
+      assertThatThrownBy(() -> command.declareEnded(witness)).isInstanceOf(Refusal.class);
+
+      Files.writeString(root.resolve("witness/cert.pem"), "");
+
+      assertThatThrownBy(() -> command.declareEnded(witness))
+          .hasMessageContaining("holds no certificate");
+    }
+  }
+}
