@@ -6,4 +6,9 @@
 
 **Cause,** from reading: `Misses.behindRelay` keeps no past for the receptionist's listing that emptied the router.
 
-It is open, and no fix has been tried. `lab/finds/run kin-1` shows it.
+**Fix.** A dead letter of a group router, a topic or a mediator comes after an unknown past. Its causes stay exact.
+We did not keep the listings and death notices: a mediator hears of remote ends by gossip, and following every notice would order one path's end before another's letter.
+
+**Cost.** A race behind such a letter is a suspect and no report, even if the relay never had a recipient.
+
+**Test.** `SideDoorsIT.aRouterWithNoRouteeMayHaveHeardOfAnyEnd`; `lab/finds/run kin-1`.

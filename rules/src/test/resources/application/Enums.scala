@@ -10,5 +10,5 @@ final case class Paint(colour: Colour, shape: Shape)
 
 object EnumSamples {
   val samples: java.util.Map[String, Any] =
-    java.util.Map.of("paint", Paint(Colour.Green, Shape.Dot), "red", Colour.Red)
+    java.util.Map.of("paint", Paint(Colour.Green, Shape.Dot), "red", Colour.Red, "box", Shape.Box(1))
 }

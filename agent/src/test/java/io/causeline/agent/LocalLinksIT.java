@@ -151,13 +151,20 @@ class LocalLinksIT {
     assertThat(letters)
         .extracting(letter -> Records.idOf(letter).replaceAll("deadLetters/|#.*", ""))
         .containsExactlyInAnyOrder(
-            "toStopped", "toNobody", "toOffice", "overflows", "stopInUnstash/left");
+            "toStopped",
+            "toNobody",
+            "toOffice",
+            "overflows",
+            "stopInUnstash/left",
+            "fullBackoff/dropped",
+            "fullInternalStash/read");
+    var toThemselves = Map.of("fullBackoff", "-fragile", "fullInternalStash", "-writer");
     for (Entry letter : letters) {
       String scenario = Records.idOf(letter).replaceAll("/.*", "");
       assertThat(records.causesOf(letter))
           .singleElement()
           .asString()
-          .endsWith("@" + scenario + "-source");
+          .endsWith("@" + scenario + toThemselves.getOrDefault(scenario, "-source"));
     }
   }
 
@@ -179,11 +186,8 @@ class LocalLinksIT {
         .filteredOn(id -> sends.getOrDefault(id, 0L) > 1)
         .extracting(id -> id.replaceAll("#.*", ""))
         .isSubsetOf("sharedObject/shared", "stashAndSend/announce", "typedTimers/fresh");
-    // These are made by the receiver itself, from a death notice, a timeout or a future's result.
     assertThat(records.of(RecordKind.STEP))
         .filteredOn(step -> step.message().equals("Note") && !sends.containsKey(Records.idOf(step)))
-        .extracting(step -> Records.idOf(step).replaceAll("#.*", ""))
-        .containsExactlyInAnyOrder(
-            "spawnAndWatch/died", "typedTimers/idle", "pipeToSelf/done", "pipeToSelf/late");
+        .isEmpty();
   }
 }

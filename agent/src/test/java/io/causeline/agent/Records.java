@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.DynamicTest;
 
 /** What the agents recorded, and its comparison with the application's own log. */
@@ -192,8 +193,20 @@ final class Records {
         && actors.contains(actor);
   }
 
+  /** A watcher sends itself the message of a {@code watchWith}, for the other's death notice. */
+  private @Nullable Entry originOf(Entry receive) {
+    Entry send = byId.get(receive.cause());
+    Entry arrival =
+        send != null && send.kind() == RecordKind.SEND && send.id() == receive.previous()
+            ? byId.get(send.previous())
+            : null;
+    Entry notice =
+        arrival != null && arrival.kind() == RecordKind.ASIDE ? byId.get(arrival.cause()) : null;
+    return notice != null && notice.kind() == RecordKind.STOP ? notice : send;
+  }
+
   private String describe(String scenario, Entry entry) {
-    Entry send = byId.get(entry.cause());
+    Entry send = originOf(entry);
     boolean byActor =
         send != null
             && (send.role().nature() == Role.Nature.PLAIN || send.role().outlivesIncarnations());

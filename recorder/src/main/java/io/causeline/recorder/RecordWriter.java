@@ -5,6 +5,7 @@ import io.causeline.recorder.fields.RoleReader;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.fields.Sightings;
 import io.causeline.recorder.fields.Snapshot;
+import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Hold;
@@ -23,6 +24,7 @@ import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
 import io.causeline.wire.TypeNames;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,19 +268,22 @@ public final class RecordWriter {
   }
 
   /** Whether a rule names an event that is never recorded. */
-  boolean watchesOmitted(ActorState standIn, ActorState actor, EventKind event, Class<?> type) {
+  boolean watchesOmitted(ActorState actor, Function<UnrecordedEvents, Reading> which) {
     Recording current = recording;
     return current != null
-        && current.appliedPlan().readerOf(actor).unrecorded.reading(standIn, event, type).watched();
+        && which.apply(current.appliedPlan().readerOf(actor).unrecorded).watched();
   }
 
   /** Says that such an event has happened, by a root of the activity's stand-in. */
-  void omit(Context context, Activity activity, ActorState actor, EventKind event, Class<?> type) {
+  void omit(
+      Context context,
+      Activity activity,
+      ActorState actor,
+      Function<UnrecordedEvents, Reading> which,
+      Class<?> type) {
     Recording current = recordingOrMiss();
     if (current != null) {
-      ActorState standIn = Objects.requireNonNull(activity.actor);
-      Reading reading =
-          current.appliedPlan().readerOf(actor).unrecorded.reading(standIn, event, type);
+      Reading reading = which.apply(current.appliedPlan().readerOf(actor).unrecorded);
       if (reading.watched()) {
         writeWithin(current, context, activity, RecordKind.ROOT, reading, type);
       }

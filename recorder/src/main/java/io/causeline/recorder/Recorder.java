@@ -3,6 +3,7 @@ package io.causeline.recorder;
 import static java.util.Objects.requireNonNull;
 
 import io.causeline.recorder.fields.AppliedPlan;
+import io.causeline.recorder.fields.Reading;
 import io.causeline.recorder.fields.SendFinder;
 import io.causeline.recorder.fields.UnrecordedEvents;
 import io.causeline.recorder.jit.Stable;
@@ -16,6 +17,7 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +138,10 @@ public final class Recorder implements AutoCloseable {
     return recordWriter.watchesSend(framework, message);
   }
 
+  public boolean watchesSend(ActorState sender, Object message) {
+    return recordWriter.watchesSend(sender, message);
+  }
+
   /** Whether a rule would name this receive, on a {@link #strand} with this owner. */
   public boolean watchesReply(@Nullable ActorState owner, Object reply) {
     Recording current = recordWriter.recording();
@@ -249,11 +255,21 @@ public final class Recorder implements AutoCloseable {
    */
   public void omit(Context context, @Nullable ActorState actor, EventKind event, Class<?> type) {
     ActorState whose = actor == null ? framework : actor;
-    if (recordWriter.watchesOmitted(framework, whose, event, type)) {
+    omit(context, whose, type, events -> events.reading(framework, event, type));
+  }
+
+  /** The same for the send of a message that went inside an envelope of the application's. */
+  public void omitSendInside(Context context, Class<?> envelope, Class<?> type) {
+    omit(context, framework, type, events -> events.ofExtracted(framework, envelope, type));
+  }
+
+  private void omit(
+      Context context, ActorState whose, Class<?> type, Function<UnrecordedEvents, Reading> which) {
+    if (recordWriter.watchesOmitted(whose, which)) {
       context.push();
       try {
         enterThread(context, framework);
-        recordWriter.omit(context, context.current(), whose, event, type);
+        recordWriter.omit(context, context.current(), whose, which, type);
       } finally {
         context.pop();
       }

@@ -150,6 +150,12 @@ class ScalaApplicationTest {
         .hasMessageContaining("never equals");
   }
 
+  @Test
+  void eachCaseOfAMixedScala3EnumHasItsName() throws RuleException {
+    assertReads(both.get(1), "box", "shop.Shape", "name", "\"Box\"");
+    assertThat(both.get(1).check(rule("any sends Shape.Dot"))).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "fresh, Load, kg",

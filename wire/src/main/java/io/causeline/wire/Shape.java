@@ -32,6 +32,9 @@ public record Shape(
     public static final Source UNKNOWN = new Source(List.of(), false);
   }
 
+  /** See {@link #ofCase}. */
+  public static final String CASE = "case";
+
   /** Among the {@link #types} of an agent that reads no collection. No rule can spell it. */
   public static final String NO_COLLECTIONS = unrecorded(Elements.EACH);
 
@@ -60,7 +63,18 @@ public record Shape(
     return type + "!";
   }
 
-  /** The same, where the name may mean the application's class, as rules read this other field. */
+  /**
+   * How {@link #types} has the name of a case of a Scala 3 enum. The cases with no parameters share
+   * a class, so the field {@link #CASE} tells whether a record is of this one.
+   */
+  public static String ofCase(String type) {
+    return type + "=";
+  }
+
+  /**
+   * As {@link #unrecorded}, where the name may mean the application's class, as rules read this
+   * other field.
+   */
   public static String unrecordedUnlessOwn(String type, String absentField) {
     return unrecorded(inDoubt(type)) + absentField;
   }

@@ -5,6 +5,7 @@ import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Parcel;
+import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.actors.ActorHolder;
 import io.causeline.agent.trace.actors.DeadLetters;
@@ -146,7 +147,14 @@ public final class MessageHooks {
   public static final class Publish extends LeavesTransport {
     @OnMethodEnter
     public static @Nullable Frame enter(@Argument(0) @Nullable Object event) {
-      return event == null ? null : Lane.sendAway(event);
+      if (event == null) {
+        return null;
+      }
+      Frame letter =
+          MessageClasses.kindOf(event) == MessageClasses.Kind.UNDELIVERED
+              ? DeadLetters.published(event)
+              : null;
+      return letter != null ? letter : Lane.sendAway(event);
     }
   }
 
@@ -181,12 +189,55 @@ public final class MessageHooks {
     }
   }
 
+  @Hook(in = "actor.Dropped", method = Hook.CONSTRUCTOR)
+  public static final class Dropped {
+    @OnMethodExit
+    public static void exit(@This Object notice) {
+      DeadLetters.dropped(notice);
+    }
+  }
+
   @Hook(in = "actor.UnhandledMessage", method = Hook.CONSTRUCTOR)
   public static final class Unhandled {
     @OnMethodExit
     public static void exit(@This Object notice, @Argument(0) @Nullable Object message) {
       HandlerEvents.unhandled(message);
       Omissions.published(notice);
+    }
+  }
+
+  /**
+   * No case of a classic actor fits. Its {@code unhandled} may be overridden, and publish nothing.
+   * The second name is Scala 3's.
+   */
+  @Hook(
+      in = "actor.Actor$",
+      method = {"$anonfun$notHandledFun$1", "anonfun$1"},
+      arity = 1)
+  public static final class NoCaseFits {
+    @OnMethodEnter
+    public static void enter(@Argument(0) @Nullable Object message) {
+      HandlerEvents.unhandled(message);
+    }
+  }
+
+  /** A state machine only logs what neither its state nor {@code whenUnhandled} takes. */
+  @Hook(
+      in = {
+        "actor.FSM$$anonfun$org$apache$pekko$actor$FSM$$handleEventDefault$1",
+        "actor.FSM$$anonfun$akka$actor$FSM$$handleEventDefault$1",
+        "actor.FSM$$anon$1",
+        "persistence.fsm.PersistentFSMBase$$anonfun$org$apache$pekko$persistence$fsm$PersistentFSMBase$$handleEventDefault$1",
+        "persistence.fsm.PersistentFSMBase$$anonfun$akka$persistence$fsm$PersistentFSMBase$$handleEventDefault$1"
+      },
+      method = "applyOrElse",
+      optional = true)
+  public static final class NoStateFits {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object event) {
+      if (event.getClass().getName().endsWith("FSM$Event")) {
+        HandlerEvents.unhandled(Reflect.call(event, "event"));
+      }
     }
   }
 

@@ -201,6 +201,15 @@ public final class PersistenceHooks {
     }
   }
 
+  /** A replica writes another's event with no effect. */
+  @Hook(in = EVENTS + "Running$HandlingCommands", method = "handleExternalReplicatedEventPersist")
+  public static final class WritingReplicated {
+    @OnMethodEnter
+    public static void enter(@Argument(1) Object replicated) {
+      HandlerEvents.writing(Reflect.call(replicated, "event"), false);
+    }
+  }
+
   /** A typed actor stashes commands during a write, but takes a step for a death notice. */
   @Hook(
       in = {WRITING_EVENTS, WRITING_STATE, EVENTS + "Running$StoringSnapshot"},

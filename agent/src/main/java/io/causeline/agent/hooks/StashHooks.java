@@ -8,7 +8,6 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Activation;
-import io.causeline.agent.trace.actors.DeadLetters;
 import io.causeline.agent.trace.actors.StashReads;
 import io.causeline.agent.trace.actors.Stashed;
 import io.causeline.agent.trace.actors.TracedActor;
@@ -121,19 +120,6 @@ public final class StashHooks {
         @This Object buffer, @Signature String signature, @Argument(2) @Nullable Object wrap)
         throws ClassNotFoundException {
       return wrap == null ? null : Unstashing.watch(buffer, signature, wrap);
-    }
-  }
-
-  /** A supervisor or a persistent actor whose stash is full says so on the event stream only. */
-  @Hook(in = "actor.Dropped", method = Hook.CONSTRUCTOR)
-  public static final class Dropped {
-    @OnMethodExit
-    public static void exit(@This Object notice, @Argument(0) @Nullable Object message) {
-      DeadLetters.dropped(notice);
-      Activation activation = Frames.current().top().activation();
-      if (activation != null && message != null) {
-        activation.drop(message);
-      }
     }
   }
 

@@ -479,6 +479,9 @@ public final class Frame extends OwnCarrier {
   }
 
   private void passOn(Object content, OwnCarrier out) {
+    if (content != payload && payload != null) {
+      Omissions.extracted(this, payload, content);
+    }
     if (continuation.passOnPayload()) {
       out.causelineCarry(record, tick, content);
     } else {

@@ -10,6 +10,7 @@ import io.causeline.wire.Elements;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.TypeNames;
 import io.causeline.wire.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -72,6 +73,11 @@ public final class Route {
       // So is the message's type.
       terms.add(new Term.Literal(null));
       termPlaces.add(-1);
+    }
+    if (isOfCase(pattern, type.shape)) {
+      int place = type.fields().indexOf(Shape.CASE);
+      terms.add(new Term.Literal(TypeNames.simpleName(Objects.requireNonNull(pattern.type()))));
+      termPlaces.add(place < 0 ? -1 : place + 1);
     }
     for (FieldPattern field : pattern.fields()) {
       int place = type.fields().indexOf(field.path());
@@ -159,7 +165,9 @@ public final class Route {
         pattern.type() == null
             || (shape != null
                 && shape.planVersion() >= slot.since
-                && (shape.types().contains(pattern.type()) || mayMean(pattern, shape)));
+                && (shape.types().contains(pattern.type())
+                    || mayMean(pattern, shape)
+                    || isOfCase(pattern, shape)));
     return pattern.kind() == type.event() && !type.repeatsStart() && actorFits && messageFits;
   }
 
@@ -186,6 +194,12 @@ public final class Route {
     return shape.types().contains(Shape.unrecorded(name))
         ? List.of()
         : Arrays.asList(name, shape.absentFieldOf(name));
+  }
+
+  private static boolean isOfCase(Pattern pattern, @Nullable Shape shape) {
+    return pattern.type() != null
+        && shape != null
+        && shape.types().contains(Shape.ofCase(pattern.type()));
   }
 
   private static boolean isInDoubt(Pattern pattern, @Nullable Shape shape) {

@@ -303,6 +303,11 @@ public final class AppliedPlan {
 
   /** Whether a rule's name stands for this class of message, in an event of this role. */
   Fit means(String written, Class<?> type, Role role) {
+    Fit ofClass = meansClass(written, type, role);
+    return ofClass == Fit.NO && Constants.hasCase(type, written) ? Fit.MAYBE : ofClass;
+  }
+
+  private Fit meansClass(String written, Class<?> type, Role role) {
     boolean traffic = isTraffic(type, role);
     Fit best = Fit.NO;
     for (Class<?> ancestor : Supertypes.of(type)) {
@@ -346,9 +351,13 @@ public final class AppliedPlan {
     Set<String> paths = new LinkedHashSet<>();
     for (CapturePlan.Capture capture : plan.captures()) {
       String written = isWatched ? capture.type() : null;
-      Fit fit = written == null ? Fit.NO : means(written, type, role.role);
+      Fit fit = written == null ? Fit.NO : meansClass(written, type, role.role);
       if (written != null && fit != Fit.NO) {
         types.add(fit == Fit.YES ? written : Shape.inDoubt(written));
+        paths.addAll(capture.fields());
+      } else if (written != null && Constants.hasCase(type, written)) {
+        types.add(Shape.ofCase(written));
+        paths.add(Shape.CASE);
         paths.addAll(capture.fields());
       }
     }

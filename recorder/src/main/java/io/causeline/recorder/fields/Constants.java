@@ -2,6 +2,7 @@ package io.causeline.recorder.fields;
 
 import io.causeline.recorder.ClassTable;
 import io.causeline.wire.FieldNames;
+import io.causeline.wire.TypeNames;
 import io.causeline.wire.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the names of Scala's constants without {@code toString}, which is application code. */
@@ -43,6 +45,25 @@ final class Constants {
   /** Whether this is the class of a Scala 3 enum's case that has no parameters. */
   static boolean isEnumCase(Class<?> type) {
     return Supertypes.named(type, "scala.runtime.EnumValue") != null;
+  }
+
+  /** Whether a rule's name for a type fits one of the cases of an enum that may have this class. */
+  static boolean hasCase(Class<?> type, String written) {
+    Class<?> parent = type.getSuperclass();
+    Class<?> companion = isEnumCase(type) ? PathParts.companion(parent) : null;
+    return companion != null
+        && Stream.of(companion.getDeclaredFields())
+            .anyMatch(
+                field ->
+                    field.getType() == parent
+                        && TypeNames.matches(written, parent.getName() + "$" + field.getName()));
+  }
+
+  /** What gives the name of an enum's case that has parameters, and so a class of its own. */
+  static PathPart nameOfCaseClass(Class<?> type) {
+    return Supertypes.named(type, "scala.reflect.Enum") == null
+        ? PathPart.ABSENT
+        : new OfObject(type);
   }
 
   /** Scala writes {@code in-transit} as {@code in$minustransit}. */

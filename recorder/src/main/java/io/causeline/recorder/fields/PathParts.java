@@ -3,6 +3,7 @@ package io.causeline.recorder.fields;
 import io.causeline.recorder.Privileged;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
+import io.causeline.wire.Shape;
 import io.causeline.wire.TypeNames;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -106,6 +107,10 @@ final class PathParts {
       throws ReflectiveOperationException {
     if (name.equals("name") && (Enum.class.isAssignableFrom(type) || Constants.isEnumCase(type))) {
       return PathPart.SELF;
+    } else if (name.equals(Shape.CASE) && Constants.isEnumCase(type)) {
+      return PathPart.SELF;
+    } else if (name.equals("name") && Constants.nameOfCaseClass(type) != PathPart.ABSENT) {
+      return Constants.nameOfCaseClass(type);
     } else if (name.equals("message") && TypeNames.isFailedReply(type.getName())) {
       return new Nested(new FieldPath(type, "status.exception.message"));
     } else if (name.equals("message") && Throwable.class.isAssignableFrom(type)) {

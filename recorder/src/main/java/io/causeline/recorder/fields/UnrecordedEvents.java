@@ -23,6 +23,8 @@ public final class UnrecordedEvents {
   private final ClassTable<Reading>[] byEvent =
       Stream.generate(ClassTable::new).limit(EventKind.values().length).toArray(ClassTable[]::new);
 
+  private final ClassTable<ClassTable<Reading>> byEnvelope = new ClassTable<>();
+
   UnrecordedEvents(RoleReader role) {
     this.role = role;
   }
@@ -48,10 +50,41 @@ public final class UnrecordedEvents {
             .map(capture -> spelling(capture, type))
             .distinct()
             .toList();
-    Shape shape = new Shape(why.cause, types, List.of(), role.appliedPlan.plan.version());
+    return standIn(standIn, event, why.cause, types);
+  }
+
+  private Reading standIn(ActorState standIn, EventKind event, String cause, List<String> types) {
+    Shape shape = new Shape(cause, types, List.of(), role.appliedPlan.plan.version());
     return types.isEmpty()
         ? role.bare
         : Reading.withoutFields(role.appliedPlan.readerOf(standIn), true, shape.standingFor(event));
+  }
+
+  /** The same for the send of a message that a relay has taken out of one of the application's. */
+  public Reading ofExtracted(ActorState standIn, Class<?> envelope, Class<?> type) {
+    ClassTable<Reading> table = byEnvelope.get(envelope);
+    table = table != null ? table : byEnvelope.put(envelope, new ClassTable<>());
+    Reading known = table.get(type);
+    return known != null ? known : table.put(type, learnExtracted(standIn, envelope, type));
+  }
+
+  /** The sender is not known here. A name that fits the envelope too has that one's send. */
+  @DontInline
+  private Reading learnExtracted(ActorState standIn, Class<?> envelope, Class<?> type) {
+    AppliedPlan applied = role.appliedPlan;
+    List<String> types =
+        applied.plan.captures().stream()
+            .filter(capture -> capture.event() == EventKind.SEND)
+            .flatMap(capture -> Stream.ofNullable(capture.type()))
+            .distinct()
+            .filter(written -> applied.means(written, type, role.role) != Namesakes.Fit.NO)
+            .filter(written -> applied.means(written, envelope, role.role) == Namesakes.Fit.NO)
+            .map(Shape::unrecorded)
+            .toList();
+    String cause =
+        "it was sent inside %s, so name that, or the receive"
+            .formatted(applied.nameOnly(envelope).name());
+    return standIn(standIn, EventKind.SEND, cause, types);
   }
 
   /** How many of the plan's captures may name such an event of this class, for some role. */

@@ -4,6 +4,7 @@ import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import io.github.classgraph.ClassGraph;
 import io.github.classgraph.ClassInfo;
+import io.github.classgraph.FieldInfo;
 import io.github.classgraph.ScanResult;
 import java.io.File;
 import java.io.IOException;
@@ -59,12 +60,37 @@ public final class ClassIndex implements AutoCloseable {
         bySimpleName.getOrDefault(TypeNames.simpleName(lookUp), List.of()).stream()
             .filter(type -> TypeNames.matches(written, nameOf(type)))
             .toList();
-    if (named.stream().allMatch(type -> TypeNames.isFrameworks(type.getName()))
+    if (named.isEmpty()) {
+      return classesOfCase(written);
+    } else if (named.stream().allMatch(type -> TypeNames.isFrameworks(type.getName()))
         || named.stream().noneMatch(type -> TypeNames.isFrameworks(type.getName()))) {
       return named;
     }
     Set<String> own = ownBySimpleName.computeIfAbsent(TypeNames.simpleName(lookUp), this::findOwn);
     return named.stream().filter(type -> TypeNames.matches(written, nameOf(type), own)).toList();
+  }
+
+  private List<ClassInfo> classesOfCase(String written) {
+    return scan.getClassesImplementing("scala.runtime.EnumValue").stream()
+        .filter(
+            type ->
+                casesOf(type).stream()
+                    .anyMatch(
+                        it ->
+                            TypeNames.matches(written, type.getSuperclass().getName() + "$" + it)))
+        .toList();
+  }
+
+  /** The names of a Scala 3 enum's cases with no parameters, which may share this class. */
+  List<String> casesOf(ClassInfo type) {
+    ClassInfo parent = type.getSuperclass();
+    ClassInfo companion = parent == null ? null : companion(parent);
+    return companion == null
+        ? List.of()
+        : companion.getDeclaredFieldInfo().stream()
+            .filter(field -> Type.of(field.getTypeDescriptor()).name().equals(parent.getName()))
+            .map(FieldInfo::getName)
+            .toList();
   }
 
   private Set<String> findOwn(String simpleName) {

@@ -248,12 +248,8 @@ public final class Fields {
   private List<String> constantsOf(ClassInfo instance) {
     ClassInfo parent = instance.getSuperclass();
     ClassInfo listing = parent != null && instance.isAnonymousInnerClass() ? parent : instance;
-    ClassInfo companion = classes.companion(listing);
-    if (isA(instance, "scala.runtime.EnumValue") && companion != null) {
-      return companion.getDeclaredFieldInfo().stream()
-          .filter(field -> Type.of(field.getTypeDescriptor()).name().equals(listing.getName()))
-          .map(FieldInfo::getName)
-          .toList();
+    if (isA(instance, "scala.runtime.EnumValue")) {
+      return classes.casesOf(instance);
     }
     return instance.getName().endsWith("$")
         ? List.of(TypeNames.simpleName(instance.getName().replaceFirst("\\$\\d+\\$$", "")))

@@ -45,7 +45,10 @@ final class Members {
         .filter(name -> name.startsWith("java."))
         .flatMap(name -> Stream.ofNullable(ClassIndex.inJdk(name)))
         .forEach(this::addMethods);
-    if (type.isEnum() || supertypes.contains("scala.runtime.EnumValue")) {
+    boolean isPlainCase = supertypes.contains("scala.runtime.EnumValue");
+    if (supertypes.contains("scala.reflect.Enum") && !isPlainCase && !type.isAbstract()) {
+      exact.putIfAbsent("name", TEXT);
+    } else if (type.isEnum() || isPlainCase) {
       ClassInfo parent = type.getSuperclass();
       ClassInfo listing = type.isAnonymousInnerClass() && parent != null ? parent : type;
       exact.putIfAbsent("name", Type.named(listing.getName()));

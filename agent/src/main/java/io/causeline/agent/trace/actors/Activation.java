@@ -49,6 +49,9 @@ public final class Activation {
   private boolean inStep;
   private boolean failed;
 
+  /** Whether the step has left its message unhandled. Several hooks may say so. */
+  private boolean leftUnhandled;
+
   /** Whether persistence has a command that it has yet to hand to the handler. */
   private boolean awaitsHandler;
 
@@ -85,7 +88,7 @@ public final class Activation {
     } else if (owed != Owed.STEP_IF_DELIVERED) {
       delivered = message;
     } else if (kind != Kind.TIMER) {
-      beginStep(MessageClasses.unwrap(message), message);
+      beginStepInPlaceOfSent(message);
     }
   }
 
@@ -142,6 +145,16 @@ public final class Activation {
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
+    }
+  }
+
+  /** Notes that no case fits the step's message. That is no event if it is then stashed. */
+  void leaveUnhandled() {
+    if (!leftUnhandled) {
+      leftUnhandled = true;
+      if (owed != Owed.STEP || awaitsHandler) {
+        HandlerEvents.note(frame, EventKind.UNHANDLED, Objects.requireNonNull(frame.payload));
+      }
     }
   }
 
@@ -358,6 +371,7 @@ public final class Activation {
     oweNothing();
     inStep = false;
     failed = false;
+    leftUnhandled = false;
     awaitsHandler = false;
     delivered = null;
     intercepted = null;
@@ -423,9 +437,32 @@ public final class Activation {
     if (watch == null) {
       enterBetweenSteps();
     } else {
-      Object message = Objects.requireNonNullElse(Reflect.orNull(watch), terminated);
-      beginStep(MessageClasses.unwrap(message), message);
+      Object own = Reflect.orNull(watch);
+      if (own == null) {
+        beginStep(terminated, terminated);
+      } else {
+        beginStepInPlaceOfSent(own);
+      }
     }
+  }
+
+  /**
+   * Begins the step for a message that the actor has looked up or made. If something else was sent,
+   * the actor sends it to itself. With no past, {@link Opening} records the framework's send.
+   */
+  private void beginStepInPlaceOfSent(Object message) {
+    Object payload = MessageClasses.unwrap(message);
+    if (payload != frame.payload
+        && !Stamps.hasNoPast(frame.record, frame.tick)
+        && Node.recorder().watchesSend(traced(), payload)) {
+      if (!traced().started) {
+        start();
+      }
+      enterForMessage();
+      Node.recorder().send(frame.context, payload);
+      frame.causelineCarry(frame.context.stampId(), frame.context.stampBits(), payload);
+    }
+    beginStep(payload, message);
   }
 
   private void beginStep(Object payload, Object message) {
@@ -441,6 +478,7 @@ public final class Activation {
     intercepted = null;
     inStep = true;
     failed = false;
+    leftUnhandled = false;
     awaitsHandler = false;
     if (traced.mayStash || traced.typed) {
       owed = Owed.STEP;
@@ -467,6 +505,9 @@ public final class Activation {
     traced().noteHandled();
     owed = Owed.NOTHING;
     reached();
+    if (leftUnhandled && stashed == null) {
+      HandlerEvents.note(frame, EventKind.UNHANDLED, payload);
+    }
     Carrier place = stashed;
     if (place != null) {
       // The handler both stashes and sends: an ordinary step, which sends the message to itself.

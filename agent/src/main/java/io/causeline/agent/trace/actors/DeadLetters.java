@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Records the application's messages that end in dead letters. */
 public final class DeadLetters {
 
+  /** Marks a transport whose message is recorded as lost, since Artery says that twice. */
+  private record Lost(Object content) {}
+
   private DeadLetters() {}
 
   /**
@@ -30,6 +33,9 @@ public final class DeadLetters {
     }
     Frame sending = Frames.current().top();
     Frame frame = notice ? noticed(message, lost) : Frame.sendAndRelay(lost);
+    if (isLostIn(sending, lost)) {
+      return frame;
+    }
     Object payload = frame.payload;
     Omissions.note(frame, EventKind.DEAD_LETTER, lost);
     LateWrites.arrive(lost);
@@ -44,7 +50,9 @@ public final class DeadLetters {
           recipient == null || (notice && sending.isRecorded())
               ? null
               : Misses.of(sending, lost, recipient);
+      missed = missed != null ? missed : Misses.formerRecipientsOf(sending.traced);
       record(frame, payload, frame.via instanceof Gone.Stopping owner ? owner : missed);
+      frame.via = new Lost(MessageClasses.unwrap(lost));
     } else if (recipient != null) {
       // No rule sees this dead letter, but a listener still learns that the recipient is gone.
       Gone gone = Misses.of(sending, lost, recipient);
@@ -63,7 +71,31 @@ public final class DeadLetters {
     letter.causelineCarry(context.stampId(), context.stampBits(), letter.payload);
   }
 
-  /** A typed group router says only on the event stream that it has dropped a message. */
+  /**
+   * As {@link #arrive}, for what a full stash or remoting says only on the event stream. Returns
+   * null for any other notice, or if it is recorded already.
+   */
+  public static @Nullable Frame published(Object notice) {
+    Object lost = MessageClasses.contentOf(notice);
+    if (lost == null || !Framework.nameOf(notice.getClass()).equals("actor.Dropped")) {
+      return null;
+    }
+    Frame sending = Frames.current().top();
+    if (sending.payload == notice || isLostIn(sending, lost)) {
+      return null;
+    }
+    Frame letter = arrive(notice, null);
+    if (sending.relays == Frame.Relays.ANY) {
+      sending.via = new Lost(MessageClasses.unwrap(lost));
+    }
+    return letter;
+  }
+
+  private static boolean isLostIn(Frame transport, Object message) {
+    return transport.via instanceof Lost lost && lost.content == MessageClasses.unwrap(message);
+  }
+
+  /** A typed group router has another actor publish its notice, which then has no stamp at hand. */
   public static void dropped(Object notice) {
     Frame frame = Frames.current().top();
     if (frame.isFrameworks()

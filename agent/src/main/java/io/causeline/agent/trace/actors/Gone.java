@@ -46,6 +46,14 @@ sealed interface Gone {
     }
   }
 
+  /** Whoever a relay has heard to be gone. It keeps no past, so that is unknown. */
+  record Unknown() implements Gone {
+    @Override
+    public void record(Context context, boolean byRelay) {
+      Node.recorder().waited(context, BuiltIn.COMPLETIONS, Stamp.UNKNOWN, 0);
+    }
+  }
+
   /** The children whose death notices an actor has had. */
   record Children(@Nullable Completion notices) implements Gone {
     @Override

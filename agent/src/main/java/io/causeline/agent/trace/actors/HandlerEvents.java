@@ -104,7 +104,7 @@ public final class HandlerEvents {
         && frame.payload != null
         && message != null
         && MessageClasses.kindOf(MessageClasses.unwrap(message)) != MessageClasses.Kind.INTERNAL) {
-      note(frame, EventKind.UNHANDLED, frame.payload);
+      activation.leaveUnhandled();
     }
   }
 
@@ -116,7 +116,7 @@ public final class HandlerEvents {
     }
   }
 
-  private static void note(Frame frame, EventKind event, Object message) {
+  static void note(Frame frame, EventKind event, Object message) {
     Omissions.note(frame, event, message);
     frame.open();
     Node.recorder().note(frame.context, event, untagged(message));

@@ -6,6 +6,7 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,22 @@ public final class Misses {
   /** A selection's latest step down a path. A wildcard's has no name. */
   private record Selected(Object parent, @Nullable String name) {}
 
+  /** The relays that learn from listings and death notices whom they can pass a message to. */
+  private static final List<String> WITH_RECIPIENTS =
+      List.of("actor.typed.internal.routing.", "actor.typed.internal.pubsub.", "cluster.pubsub.");
+
   private Misses() {}
+
+  /**
+   * Null unless what this relay lacks may follow from the end of an actor that is not its child.
+   */
+  static @Nullable Gone formerRecipientsOf(@Nullable TracedActor relay) {
+    return relay != null
+            && !relay.recorded
+            && Framework.startsWithAny(Framework.nameOf(relay.frameworkClass), WITH_RECIPIENTS)
+        ? new Gone.Unknown()
+        : null;
+  }
 
   /** Notes that a selection asks this reference for one child, or with no name, for all. */
   public static void select(Object parent, @Nullable String name) {

@@ -60,6 +60,16 @@ public final class Omissions {
     }
   }
 
+  /**
+   * Notes that a relay passes on another message than was sent, as a shard's extractor makes it.
+   */
+  @DontInline
+  public static void extracted(Frame relay, Object sent, Object message) {
+    if (MessageClasses.isApplications(sent) && MessageClasses.isApplications(message)) {
+      Node.recorder().omitSendInside(relay.context, sent.getClass(), message.getClass());
+    }
+  }
+
   public static boolean hasOtherSpelling(Class<?> type) {
     return SPELLINGS.containsKey(Framework.nameOf(type));
   }

@@ -1,0 +1,126 @@
+package testapp
+
+import java.util.concurrent.{CountDownLatch, Semaphore}
+import java.util.concurrent.TimeUnit.SECONDS
+import org.apache.pekko.NotUsed
+import org.apache.pekko.actor.{AbstractActor, AbstractActorWithStash, AbstractFSM, ActorSystem, Dropped, Props}
+import org.apache.pekko.actor.typed.SupervisorStrategy
+import org.apache.pekko.actor.typed.receptionist.ServiceKey
+import org.apache.pekko.actor.typed.scaladsl.{ActorContext, Behaviors, Routers}
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+import org.apache.pekko.cluster.Cluster
+import org.apache.pekko.cluster.sharding.{ClusterSharding, ClusterShardingSettings}
+import org.apache.pekko.persistence.query.{javadsl, scaladsl, EventEnvelope, ReadJournalProvider}
+import org.apache.pekko.persistence.typed.{PublishedEvent, ReplicaId, ReplicationId}
+import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior, ReplicatedEventSourcing}
+import org.apache.pekko.stream.scaladsl.Source
+import scala.concurrent.Future
+import scala.concurrent.duration._
+
+/** Makes each kind of event happen by a way that passes the usual hook by. */
+object SideDoorsApp {
+  final case class Item(id: String)
+  final case class Wrapping(entity: String, item: Item)
+
+  private val done = new Semaphore(0)
+
+  def main(arguments: Array[String]): Unit = Scene.main { () =>
+    val system = ActorSystem("doors", Scene.config(s"""pekko.actor.provider = cluster, silent.class = "${classOf[Silent].getName}""""))
+    Cluster(system).join(Cluster(system).selfAddress)
+    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap))
+      require(done.tryAcquire(scene(system), 60, SECONDS))
+  }
+
+  private def leaveUnhandled(system: ActorSystem): Int = {
+    for ((name, props) <- List("machine" -> Props(new Machine), "overrides" -> Props(new Overrides), "stashes" -> Props(new Stashes))) {
+      val actor = system.actorOf(props, name)
+      actor ! Item(name)
+      actor ! "end"
+    }
+    3
+  }
+
+  private def drop(system: ActorSystem): Int = {
+    val listener = Behaviors.receiveMessage[Dropped] { it => if (it.message.isInstanceOf[Item]) done.release(); Behaviors.same }
+    system.eventStream.subscribe(system.spawn(listener, "listener").toClassic, classOf[Dropped])
+    val backoff = SupervisorStrategy.restartWithBackoff(1.hour, 1.hour, 0).withStashCapacity(1)
+    val fails = Behaviors.receiveMessage[Any](_ => throw new IllegalStateException)
+    val supervised = system.spawn(Behaviors.supervise(fails).onFailure[IllegalStateException](backoff), "supervised")
+    List("fail", "filler", Item("full-stash")).foreach(supervised ! _)
+    system.spawn(Routers.group(ServiceKey[Item]("nobody")), "group") ! Item("no-routee")
+    2
+  }
+
+  private def makeForSelf(system: ActorSystem): Int = {
+    def arrange(how: ActorContext[Any] => Unit): Unit = system.spawnAnonymous(Behaviors.receive[Any] { (context, message) =>
+      if (message == "go") how(context) else { context.cancelReceiveTimeout(); done.release() }
+      Behaviors.same
+    }) ! "go"
+    arrange { context =>
+      val child = context.spawnAnonymous(Behaviors.ignore[Any])
+      context.watchWith(child, Item("watchWith"))
+      context.stop(child)
+    }
+    arrange(_.setReceiveTimeout(10.millis, Item("timeout")))
+    arrange(_.pipeToSelf(Future.successful(1))(_ => Item("pipe")))
+    3
+  }
+
+  private def replicate(system: ActorSystem): Int = {
+    val recovered = new CountDownLatch(1)
+    def replica(side: String) = system.spawn(
+      ReplicatedEventSourcing.commonJournalConfig(ReplicationId("Seat", "1", ReplicaId(side)), Set("east", "west").map(ReplicaId(_)), "silent") { it =>
+        EventSourcedBehavior[String, Item, Int](it.persistenceId, 0, {
+          case (_, "book")  => Effect.persist(Item("replicated"))
+          case (_, "ready") => recovered.countDown(); Effect.none
+          case _            => done.release(); Effect.none
+        }, (count, _) => { if (side == "west") done.release(); count + 1 }).withEventPublishing(true)
+      }, side)
+    val west = replica("west")
+    west ! "ready"
+    recovered.await()
+    system.eventStream.subscribe(west.toClassic, classOf[PublishedEvent])
+    replica("east") ! "book"
+    require(done.tryAcquire(60, SECONDS))
+    west ! "after the write"
+    1
+  }
+
+  private def wrap(system: ActorSystem): Int = {
+    val region = ClusterSharding(system).start(
+      "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item) }, _ => "1")
+    region ! Wrapping("one", Item("wrapped"))
+    1
+  }
+
+  private def untilTheEnd(actor: AbstractActor) = actor.receiveBuilder().`match`(classOf[String], (_: String) => done.release()).build()
+
+  final class Overrides extends AbstractActor {
+    def createReceive(): AbstractActor.Receive = untilTheEnd(this)
+    override def unhandled(message: Any): Unit = ()
+  }
+
+  final class Stashes extends AbstractActorWithStash {
+    def createReceive(): AbstractActor.Receive = untilTheEnd(this)
+    override def unhandled(message: Any): Unit = stash()
+    override def postStop(): Unit = ()
+  }
+
+  final class Machine extends AbstractFSM[String, String] {
+    startWith("open", "")
+    when("open") { case event if event.event == "end" => done.release(); stay() }
+    initialize()
+  }
+
+  final class Berth extends AbstractActor {
+    def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => done.release()).build()
+  }
+
+  /** The replicas hear of each other only on the event stream. */
+  final class Silent extends ReadJournalProvider {
+    def scaladslReadJournal(): scaladsl.ReadJournal = new scaladsl.EventsByPersistenceIdQuery {
+      def eventsByPersistenceId(id: String, from: Long, to: Long): Source[EventEnvelope, NotUsed] = Source.never
+    }
+    def javadslReadJournal(): javadsl.ReadJournal = new javadsl.ReadJournal {}
+  }
+}
