@@ -155,6 +155,25 @@ class FieldsTest {
     assertElements(null, "all[]");
   }
 
+  /** Stands for a map that another thread changes. Each value always equals its key. */
+  static final class Shifting {
+    private int version;
+
+    public Map<Integer, Integer> bays() {
+      version++;
+      return Map.of(version, version);
+    }
+  }
+
+  @Test
+  void allFieldsOfACollectionComeFromOnePassThroughIt() {
+    Elements first = new Elements(List.of(1L));
+    assertThat(read(new Box(new Shifting(), 0), "all.bays()[].key all.bays()[].value"))
+        .containsExactly(first, first);
+    assertThat(read(new Box(List.of(new Shifting()), 0), "all[].bays()[].key all[].bays()[].value"))
+        .containsExactly(first, first);
+  }
+
   @Test
   void aCollectionThatCannotBeReadWholeIsUnreadable() {
     List<Integer> most = Collections.nCopies(Elements.COUNT_MAX, 1);

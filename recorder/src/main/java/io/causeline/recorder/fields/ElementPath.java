@@ -1,10 +1,10 @@
 package io.causeline.recorder.fields;
 
+import io.causeline.recorder.fields.ElementSources.Listing;
 import io.causeline.recorder.fields.ElementSources.Side;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Elements;
 import io.causeline.wire.Values;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,11 +32,16 @@ final class ElementPath {
     ofSide = side == null ? ofElement : FieldPath.fromElement(entry.group(2));
   }
 
+  /** Null if the collection cannot be read. It lists one too many of a longer one. */
+  @Nullable Listing list(@Nullable Object collection) throws Throwable {
+    return sources.list(collection, Elements.COUNT_MAX + 1);
+  }
+
   /** Puts one value: the {@link Elements}, or else {@link Values#UNREADABLE}. */
-  void putAll(@Nullable Object collection, Payload into) throws Throwable {
+  void putAll(@Nullable Listing elements, Payload into, Listings listed) throws Throwable {
     int start = into.at;
     int first = into.beginElements();
-    if (putEach(collection, into, Elements.COUNT_MAX) >= 0) {
+    if (putEach(elements, into, Elements.COUNT_MAX, listed) >= 0) {
       into.endElements(first);
     } else {
       into.at = start;
@@ -50,15 +55,15 @@ final class ElementPath {
    * @param room how many more elements may be read, at any depth
    * @return the room that is left, which is negative if not all could be read
    */
-  int putEach(@Nullable Object collection, Payload into, int room) throws Throwable {
-    List<@Nullable Object> elements = sources.list(collection, side, room + 1);
-    if (elements == null) {
+  int putEach(@Nullable Listing elements, Payload into, int room, Listings listed)
+      throws Throwable {
+    if (elements == null || (elements.ofMap() && side == null)) {
       return -1;
     }
-    FieldPath rest = side != null && sources.isMap(collection) ? ofSide : ofElement;
+    FieldPath rest = elements.ofMap() ? ofSide : ofElement;
     int left = room - elements.size();
     for (int at = 0; at < elements.size() && left >= 0; at++) {
-      left = rest.putWithin(elements.get(at), into, left);
+      left = rest.putWithin(elements.get(at, side), into, left, listed);
       left = into.at > WORDS_MAX ? -1 : left;
     }
     return left;

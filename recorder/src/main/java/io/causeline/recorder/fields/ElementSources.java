@@ -23,6 +23,17 @@ final class ElementSources {
   record Converted(
       @Nullable Object collection, Function<@Nullable Object, @Nullable Object> meaning) {}
 
+  /** A collection's elements. A map's are its keys and values in turn. */
+  record Listing(List<@Nullable Object> items, boolean ofMap) {
+    int size() {
+      return ofMap ? items.size() / 2 : items.size();
+    }
+
+    @Nullable Object get(int at, @Nullable Side side) {
+      return items.get(ofMap ? 2 * at + (side == Side.KEY ? 0 : 1) : at);
+    }
+  }
+
   private record ScalaClass(PathPart iterator, boolean isMap) {}
 
   private record Pair(PathPart first, PathPart second) {}
@@ -31,33 +42,49 @@ final class ElementSources {
   private final ClassTable<Pair> iterators = new ClassTable<>();
   private final ClassTable<Pair> tuples = new ClassTable<>();
 
-  boolean isMap(@Nullable Object value) {
+  private boolean isMap(@Nullable Object value) {
     return value instanceof Converted converted
         ? isMap(converted.collection)
         : value instanceof Map || (value != null && scalaClass(value.getClass()).isMap);
   }
 
   /**
-   * Returns the first {@code limit} elements, or null if it is no collection that can be read. A
-   * null has none. A map needs a side.
+   * Lists the first {@code limit} elements, or returns null if it is no collection that can be
+   * read. A null has none.
    */
-  @Nullable List<@Nullable Object> list(@Nullable Object value, @Nullable Side side, int limit)
+  @Nullable Listing list(@Nullable Object value, int limit) throws Throwable {
+    boolean isMap = isMap(value);
+    List<@Nullable Object> items = items(value, isMap ? 2 * limit : limit);
+    return items == null ? null : new Listing(items, isMap);
+  }
+
+  private @Nullable List<@Nullable Object> items(@Nullable Object value, int limit)
       throws Throwable {
     if (value instanceof Converted converted) {
-      List<@Nullable Object> stored = list(converted.collection, side, limit);
+      List<@Nullable Object> stored = items(converted.collection, limit);
       return stored == null ? null : stored.stream().map(converted.meaning).toList();
     } else if (value == null) {
       return new ArrayList<>();
     } else if (value.getClass().isArray()) {
       return listOfArray(value, limit);
-    } else if ((side == null && isMap(value)) || !PlainCollections.includes(value)) {
+    } else if (!PlainCollections.includes(value)) {
       return null;
     } else if (value instanceof Map<?, ?> map) {
-      return listOfJava(side == Side.KEY ? map.keySet() : map.values(), limit);
+      return listOfMap(map, limit);
     }
     return value instanceof Collection<?> collection
         ? listOfJava(collection, limit)
-        : listOfScala(value, isMap(value) ? side : null, limit);
+        : listOfScala(value, limit);
+  }
+
+  private static List<@Nullable Object> listOfMap(Map<?, ?> map, int limit) {
+    List<@Nullable Object> sides = new ArrayList<>();
+    for (var all = map.entrySet().iterator(); sides.size() < limit && all.hasNext(); ) {
+      Map.Entry<?, ?> entry = all.next();
+      sides.add(entry.getKey());
+      sides.add(entry.getValue());
+    }
+    return sides;
   }
 
   private static List<@Nullable Object> listOfArray(Object array, int limit) {
@@ -76,25 +103,26 @@ final class ElementSources {
     return elements;
   }
 
-  private @Nullable List<@Nullable Object> listOfScala(Object value, @Nullable Side side, int limit)
-      throws Throwable {
+  private @Nullable List<@Nullable Object> listOfScala(Object value, int limit) throws Throwable {
     PathPart iterator = scalaClass(value.getClass()).iterator;
     if (iterator == PathPart.ABSENT) {
       return null;
     }
     Object all = Objects.requireNonNull(iterator.object(value));
+    boolean isMap = isMap(value);
     Pair steps = pair(iterators, all, "hasNext()", "next()");
     List<@Nullable Object> elements = new ArrayList<>();
     while (elements.size() < limit && (Boolean) Objects.requireNonNull(steps.first.object(all))) {
       Object element = steps.second.object(all);
-      elements.add(side == null ? element : sideOf(Objects.requireNonNull(element), side));
+      if (isMap) {
+        Pair sides = pair(tuples, Objects.requireNonNull(element), "_1()", "_2()");
+        elements.add(sides.first.object(element));
+        elements.add(sides.second.object(element));
+      } else {
+        elements.add(element);
+      }
     }
     return elements;
-  }
-
-  private @Nullable Object sideOf(Object tuple, Side side) throws Throwable {
-    Pair sides = pair(tuples, tuple, "_1()", "_2()");
-    return (side == Side.KEY ? sides.first : sides.second).object(tuple);
   }
 
   private static Pair pair(ClassTable<Pair> table, Object owner, String first, String second) {

@@ -1,17 +1,22 @@
 package io.causeline.recorder.fields;
 
 import io.causeline.recorder.ClassTable;
+import io.causeline.recorder.fields.ElementSources.Listing;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.ring.Payload;
 import io.causeline.wire.Elements;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.Values;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one field, such as {@code order.customer.id()}, from messages of one class. */
 public final class FieldPath {
+  /** The path up to its first collection, or else all of it. */
+  private final String head;
+
   private final String[] parts;
   private final PathPart first;
 
@@ -43,7 +48,8 @@ public final class FieldPath {
   private FieldPath(String path, Function<String, PathPart> findFirst) {
     int each = path.indexOf(Elements.EACH);
     int end = each < 0 ? path.length() : each + Elements.EACH.length();
-    parts = path.substring(0, end).split("\\.");
+    head = path.substring(0, end);
+    parts = head.split("\\.");
     elements = each < 0 ? null : new ElementPath(path.substring(end));
     first = findFirst.apply(parts[0]);
     number = parts.length == 1 && each < 0 ? first.asWholeNumber() : null;
@@ -58,26 +64,33 @@ public final class FieldPath {
   }
 
   boolean callsMethod() {
-    return elements != null || String.join(".", parts).contains("()");
+    return elements != null || head.contains("()");
   }
 
+  boolean readsElements() {
+    return elements != null;
+  }
+
+  /** Puts the field's value. It needs {@code listed} only if it {@link #readsElements}. */
   @ForceInline
-  void read(Object message, Payload into) {
+  void read(Object message, Payload into, @Nullable Listings listed) {
     if (number != null) {
       into.putWhole(number.wholeIn(message));
     } else {
-      readAny(message, into);
+      readAny(message, into, listed);
     }
   }
 
   @DontInline
-  private void readAny(Object message, Payload into) {
+  private void readAny(Object message, Payload into, @Nullable Listings listed) {
     int start = into.at;
     try {
-      Object value = walk(message, elements == null ? into : null);
       if (elements != null) {
-        elements.putAll(value, into);
-      } else if (value != into) {
+        elements.putAll(listIn(message, elements, Objects.requireNonNull(listed)), into, listed);
+        return;
+      }
+      Object value = walk(message, into);
+      if (value != into) {
         into.put(value);
       }
     } catch (Throwable thrownByTheApplication) {
@@ -87,16 +100,27 @@ public final class FieldPath {
   }
 
   /** Puts what it finds in one element, as {@link ElementPath#putEach} does. */
-  int putWithin(@Nullable Object element, Payload into, int room) throws Throwable {
+  int putWithin(@Nullable Object element, Payload into, int room, Listings listed)
+      throws Throwable {
     Object ofNull = parts.length == 1 ? null : Values.UNREADABLE;
     if (elements != null) {
-      return elements.putEach(element == null ? ofNull : valueIn(element), into, room);
+      Listing within = element == null ? elements.list(ofNull) : listIn(element, elements, listed);
+      return elements.putEach(within, into, room, listed);
     } else if (element == null) {
       into.put(ofNull);
     } else {
-      readAny(element, into);
+      readAny(element, into, listed);
     }
     return room;
+  }
+
+  private @Nullable Listing listIn(Object owner, ElementPath each, Listings listed)
+      throws Throwable {
+    var byOwner = listed.at(head);
+    if (!byOwner.containsKey(owner)) {
+      byOwner.put(owner, each.list(valueIn(owner)));
+    }
+    return byOwner.get(owner);
   }
 
   /** The value, boxed if need be. */

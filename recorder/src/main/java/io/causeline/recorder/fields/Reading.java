@@ -34,6 +34,7 @@ public final class Reading {
 
   int classWord;
 
+  private final boolean readsElements;
   private final boolean watched;
   private final @Nullable Shape shape;
   private final FieldPath[] fields;
@@ -63,10 +64,13 @@ public final class Reading {
     this.fields = fields;
     this.hashed = hashed;
     boolean calls = false;
+    boolean lists = false;
     for (FieldPath field : fields) {
       calls |= field.callsMethod();
+      lists |= field.readsElements();
     }
     callsMethod = calls;
+    readsElements = lists;
     headerBits =
         (long) role.appliedPlan.nextReading() << Ring.READING_SHIFT
             | (role.appliedPlan.assignment & 0xFFL) << Ring.ASSIGNMENT_SHIFT;
@@ -159,8 +163,9 @@ public final class Reading {
 
   @DontInline
   public void packFields(Object message, Payload into) {
+    Listings listed = readsElements ? new Listings() : null;
     for (FieldPath field : fields) {
-      field.read(message, into);
+      field.read(message, into, listed);
     }
   }
 
