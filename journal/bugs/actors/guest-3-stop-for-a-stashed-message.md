@@ -4,6 +4,10 @@
 
 **How it showed.** A stashed command stopped its actor. What the actor sent as it stopped was reported as not caused by that command, with no assumption, and counted as caused by the message that called `unstashAll`.
 
-**Cause,** from reading: `StashHooks.BackFromUnstash` returns to the outer step before the framework asks for the stop.
+**Cause.** `StashHooks.BackFromUnstash` returns to the outer step before the framework asks for the stop.
 
-It is open, and no fix has been tried. `lab/finds/run guest-3` shows it.
+**Fix.** If an unstashing returns a stopped behavior, the request to stop no longer moves the step that the actor has reached (`Activation.askToStop`). A handler that unstashes and then stops by its own choice still causes the stop.
+
+**Cost.** No record is added.
+
+**Test.** `stashedStop` in `OrderIT`, with `stopAfterUnstash` as its control. `lab/finds/run guest-3` runs the case that showed it.

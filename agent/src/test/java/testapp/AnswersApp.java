@@ -4,16 +4,21 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.apache.pekko.Done;
 import org.apache.pekko.actor.AbstractActor.ActorContext;
 import org.apache.pekko.actor.ActorIdentity;
 import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
 import org.apache.pekko.actor.AddressTerminated;
+import org.apache.pekko.actor.Deploy;
 import org.apache.pekko.actor.Identify;
 import org.apache.pekko.actor.Props;
 import org.apache.pekko.actor.Terminated;
+import org.apache.pekko.actor.UntypedAbstractActor;
 import org.apache.pekko.actor.typed.javadsl.Adapter;
 import org.apache.pekko.actor.typed.receptionist.Receptionist;
 import org.apache.pekko.actor.typed.receptionist.ServiceKey;
@@ -27,10 +32,14 @@ import org.apache.pekko.cluster.ddata.Replicator;
 import org.apache.pekko.cluster.pubsub.DistributedPubSub;
 import org.apache.pekko.cluster.pubsub.DistributedPubSubMediator;
 import org.apache.pekko.cluster.sharding.ClusterSharding;
+import org.apache.pekko.cluster.sharding.ClusterShardingSettings;
 import org.apache.pekko.cluster.sharding.ShardRegion;
 import org.apache.pekko.connector.Connector;
 import org.apache.pekko.io.Tcp;
 import org.apache.pekko.io.TcpMessage;
+import org.apache.pekko.remote.RemoteScope;
+import org.apache.pekko.routing.AdjustPoolSize;
+import org.apache.pekko.routing.RoundRobinPool;
 
 /** Asks the framework's own actors for things, on two nodes in one JVM. See {@link Asker}. */
 public record AnswersApp(ActorSystem left, ActorSystem right) {
@@ -45,6 +54,9 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
           app.distributedData();
           app.receptionist();
           app.relays();
+          app.shrinkPool();
+          app.remoteChild();
+          Archivist.playAll(app.left);
           app.tcp();
           app.leave();
         });
@@ -187,6 +199,70 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
         "regionState",
         ShardRegion.CurrentShardRegionState.class,
         context -> request(context, region, ShardRegion.getShardRegionStateInstance()));
+    shutDownRegion(extractor);
+  }
+
+  private void shutDownRegion(ShardRegion.MessageExtractor extractor) throws Exception {
+    Props entity =
+        Doer.props(
+            (got, context) -> {
+              if (got.is("shutDown/end")) {
+                context.stop(context.getSelf());
+              }
+            });
+    ClusterSharding sharding = ClusterSharding.get(left);
+    ClusterShardingSettings settings = ClusterShardingSettings.create(left);
+    ActorRef region =
+        sharding.start(
+            "Closing",
+            entity,
+            settings,
+            extractor,
+            sharding.defaultShardAllocationStrategy(settings),
+            Asker.note("shutDown/end"));
+    Scene.play("shutDown", 1, () -> Doer.tell(region, Asker.note("shutDown/wake")));
+    Asker.act(left, "shutDown", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
+    Scene.await(1);
+  }
+
+  private void shrinkPool() throws Exception {
+    BlockingQueue<ActorRef> routees = new LinkedBlockingQueue<>();
+    ActorRef pool =
+        left.actorOf(new RoundRobinPool(1).props(Doer.props((got, c) -> routees.add(c.getSelf()))));
+    Scene.play("shrink", 1, () -> Doer.tell(pool, Asker.note("shrink/wake")));
+    ActorRef routee = routees.take();
+    Asker.Running watcher =
+        Asker.start(left, "routeeEnd", Terminated.class::isInstance, c -> c.watch(routee));
+    Asker.act(left, "shrink", context -> request(context, pool, new AdjustPoolSize(-1)));
+    watcher.await();
+  }
+
+  /** Stops at its first message. */
+  public static final class Brief extends UntypedAbstractActor {
+    @Override
+    public void onReceive(Object message) {
+      getContext().stop(getSelf());
+    }
+  }
+
+  private void remoteChild() throws InterruptedException {
+    Deploy far = new Deploy(new RemoteScope(Cluster.get(right).selfAddress()));
+    ActorContext[] parent = new ActorContext[1];
+    Asker.Running looking =
+        Asker.start(
+            left,
+            "remoteChild",
+            look -> parent[0].findChild("far").isEmpty(),
+            context -> {
+              parent[0] = context;
+              Doer.tell(
+                  context.actorOf(Props.create(Brief.class).withDeploy(far), "far"),
+                  Asker.note("remoteChild/begin"));
+            });
+    for (int i = 0; i < 1200 && !looking.ended().await(50, TimeUnit.MILLISECONDS); i++) {
+      Doer.tell(looking.actor(), "look");
+    }
+    looking.await();
   }
 
   private void tcp() throws InterruptedException {

@@ -23,6 +23,7 @@ object OrderApp {
     new InlineScenes(shared).playAll()
     new PartScenes(shared).playAll()
     new StashScenes(shared).playAll()
+    new RouterScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
     new PoolScenes(shared).playAll()
     new PeriodicScenes(shared).playAll()

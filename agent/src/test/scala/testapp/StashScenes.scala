@@ -37,6 +37,59 @@ final class StashScenes(shared: Shared) {
       handledOnce(first)
       Claims.receivedAfter(first, flush)
     }
+    play("stashedStop") {
+      val (first, _, flush) = feed(onFlush((stash, _) => stash.unstashAll(Behaviors.receiveMessage(_ => stopped))))
+      val last = take(marks)
+      Claims.causes(first, last)
+      Claims.precedes(flush, last)
+    }
+    play("stopAfterUnstash") {
+      val (_, second, flush) = feed(onFlush { (stash, _) => stash.unstashAll(Behaviors.ignore); stopped })
+      val last = take(marks)
+      Claims.causes(flush, last)
+      Claims.precedes(second, last)
+    }
+    play("stashAndUnstashOther")(sendAfterUnstashing(1))
+    play("stashAndUnstashOwn")(sendAfterUnstashing(3))
+    play("lookAndStash")(lookAndStash())
+  }
+
+  private def stopped = Behaviors.stopped[Note](() => marks.put(mark()))
+
+  private def onFlush(flush: (StashBuffer[Note], Note) => Behavior[Note]): Behavior[Note] = Behaviors.withStash(9) { stash =>
+    Behaviors.receiveMessage(note => if (note.is("flush")) flush(stash, note) else { stash.stash(note); Behaviors.same })
+  }
+
+  private def sendAfterUnstashing(count: Int): Unit = {
+    val target = system.spawnAnonymous(onFlush { (stash, note) =>
+      stash.stash(note).unstash(Behaviors.ignore, count, identity)
+      marks.add(mark())
+      Behaviors.same
+    })
+    val (item, go, flush) = (Note.root("item"), Note.root("go"), Note.root("flush"))
+    step(target ! item)
+    Doer.spawn(system, "flusher", (_, _) => target ! flush) ! go
+    val after = take(marks)
+    Claims.causes(go, after)
+    Claims.precedes(item, after)
+    Claims.received(flush, 1)
+  }
+
+  private def lookAndStash(): Unit = {
+    val found = new LinkedBlockingQueue[Boolean]
+    val parent = system.spawnAnonymous(Behaviors.setup[Note] { context =>
+      context.spawn(Behaviors.receiveMessage[Note](_ => stopped), "child") ! Note.root("stop")
+      Behaviors.withStash(Int.MaxValue) { stash =>
+        Behaviors.receiveMessage { note =>
+          if (note.is("job")) { found.add(context.child("child").isEmpty); stash.stash(note) } else marks.add(mark())
+          Behaviors.same
+        }
+      }
+    })
+    val last = take(marks)
+    while ({ parent ! Note.root("job"); !take(found) }) Thread.sleep(5)
+    parent ! Note.root("next")
+    Claims.precedes(last, take(marks))
   }
 
   private def handledOnce(first: Note): Unit = {

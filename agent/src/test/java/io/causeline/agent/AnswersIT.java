@@ -30,7 +30,8 @@ class AnswersIT {
       strings = {
         "writeLocal", "writeAll", "writeTimeout", "read", "register", "clusterState",
         "subscribeAck", "identify", "passivate", "regionState", "systemStop", "redelivery",
-        "manualTime"
+        "manualTime", "shutDown", "saveSnapshot", "deleteSnapshot", "deleteSnapshots",
+            "deleteMessages"
       })
   void anAnswerIsCausedByItsRequestAlone(String scene) {
     Entry request = receives(scene + "/begin").get(0);
@@ -48,6 +49,7 @@ class AnswersIT {
     "register, listing",
     "leave, memberLeft",
     "bind, bind",
+    "savedTwice, savedTwice",
     "connect, connect",
     "connector, connector"
   })
@@ -63,6 +65,8 @@ class AnswersIT {
     "mortal, lateStop",
     "child, parentStop",
     "sibling, sibling",
+    "shrink, routeeEnd",
+    "remoteChild, remoteChild",
     "backoff, backoff"
   })
   void whatTheFrameworkHandsOnIsOrdered(String first, String second) {

@@ -1,15 +1,26 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.HandOffs;
 import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 
-/** Which cluster an actor system is in. */
+/** Which cluster an actor system is in, and how its regions shut down. */
 public final class ClusterHooks {
   private ClusterHooks() {}
+
+  @Hook(
+      in = "cluster.sharding.ShardRegion",
+      method = {"receiveCommand", "receiveCoordinatorMessage"})
+  public static final class RegionTold {
+    @OnMethodEnter
+    public static void enter(@Argument(0) Object message) {
+      HandOffs.atRegion(message);
+    }
+  }
 
   /** Every member hears this of itself, and of all that come up after it. */
   @Hook(in = "cluster.ClusterRemoteWatcher", method = "memberUp")

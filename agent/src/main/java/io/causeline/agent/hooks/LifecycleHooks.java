@@ -235,8 +235,7 @@ public final class LifecycleHooks {
       frame.send(BuiltIn.SIGNAL, request);
       Activation activation = frame.activation();
       if (activation != null) {
-        // If it stops itself, as for a poison pill, its end belongs to what it is doing now.
-        activation.reached();
+        activation.askToStop();
       }
       // Naming the sender lets an actor that stops itself see that this is no message.
       request.causelineCarry(request.causelineRecord(), request.causelineTick(), frame.traced());

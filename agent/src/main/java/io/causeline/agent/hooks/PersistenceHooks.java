@@ -10,6 +10,7 @@ import io.causeline.agent.trace.actors.HandlerEvents;
 import io.causeline.agent.trace.actors.Journals;
 import io.causeline.agent.trace.actors.LateWrites;
 import io.causeline.agent.trace.actors.PersistenceLane;
+import io.causeline.agent.trace.actors.StoreRequests;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -85,6 +86,21 @@ public final class PersistenceHooks {
     @OnMethodExit
     public static void exit(@This Holder request) {
       Journals.askToSave(request);
+    }
+  }
+
+  @Hook(
+      in = {
+        "persistence.SnapshotProtocol$SaveSnapshot",
+        "persistence.SnapshotProtocol$DeleteSnapshot",
+        "persistence.SnapshotProtocol$DeleteSnapshots",
+        "persistence.JournalProtocol$DeleteMessagesTo"
+      },
+      method = Hook.CONSTRUCTOR)
+  public static final class AskStore {
+    @OnMethodExit
+    public static void exit(@This Object request) {
+      StoreRequests.ask(request);
     }
   }
 

@@ -4,7 +4,6 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
-import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Parcel;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.actors.Activation;
@@ -23,12 +22,12 @@ import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.agent.weave.Hook.Probed;
-import io.causeline.recorder.BuiltIn;
 import org.jspecify.annotations.Nullable;
 
 /** Stashes, and what becomes of the messages that leave them or find them full. */
 public final class StashHooks {
   private static final String BUFFER = "actor.typed.internal.StashBufferImpl";
+  private static final String STOPPED = "actor.typed.internal.BehaviorImpl$StoppedBehavior";
 
   private StashHooks() {}
 
@@ -134,21 +133,19 @@ public final class StashHooks {
       Activation activation = Frames.current().top().activation();
       // Persistence sends nothing afterwards, and may handle the command only once this returns.
       if (activation == null
-          || activation.isPutAside()
           || first == null
           || Framework.nameOf(first.causelineMessage().getClass()).startsWith("persistence.")) {
         return null;
       }
-      OwnCarrier mark = new OwnCarrier();
-      activation.mark(mark);
-      return mark;
+      return activation.beforeUnstash();
     }
 
     @OnMethodExit
-    public static void exit(@Enter @Nullable Carrier mark) {
+    public static void exit(@Enter @Nullable Carrier mark, @Return @Nullable Object next) {
       Activation activation = Frames.current().top().activation();
       if (activation != null && mark != null) {
-        activation.returnTo(mark, BuiltIn.SIGNAL);
+        activation.afterUnstash(
+            mark, next != null && Framework.nameOf(next.getClass()).equals(STOPPED));
       }
     }
   }

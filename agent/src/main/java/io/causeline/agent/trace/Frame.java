@@ -189,11 +189,8 @@ public final class Frame extends OwnCarrier {
     }
     try {
       if (mode == Mode.ACTOR) {
-        boolean handled = !activation.isPutAside();
         activation.end();
-        if (handled) {
-          recordLooks();
-        }
+        recordLooks();
       } else if (stack.pool != null) {
         stack.pool.add(this);
       }

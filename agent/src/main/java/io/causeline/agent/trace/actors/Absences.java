@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The calls by which the application itself finds an actor {@link Gone}: a child that is not found,
  * a name that is free again, a reference that says so.
  *
- * <p>An instance holds what one handler has learned. Nothing is recorded until its step is, since
- * it may look and then stash its message.
+ * <p>An instance holds what one handler has learned. Nothing is recorded until it sends or ends,
+ * since it may look and then stash its message.
  */
 public final class Absences {
   private static final StackWalker CALLERS =

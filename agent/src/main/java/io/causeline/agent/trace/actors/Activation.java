@@ -67,6 +67,14 @@ public final class Activation {
   /** What waits there in its place, if an interceptor made it. */
   private @Nullable Object stashedAs;
 
+  /**
+   * The place from which the current message was unstashed. For {@link #afterUnstash}, it is left
+   * with the step's mark and no payload, or else with the message's next place as its payload.
+   */
+  private @Nullable Carrier resumed;
+
+  private boolean stoppedByUnstashed;
+
   public Activation(Frame frame) {
     this.frame = frame;
     opening = new Opening(frame);
@@ -145,6 +153,14 @@ public final class Activation {
       Stamps.copy(frame, place);
       stashed = place;
       stashedAs = null;
+      leaveFormerPlace(place);
+    }
+  }
+
+  private void leaveFormerPlace(@Nullable Carrier next) {
+    if (resumed != null) {
+      resumed.causelineCarry(traced().record, traced().tick, next);
+      resumed = null;
     }
   }
 
@@ -186,6 +202,48 @@ public final class Activation {
   /** Whether the step in hand is stashed, and so has left nothing to come back to. */
   public boolean isPutAside() {
     return stashed != null;
+  }
+
+  /** Where to come back to after an unstashing. A step that is stashed has only its place there. */
+  public Carrier beforeUnstash() {
+    if (stashed != null) {
+      return stashed;
+    }
+    OwnCarrier mark = new OwnCarrier();
+    mark(mark);
+    return mark;
+  }
+
+  /**
+   * Comes back to the handler that has unstashed.
+   *
+   * @param stops whether the last message to be handled has asked for the actor's stop
+   */
+  public void afterUnstash(Carrier before, boolean stops) {
+    settle();
+    if (stops && !stoppedByUnstashed) {
+      reached();
+      stoppedByUnstashed = true;
+    }
+    Carrier own = before;
+    while (own.causelinePayload() instanceof Stashed moved) {
+      own = moved;
+    }
+    if (own instanceof Stashed waiting && waiting.causelinePayload() != null) {
+      // Its message is still stashed, so it is a step only if it goes on to send.
+      resume(waiting);
+      resumed = null;
+      stashCurrent(waiting);
+    } else {
+      returnTo(own, BuiltIn.SIGNAL);
+    }
+  }
+
+  /** If the actor stops itself, as for a poison pill, its end belongs to what it is doing now. */
+  public void askToStop() {
+    if (!stoppedByUnstashed) {
+      reached();
+    }
   }
 
   /** Comes back to what {@link #mark} named: it causes whatever is sent from here on. */
@@ -363,6 +421,7 @@ public final class Activation {
       enterBetweenSteps();
     } else {
       beginStep(frame.payload, message);
+      resumed = node;
     }
   }
 
@@ -377,6 +436,8 @@ public final class Activation {
     intercepted = null;
     stashed = null;
     stashedAs = null;
+    resumed = null;
+    stoppedByUnstashed = false;
   }
 
   void begin(Object actorCell, Object message) {
@@ -508,6 +569,7 @@ public final class Activation {
     if (leftUnhandled && stashed == null) {
       HandlerEvents.note(frame, EventKind.UNHANDLED, payload);
     }
+    leaveFormerPlace(null);
     Carrier place = stashed;
     if (place != null) {
       // The handler both stashes and sends: an ordinary step, which sends the message to itself.

@@ -107,7 +107,7 @@ public final class Answers {
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
     if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
       return false;
-    } else if (message == BuiltIn.TIMER && traced.role != Role.BACKOFF) {
+    } else if (message == BuiltIn.TIMER && traced.role != Role.BACKOFF && !managesPool(frame)) {
       // A timer that is armed again at each tick would keep one request's past alive for ever.
       return false;
     } else if (traced.frameworkRole.keepsState()) {
@@ -119,6 +119,12 @@ public final class Answers {
         && !(traced.doesSharding
             && request != null
             && MessageClasses.kindOf(request) == Kind.APPLICATION);
+  }
+
+  /** A pool stops a routee that it has removed by a timer, which fires once. */
+  private static boolean managesPool(Frame frame) {
+    return frame.payload != null
+        && Framework.isA(frame.payload.getClass(), "routing.RouterManagementMesssage");
   }
 
   /** Records the receive from which the frame's answers come, unless that is done. */

@@ -23,7 +23,9 @@ public final class Arrivals {
   /** Enters an actor to handle an envelope. {@code actorCell} is the framework's own object. */
   @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel envelope) {
-    TracedActor traced = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+    TracedActor held = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
+    TracedActor traced = held.router == null ? held : held.router;
+    StoreRequests.stampAnswer(traced, envelope);
     Frames stack = Frames.current();
     Frame outer = stack.top();
     Frame frame = stack.next();
@@ -65,7 +67,7 @@ public final class Arrivals {
       return frame;
     } else if (!traced.recorded) {
       if (frame.payload == BuiltIn.DEATH_NOTICE) {
-        Ending.noteDeath(frame, traced, message);
+        Ending.noteDeath(frame, traced, actorCell, message);
       } else if (MessageClasses.isStopRequest(message)) {
         Carrier request = (Carrier) message;
         frame.causelineCarry(request.causelineRecord(), request.causelineTick(), BuiltIn.SIGNAL);
@@ -82,7 +84,7 @@ public final class Arrivals {
         // A parent that is stopping or restarting goes on only when its children have ended.
         frame.activation.follow(frame.record, frame.tick);
       } else {
-        Ending.noteDeath(frame, traced, message);
+        Ending.noteDeath(frame, traced, actorCell, message);
       }
     } else if (MessageClasses.isSupervision(message)) {
       frame.activation.enterBetweenSteps();
@@ -121,6 +123,7 @@ public final class Arrivals {
       // keeps the signal that asked for it.
       if (frame.mode != Mode.FRAMEWORK || frame.payload == null) {
         Stamps.copy(traced, frame);
+        HandOffs.setUp(frame, traced);
         Answers.setUp(frame.push(Mode.FRAMEWORK, Relays.SAME), traced);
       }
     } else if (!traced.started) {

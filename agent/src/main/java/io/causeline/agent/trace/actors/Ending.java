@@ -4,6 +4,7 @@ import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frame.Mode;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.tasks.Completion;
@@ -31,12 +32,35 @@ public final class Ending {
   private Ending() {}
 
   /** Keeps the death notice that the frame has in hand, if it is a child's. */
-  static void noteDeath(Frame frame, TracedActor traced, Object notice) {
-    if (needsPast(traced)
-        && !Stamps.hasNoPast(frame.record, frame.tick)
-        && traced.isParentOf(Reflect.call(notice, "actor"))) {
-      of(traced).add(0, frame.record, frame.tick);
+  static void noteDeath(Frame frame, TracedActor traced, Object actorCell, Object notice) {
+    if (!needsPast(traced) || Stamps.hasNoPast(frame.record, frame.tick)) {
+      return;
     }
+    Object dead = Reflect.call(notice, "actor");
+    if (traced.isParentOf(dead)) {
+      of(traced).add(0, frame.record, frame.tick);
+    } else if (isRemoteChild(actorCell, dead)) {
+      // A notice has no stamp if the child's node is gone, or has no agent.
+      long record = frame.record == Stamp.NONE ? Stamp.UNKNOWN : frame.record;
+      of(traced).add(0, record, frame.tick);
+      String name = (String) Reflect.call(dead, "path", "name");
+      StoppedActors.addRemote(Address.ofChild(traced.path(), name), record, frame.tick);
+    }
+  }
+
+  /** Such a child's path is not below its parent's. */
+  private static boolean isRemoteChild(Object actorCell, Object reference) {
+    Object children = Reflect.call(actorCell, "childrenRefs");
+    if (!Framework.isA(reference.getClass(), "remote.RemoteActorRef")
+        || Framework.isA(
+            children.getClass(), "actor.dungeon.ChildrenContainer$EmptyChildrenContainer")) {
+      return false;
+    }
+    Object name = Reflect.call(reference, "path", "name");
+    Object entry = Reflect.orNull(Reflect.lookUp(Reflect.call(children, "c"), name));
+    return entry != null
+        && Framework.isA(entry.getClass(), "actor.ChildRestartStats")
+        && Reflect.call(entry, "child").equals(reference);
   }
 
   /** Keeps the first request to stop a relay. Its end may have to wait for its children's. */
@@ -45,6 +69,11 @@ public final class Ending {
       of(relay).requestRecord = request.causelineRecord();
       of(relay).requestTick = request.causelineTick();
     }
+  }
+
+  /** Gives the message that a relay has in hand the past of that request, if there was one. */
+  static void takeUpRequest(TracedActor relay, Frame frame) {
+    frame.causelineCarry(of(relay).requestRecord, of(relay).requestTick, frame.payload);
   }
 
   /** Puts the running actor, whose last child has gone, after all that was kept. */

@@ -109,7 +109,11 @@ public abstract class Lane extends ShortStep {
 
   @DontInline
   private Frame receiveStep(ActorHolder actorCell, TracedActor actor, Parcel in) {
-    if (isFree() && actor.recorded && actor.started && !actor.isTypePending()) {
+    if (isFree()
+        && actor.recorded
+        && actor.started
+        && actor.router == null
+        && !actor.isTypePending()) {
       int as = steps(actor, in.causelineMessage(), in) ? STEP : stateForOther(actor, in);
       if (as != 0) {
         return enter(as, actor, in);

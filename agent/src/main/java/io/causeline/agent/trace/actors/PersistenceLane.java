@@ -17,6 +17,7 @@ public abstract class PersistenceLane extends Lane {
   static boolean isPlainReply(TracedActor actor, Object message) {
     return actor.typed
         && actor.journal != null
+        && actor.storeRequests == null
         && !actor.journal.isRecovering()
         && MessageClasses.kindOf(message) == Kind.INTERNAL
         && !LateWrites.areAwaited()

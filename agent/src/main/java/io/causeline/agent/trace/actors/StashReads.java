@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * actor comes after each message that it has seen, and one that {@code foreach} hands to a function
  * also causes what that sends. It is no step and no receive, since the message stays in the stash.
  *
- * <p>Nothing is recorded until the step is: a handler may look, and then stash its own message.
+ * <p>Nothing is recorded until the handler sends or ends: it may look, and then stash its own
+ * message.
  */
 public final class StashReads {
   private final Frame frame;

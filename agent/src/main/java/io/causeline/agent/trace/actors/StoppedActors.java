@@ -66,20 +66,30 @@ final class StoppedActors {
   /** Call it before anybody can find the address free. The end's record may have been lost. */
   static void add(Address address, Carrier end, boolean ofEntity) {
     long stamp = end.causelineRecord();
-    long clock = Stamp.isRecord(stamp) ? recordName(address, end) : Node.recorder().now();
-    long tick = Stamp.tick(clock, Stamp.index(end.causelineTick()));
-    (ofEntity ? OF_ENTITIES : OF_ACTORS).put(address, new Gone.End(stamp, tick, address.uid()));
-  }
-
-  private static long recordName(Address address, Carrier end) {
     // A wildcard selects only actors.
     long parent = end instanceof TracedActor ? address.parent() : 0;
+    long clock =
+        Stamp.isRecord(stamp)
+            ? recordName(address, parent, stamp, end.causelineTick())
+            : Node.recorder().now();
+    long tick = Stamp.tick(clock, Stamp.index(end.causelineTick()));
+    (ofEntity ? OF_ENTITIES : OF_ACTORS)
+        .put(address, new Gone.End(stamp, tick, address.uid()), clock);
+  }
+
+  /** The same for a child on another node, by the stamp of the notice that its parent has had. */
+  static void addRemote(Address address, long stamp, long tick) {
+    long clock = recordName(address, address.parent(), stamp, tick);
+    OF_ACTORS.put(address, new Gone.End(stamp, tick, address.uid()), clock);
+  }
+
+  private static long recordName(Address address, long parent, long stamp, long tick) {
     return Node.recorder()
         .gone()
         .nameFreed(
             Frames.current().context,
-            end.causelineRecord(),
-            end.causelineTick(),
+            stamp,
+            tick,
             address.key(),
             parent,
             address.name(),
@@ -119,10 +129,9 @@ final class StoppedActors {
     return Objects.requireNonNull(kept.get());
   }
 
-  private void put(Address address, Gone.End end) {
+  private void put(Address address, Gone.End end, long clock) {
     Kept now = now();
-    now.newer.latest.accumulateAndGet(
-        placeOf(address.parent()), Stamp.clock(end.tick()), Math::max);
+    now.newer.latest.accumulateAndGet(placeOf(address.parent()), clock, Math::max);
     now.newer.ends.put(address.key(), end);
     if (now.newer.ends.size() >= least) {
       kept.compareAndSet(now, now.aged());

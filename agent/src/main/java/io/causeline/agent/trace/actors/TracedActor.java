@@ -11,6 +11,7 @@ import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
+import io.causeline.wire.LossCause;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -53,6 +54,12 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   private record Traits(Role role, boolean stashes, boolean persists) {}
 
   private static final ClassFacts<Traits> TRAITS = ClassFacts.from(TracedActor::traitsOf);
+
+  private static final List<String> ROUTERS =
+      List.of("actor.typed.internal.routing.", "actor.typed.internal.pubsub.");
+
+  private static final ClassFacts<Boolean> ROUTES =
+      ClassFacts.from(type -> Framework.startsWithAny(Framework.nameOf(type), ROUTERS));
 
   private final Object self;
 
@@ -118,6 +125,22 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** Null until something is known that its end will come after. */
   @Nullable Ending ending;
+
+  /** Null unless it waits for an answer from its journal or snapshot store. */
+  @Nullable StoreRequests storeRequests;
+
+  /** The relay that takes this actor's messages, once its behavior is a router or a topic. */
+  @Nullable TracedActor router;
+
+  /** For such a relay, the actor whose messages it takes. */
+  private @Nullable TracedActor host;
+
+  private TracedActor(TracedActor host, Class<?> behavior) {
+    this.host = host;
+    self = host.self;
+    entity = null;
+    become(Role.RELAY, behavior);
+  }
 
   /** Notes that whatever {@code spawning} stands for spawns the actor with this reference. */
   public TracedActor(Object self, Frame spawning) {
@@ -269,8 +292,19 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
-    if (isTypePending()) {
+    if (ROUTES.get(type)) {
+      beginRouting(type);
+    } else if (isTypePending()) {
       refinePending(type);
+    }
+  }
+
+  @DontInline
+  private void beginRouting(Class<?> behavior) {
+    if (host != null) {
+      host.router = this;
+    } else if (role == Role.APPLICATION) {
+      router = new TracedActor(this, behavior);
     }
   }
 
@@ -292,6 +326,13 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   public void beginSetUp() {
     setUpFailed = false;
+    router = null;
+    if (host != null) {
+      // The application's set-up runs in the relay's frame, where its sends are not its own.
+      host.router = null;
+      Node.recorder()
+          .loss(LossCause.Kind.NOT_FOLLOWED, "a router's set-up ran again after a failure");
+    }
   }
 
   /** Its kind is final once a set-up has succeeded. */

@@ -1,0 +1,39 @@
+package io.causeline.agent.trace.actors;
+
+import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.Stamps;
+import io.causeline.recorder.BuiltIn;
+
+/**
+ * Carries the request that a region shut down on to the stops of its entities. The region asks the
+ * coordinator, which keeps no past, so the region itself has to keep the request.
+ */
+public final class HandOffs {
+  private static final String SHUT_DOWN = "cluster.sharding.ShardRegion$GracefulShutdown$";
+  private static final String HAND_OFF = "cluster.sharding.ShardCoordinator$Internal$HandOff";
+  private static final String STOPPER = "cluster.sharding.ShardRegion$HandOffStopper";
+
+  private HandOffs() {}
+
+  /** Notes a message that the running region is about to handle. */
+  public static void atRegion(Object message) {
+    Frame frame = Frames.current().top();
+    TracedActor region = frame.traced;
+    String name = Framework.nameOf(message.getClass());
+    boolean hasPast = !Stamps.hasNoPast(frame.record, frame.tick);
+    if (region != null && name.equals(SHUT_DOWN)) {
+      Ending.noteRequest(region, frame);
+    } else if (region != null && name.equals(HAND_OFF) && !hasPast) {
+      Ending.takeUpRequest(region, frame);
+    }
+  }
+
+  /** A shard's stopper sends the stop messages as it is set up, so its spawn is their request. */
+  static void setUp(Frame frame, TracedActor relay) {
+    if (Framework.nameOf(relay.frameworkClass).equals(STOPPER)) {
+      frame.payload = BuiltIn.REQUEST;
+    }
+  }
+}

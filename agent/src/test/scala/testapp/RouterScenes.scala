@@ -1,0 +1,39 @@
+package testapp
+
+import java.util.concurrent.LinkedBlockingQueue
+import org.apache.pekko.actor.typed.Behavior
+import org.apache.pekko.actor.typed.receptionist.{Receptionist, ServiceKey}
+import org.apache.pekko.actor.typed.scaladsl.{ActorContext, Behaviors, Routers}
+import org.apache.pekko.actor.typed.scaladsl.adapter._
+
+/** Routers that the application's own set-up returns. */
+final class RouterScenes(shared: Shared) {
+  import shared._
+  private val marks = new LinkedBlockingQueue[Note]
+  private val worker = Behaviors.receiveMessage[Note] { _ => marks.add(mark()); Behaviors.same }
+
+  def playAll(): Unit = {
+    play("poolInSetUp")(routes(_ => Routers.pool(2)(worker)))
+    play("groupInSetUp")(routes { context =>
+      val key = ServiceKey[Note]("workers")
+      context.system.receptionist ! Receptionist.Register(key, context.spawnAnonymous(worker))
+      Routers.group(key)
+    })
+    play("raceThroughPool") {
+      val pool = system.spawnAnonymous(Behaviors.setup[Note](_ => Routers.pool(2)(worker)))
+      def route() = (step { val job = Note.root("job"); pool ! job; job }, take(marks))
+      Claims.notBefore(route()._1, route()._2)
+    }
+  }
+
+  private def routes(router: ActorContext[Note] => Behavior[Note]): Unit = {
+    val name = Scene.named("router")
+    val target = system.spawn(Behaviors.setup[Note] { context => marks.add(mark()); router(context) }, name)
+    Claims.sentBy(take(marks), name)
+    val job = Note.root("job")
+    target ! job
+    Claims.causes(job, take(marks))
+    Claims.sent(job, 1)
+    Claims.received(job, 1)
+  }
+}
