@@ -13,6 +13,8 @@ Three callers do not follow a callback, because the order would join everybody's
 - a bare thread or a stream, unless it set that callback up. An I/O thread completes futures for as long as it lives;
 - one who helps a pool while it waits (jvm-10).
 
+A pool's thread does follow a callback that is its whole task, for the sake of a subclass's `afterExecute`. It starts afresh after that.
+
 The first form missed `zipWith`, whose function lies inside a lambda of Scala's promise. `RandomOrderIT` showed that.
 
 **Tests.** `InlineScenes` in `OrderIT`. The programs of `RandomOrderIT` now work this order out too, and demand it where the caller set the callback up.

@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.{CompletableFuture, CountDownLatch, ForkJoinPool, ForkJoinTask, LinkedBlockingQueue}
+import java.util.concurrent.{CompletableFuture, CountDownLatch, ForkJoinPool, ForkJoinTask, LinkedBlockingQueue, ThreadPoolExecutor}
 import java.util.concurrent.TimeUnit.SECONDS
 import scala.concurrent.{Await, Future, Promise}
 import scala.concurrent.ExecutionContext.parasitic
@@ -32,6 +32,14 @@ final class InlineScenes(shared: Shared) {
       step(stage.thenRun(() => marks.add(mark())))
       val after = step { stage.complete(""); mark() }
       Claims.precedes(take(marks), after)
+    }
+    play("afterExecute") {
+      val pool = new ThreadPoolExecutor(1, 1, 1, SECONDS, new LinkedBlockingQueue[Runnable]) {
+        override def afterExecute(task: Runnable, thrown: Throwable): Unit = marks.add(mark())
+      }
+      val runs = List.fill(2) { step(CompletableFuture.runAsync(() => marks.add(mark()), pool)); (take(marks), take(marks)) }
+      runs.foreach { case (inside, after) => Claims.precedes(inside, after) }
+      Claims.notBefore(runs(0)._2, runs(1)._2)
     }
     play("helpsWithARootsTask")(helps())
     play("invokesItsOwnTask")(Claims.before(step { val sent = mark(); ForkJoinTask.adapt((() => marks.put(mark())): Runnable).invoke(); sent }, take(marks)))

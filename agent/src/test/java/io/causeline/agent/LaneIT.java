@@ -3,7 +3,6 @@ package io.causeline.agent;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.causeline.recorder.Transcript.Entry;
 import io.causeline.wire.Role;
@@ -23,11 +22,15 @@ class LaneIT {
   @ParameterizedTest
   @CsvSource({"LocalApp, false", "ClusterApp, false", "ClusterApp, true"})
   void eachPathLeavesTheSameRecords(String application, boolean sendsNamed) throws Exception {
-    assumeTrue(Runtime.getRuntime().availableProcessors() >= 4, "three JVMs run at once");
+    boolean atOnce = Runtime.getRuntime().availableProcessors() >= 4;
     List<FutureTask<Map<String, Map<String, Long>>>> runs = new ArrayList<>();
     for (int percent : List.of(0, 100, 70)) {
       var run = new FutureTask<>(() -> recordsByScene(application, sendsNamed, percent));
-      new Thread(run).start();
+      if (atOnce) {
+        new Thread(run).start();
+      } else {
+        run.run();
+      }
       runs.add(run);
     }
     var general = runs.remove(0).get();

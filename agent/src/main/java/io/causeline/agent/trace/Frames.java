@@ -54,6 +54,12 @@ public final class Frames extends PersistenceLane {
   /** What the pool has done whose tasks the thread runs, if it is the application's. */
   public Pools.@Nullable Work pool;
 
+  /**
+   * Whether its pool's task is one callback, after which the application's {@code afterExecute} may
+   * run.
+   */
+  public boolean followsCallback;
+
   private @Nullable Completion pastless;
   private int uses;
   private long lastTurn;

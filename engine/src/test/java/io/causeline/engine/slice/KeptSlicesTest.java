@@ -33,12 +33,14 @@ class KeptSlicesTest {
       slices.get(read).piecesWereRead = true;
       kept.noteDecoded(2 * bytes);
       kept.tidy(now++);
+      // The slice that is linked next takes what was given back.
+      kept.takeRecords(types);
     }
 
     assertThat(slices)
         .filteredOn(it -> !it.decodedPieces.isEmpty())
         .isEqualTo(slices.subList(0, 2));
-    assertThat(slices).filteredOn(it -> it.records != null).hasSizeLessThan(3);
+    assertThat(slices).filteredOn(it -> it.records != null).isEqualTo(slices.subList(4, 6));
   }
 
   private KeptSlice keep(long number) {

@@ -223,6 +223,7 @@ public final class Continuation {
         && setUp != null
         && (caller.mode == Mode.STRAND
             || caller.continuation.function != null
+            || frame.stack.followsCallback
             || (caller.traced != null && caller.traced.role == TracedActor.Role.APPLICATION)
             || (Frames.isThreads(setUp.turn) == (caller.mode == Mode.THREAD)
                 && setUp.turn == caller.turn()));

@@ -35,6 +35,10 @@ public final class PoolEnds {
 
   private PoolEnds() {}
 
+  static boolean isApplications(Object pool) {
+    return !OF_A_LIBRARY.get(pool.getClass());
+  }
+
   /** Only the first call counts, since the pool ends without the others. */
   public static void shutDown(ExecutorService pool) {
     if (Frames.current().top().hasPast() && !pool.isShutdown()) {
@@ -44,7 +48,7 @@ public final class PoolEnds {
 
   /** Null for the JDK's own classes, whose {@code terminated()} does nothing. */
   public static @Nullable Attempt begin(Object pool) {
-    if (OF_A_LIBRARY.get(pool.getClass())) {
+    if (!isApplications(pool)) {
       return null;
     }
     Attempt attempt = new Attempt(pool);

@@ -9,6 +9,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.ClassBits;
 import io.causeline.recorder.jit.DontInline;
 import java.util.List;
+import java.util.concurrent.CompletableFuture.AsynchronousCompletionTask;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Future;
@@ -123,6 +124,10 @@ public final class Tasks {
   /** Begins a thread pool's next task, which lasts until {@link #endPooled}. */
   public static void beginPooled(Object pool, Object task) {
     SetUp setUp = takeBack(pool, task);
+    Frames.withLane().followsCallback =
+        setUp == null
+            && PoolEnds.isApplications(pool)
+            && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
     if (setUp != null) {
       Continuation.begin(setUp);
     }
