@@ -7,6 +7,7 @@
 **Cause.** A hook demanded `ThreadBoundFuture.run`, which JDK 21 inherits. That JDK had never been tested.
 
 **Fix.** The pool is noted in `taskComplete`, which both JDKs call on the task's thread. Making the old hook optional would have lost the order of `close` in silence.
+That JDK's preview of `StructuredTaskScope` has other classes too, and had no hooks, so its subtasks were roots. They are hooked now, but a subtask's result only orders its reader, and is no cause.
 
 **Tests.** `OrderIT` with `-Djdk=` a JDK 21, as `agent/matrix` runs it. It failed on 21.0.2 before. The build's JDK 17 cannot show it.
 

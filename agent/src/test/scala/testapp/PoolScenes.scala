@@ -47,6 +47,7 @@ final class PoolScenes(shared: Shared) {
     play("helpQuiesce")(helpQuiesce())
     play("directPublisher")(directPublisher())
     if (Runtime.version.feature >= 25) play("taskScope")(taskScope())
+    else if (modern) for (policy <- List("Failure", "Success")) play(s"scopeUntil$policy")(oldTaskScope(policy))
   }
 
   private def gives(executor: Executor, task: Runnable = () => marks.add(mark())): Unit =
@@ -235,6 +236,18 @@ final class PoolScenes(shared: Shared) {
     Claims.before(first, forFirst)
     Claims.before(second, forSecond)
     Claims.notBefore(first, forSecond)
+  }
+
+  private def oldTaskScope(policy: String): Unit = step {
+    val scopes = Class.forName("java.util.concurrent.StructuredTaskScope")
+    val scope = Class.forName(scopes.getName + "$ShutdownOn" + policy).getConstructor().newInstance()
+    val before = mark()
+    scopes.getMethod("fork", classOf[Callable[_]]).invoke(scope, (() => marks.add(mark())): Callable[Boolean])
+    scopes.getMethod("join").invoke(scope)
+    val inside = take(marks)
+    Claims.before(before, inside)
+    Claims.precedes(inside, mark())
+    scopes.getMethod("close").invoke(scope)
   }
 
   private def taskScope(): Unit = step {

@@ -28,6 +28,10 @@ public final class PoolHooks {
   private static final String FORK_POOL = "java.util.concurrent.ForkJoinPool";
   private static final String PER_TASK = "java.util.concurrent.ThreadPerTaskExecutor";
   private static final String SCOPE = "java.util.concurrent.StructuredTaskScopeImpl";
+
+  /** A class up to JDK 24, and then an interface with no code. */
+  private static final String OLD_SCOPE = "java.util.concurrent.StructuredTaskScope";
+
   private static final String TIMER_QUEUE = "java.util.TaskQueue";
 
   private PoolHooks() {}
@@ -197,7 +201,9 @@ public final class PoolHooks {
     }
   }
 
-  @Hook(in = SCOPE + "$SubtaskImpl", method = Hook.CONSTRUCTOR)
+  @Hook(
+      in = {SCOPE + "$SubtaskImpl", OLD_SCOPE + "$SubtaskImpl"},
+      method = Hook.CONSTRUCTOR)
   public static final class ForkSubtask {
     @OnMethodExit
     public static void exit(@This Object subtask) {
@@ -205,7 +211,9 @@ public final class PoolHooks {
     }
   }
 
-  @Hook(in = SCOPE + "$SubtaskImpl", method = "run")
+  @Hook(
+      in = {SCOPE + "$SubtaskImpl", OLD_SCOPE + "$SubtaskImpl"},
+      method = "run")
   public static final class RunSubtask extends Leaves {
     @OnMethodEnter
     public static @Nullable Frame enter(@This Object subtask, @FieldValue("scope") Object scope) {
@@ -250,6 +258,26 @@ public final class PoolHooks {
       if (thrown == null || !thrown.getClass().getName().equals("java.lang.WrongThreadException")) {
         Pools.awaited(scope);
       }
+    }
+  }
+
+  /** A subtask that shuts its scope down ends the owner's wait before its own end. */
+  @Hook(in = OLD_SCOPE, method = "implShutdown", optional = true)
+  public static final class ShutOldScope {
+    @OnMethodEnter
+    public static void enter(@This Object scope) {
+      PoolEnds.comeBeforeEnd(scope);
+    }
+  }
+
+  @Hook(
+      in = OLD_SCOPE,
+      method = {"implJoin", "close"},
+      optional = true)
+  public static final class JoinOldScope {
+    @OnMethodExit
+    public static void exit(@This Object scope) {
+      Pools.awaited(scope);
     }
   }
 

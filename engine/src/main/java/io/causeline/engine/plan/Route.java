@@ -344,7 +344,7 @@ public final class Route {
         if (term < firstField && type.role.mayActForAnother()) {
           return "`"
               + pattern.text()
-              + "` met a task that had run for over a second, whose sender is unknown";
+              + "` met a task whose sender is unknown, as after a run of over a second";
         }
         return term < firstField
             ? "`"

@@ -98,7 +98,8 @@ public final class PoolEnds {
     return past == null ? Stamp.NONE : past.record;
   }
 
-  private static void comeBeforeEnd(Object pool) {
+  /** Puts whoever waits for this pool after the running code. */
+  public static void comeBeforeEnd(Object pool) {
     Pools.Work before = Pools.serve(pool);
     try {
       Pools.endTask();
