@@ -1,6 +1,7 @@
 package io.causeline.api;
 
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import java.util.List;
 
 /** Refuses a parameter that its path does not take, since a dropped filter would find more. */
@@ -13,6 +14,9 @@ final class KnownParameters {
   private KnownParameters() {}
 
   static void require(Context http) {
+    if (http.method().equals(HandlerType.HEAD)) {
+      return;
+    }
     List<String> known = of(http.endpoints().matchedHttpEndpoint().path.substring(ROOT.length()));
     for (String name : Query.all(http).keySet()) {
       if (!known.contains(name) && !name.equals(IGNORED)) {

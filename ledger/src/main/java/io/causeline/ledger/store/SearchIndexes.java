@@ -60,7 +60,7 @@ final class SearchIndexes {
   /** The same search, with the whole id of the group of which it has the first digits. */
   ReportSearch withWholeGroup(ReportSearch search) {
     String start = search.group();
-    if (start == null || start.length() >= GROUP_DIGITS) {
+    if (start == null || start.isEmpty() || start.length() >= GROUP_DIGITS) {
       return search;
     }
     List<String> ids = groupIds().stream().filter(id -> id.startsWith(start)).toList();
