@@ -6,4 +6,7 @@
 
 **Cause,** from reading: `Misses.behindRelay` keeps no past for the death notice that emptied the mediator, as in kin-1.
 
-It is open, and no fix has been tried. `lab/finds/run guest-9` shows it.
+**Fix.** That of kin-1, at its cost. A count of subscribers has an unknown past too, once the relay has had a death notice. At first every count had, which spoilt
+two healthy scenarios of `LocalLinksIT` and `ClusterLinksIT` that wait for a subscriber. A count that only gossip has lowered still has no such past.
+
+**Test.** `SideDoorsIT.aCountOfSubscribersMayFollowAnEnd`; `lab/finds/run guest-9`.

@@ -133,14 +133,19 @@ object KindsApp {
 
   def failsAtFirst[T](make: ActorContext[T] => Behavior[T]): Behavior[T] = {
     val tries = new AtomicInteger
-    val supervise = javadsl.Behaviors.supervise(Behaviors.setup[T] { context =>
+    val setUp = Behaviors.setup[T] { context =>
       require(tries.incrementAndGet() > 1)
       make(context)
-    })
+    }
+    underSupervisor(setUp, SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0).withStashCapacity(FullStash.Capacity))
+  }
+
+  def underSupervisor[T](behavior: Behavior[T], strategy: SupervisorStrategy): Behavior[T] = {
+    val supervise = javadsl.Behaviors.supervise(behavior)
     // What this method returns differs between the frameworks' versions.
     supervise.getClass
       .getMethod("onFailure", classOf[SupervisorStrategy])
-      .invoke(supervise, SupervisorStrategy.restartWithBackoff(20.millis, 20.millis, 0).withStashCapacity(FullStash.Capacity))
+      .invoke(supervise, strategy)
       .asInstanceOf[Behavior[T]]
   }
 

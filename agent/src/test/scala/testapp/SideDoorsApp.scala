@@ -9,12 +9,14 @@ import org.apache.pekko.actor.typed.receptionist.ServiceKey
 import org.apache.pekko.actor.typed.scaladsl.{ActorContext, Behaviors, Routers}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.cluster.Cluster
+import org.apache.pekko.cluster.pubsub.{DistributedPubSub, DistributedPubSubMediator}
 import org.apache.pekko.cluster.sharding.{ClusterSharding, ClusterShardingSettings}
+import org.apache.pekko.pattern.Patterns
 import org.apache.pekko.persistence.query.{javadsl, scaladsl, EventEnvelope, ReadJournalProvider}
 import org.apache.pekko.persistence.typed.{PublishedEvent, ReplicaId, ReplicationId}
 import org.apache.pekko.persistence.typed.scaladsl.{Effect, EventSourcedBehavior, ReplicatedEventSourcing}
 import org.apache.pekko.stream.scaladsl.Source
-import scala.concurrent.Future
+import scala.concurrent.{Await, Future}
 import scala.concurrent.duration._
 
 /** Makes each kind of event happen by a way that passes the usual hook by. */
@@ -27,7 +29,7 @@ object SideDoorsApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = ActorSystem("doors", Scene.config(s"""pekko.actor.provider = cluster, silent.class = "${classOf[Silent].getName}""""))
     Cluster(system).join(Cluster(system).selfAddress)
-    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap))
+    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, count))
       require(done.tryAcquire(scene(system), 60, SECONDS))
   }
 
@@ -45,7 +47,7 @@ object SideDoorsApp {
     system.eventStream.subscribe(system.spawn(listener, "listener").toClassic, classOf[Dropped])
     val backoff = SupervisorStrategy.restartWithBackoff(1.hour, 1.hour, 0).withStashCapacity(1)
     val fails = Behaviors.receiveMessage[Any](_ => throw new IllegalStateException)
-    val supervised = system.spawn(Behaviors.supervise(fails).onFailure[IllegalStateException](backoff), "supervised")
+    val supervised = system.spawn(KindsApp.underSupervisor(fails, backoff), "supervised")
     List("fail", "filler", Item("full-stash")).foreach(supervised ! _)
     system.spawn(Routers.group(ServiceKey[Item]("nobody")), "group") ! Item("no-routee")
     2
@@ -91,6 +93,18 @@ object SideDoorsApp {
       "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item) }, _ => "1")
     region ! Wrapping("one", Item("wrapped"))
     1
+  }
+
+  private def count(system: ActorSystem): Int = {
+    val mediator = DistributedPubSub(system).mediator
+    val recipient = system.actorOf(Props(new Berth), "recipient")
+    def awaitCount(wanted: Int): Unit =
+      while (Await.result(Patterns.ask(mediator, DistributedPubSubMediator.Count, 60000), 1.minute) != wanted) Thread.sleep(10)
+    mediator ! DistributedPubSubMediator.Put(recipient)
+    awaitCount(1)
+    system.stop(recipient)
+    awaitCount(0)
+    0
   }
 
   private def untilTheEnd(actor: AbstractActor) = actor.receiveBuilder().`match`(classOf[String], (_: String) => done.release()).build()

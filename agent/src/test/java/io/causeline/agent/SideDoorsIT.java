@@ -73,6 +73,11 @@ class SideDoorsIT {
   }
 
   @Test
+  void aCountOfSubscribersMayFollowAnEnd() {
+    assertThat(records.withUnknownPast()).contains("distributedPubSubMediator WAIT (completions)");
+  }
+
+  @Test
   void eachReplicaPersistsAnEvent() {
     assertThat(noted(EventKind.PERSIST).map(Entry::actorId))
         .containsExactlyInAnyOrder("east", "west");

@@ -217,8 +217,13 @@ public final class PersistenceHooks {
     }
   }
 
-  /** A replica writes another's event with no effect. */
-  @Hook(in = EVENTS + "Running$HandlingCommands", method = "handleExternalReplicatedEventPersist")
+  /**
+   * A replica writes another's event with no effect. Early releases of Akka 2.6 have no replicas.
+   */
+  @Hook(
+      in = EVENTS + "Running$HandlingCommands",
+      method = "handleExternalReplicatedEventPersist",
+      optional = true)
   public static final class WritingReplicated {
     @OnMethodEnter
     public static void enter(@Argument(1) Object replicated) {

@@ -143,6 +143,8 @@ public final class Answers {
       // All that a backoff supervisor says depends on whether its child has ended.
       if (traced.role == Role.BACKOFF || FrameworkRole.asksForChildren(frame.payload)) {
         new Gone.Children(Ending.children(traced)).record(context, true);
+      } else if (FrameworkRole.asksForRecipients(frame.payload) && Ending.hasHeardOfEnd(traced)) {
+        new Gone.Unknown().record(context, true);
       }
       return;
     }

@@ -29,10 +29,16 @@ public final class Ending {
   private long requestRecord = Stamp.NONE;
   private long requestTick = Stamps.NO_PAST;
 
+  /** Whether any death notice has come, a child's or not. */
+  private boolean hasHeardOfEnd;
+
   private Ending() {}
 
   /** Keeps the death notice that the frame has in hand, if it is a child's. */
   static void noteDeath(Frame frame, TracedActor traced, Object actorCell, Object notice) {
+    if (Misses.formerRecipientsOf(traced) != null) {
+      of(traced).hasHeardOfEnd = true;
+    }
     if (!needsPast(traced) || Stamps.hasNoPast(frame.record, frame.tick)) {
       return;
     }
@@ -121,6 +127,11 @@ public final class Ending {
       }
     }
     return null;
+  }
+
+  /** Only for a relay with {@linkplain Misses#formerRecipientsOf recipients}. */
+  static boolean hasHeardOfEnd(TracedActor relay) {
+    return relay.ending != null && relay.ending.hasHeardOfEnd;
   }
 
   private static boolean needsPast(TracedActor traced) {

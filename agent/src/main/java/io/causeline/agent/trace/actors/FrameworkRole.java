@@ -77,6 +77,13 @@ public enum FrameworkRole {
           "cluster.sharding.Shard$GetCurrentShardState",
           "cluster.sharding.Shard$GetShardStats");
 
+  /** Questions to a topic or a mediator, whose answer shows which subscribers have ended. */
+  private static final List<String> RECIPIENT_QUESTIONS =
+      List.of(
+          "actor.typed.internal.pubsub.TopicImpl$GetTopicStats",
+          "cluster.pubsub.DistributedPubSubMediator$Count",
+          "cluster.pubsub.DistributedPubSubMediator$GetTopics");
+
   /** The role of an actor of this class, which is the framework's or a persistence plugin. */
   static FrameworkRole of(Class<?> type) {
     String name = Framework.nameOf(type);
@@ -103,6 +110,11 @@ public enum FrameworkRole {
   static boolean asksForChildren(@Nullable Object message) {
     return message != null
         && Framework.startsWithAny(Framework.nameOf(message.getClass()), CHILDREN_QUESTIONS);
+  }
+
+  static boolean asksForRecipients(@Nullable Object message) {
+    return message != null
+        && Framework.startsWithAny(Framework.nameOf(message.getClass()), RECIPIENT_QUESTIONS);
   }
 
   boolean keepsState() {
