@@ -26,8 +26,8 @@ A freeze shorter than the round trip stays unseen. So does one whose batches rea
 
 **Slews.** We had taken 500 parts per million for the kernel's limit. Chrony may slew by one part in 12. Always allowing for that would add
 17 ms of error for each 100 ms between pings, on every node. So agents and monitors allow for it only for 10 s after a measurement has
-disagreed by an amount that a slew could explain. That first disagreement is charged as a jump. While the leader's own clock is slewed,
-cluster time runs at its pace.
+disagreed by an amount that a slew could explain. That first disagreement is charged as a jump. A slewed leader
+[is outvoted](pace-of-cluster-time.md).
 
 **Two mistakes.** A stamp from [too far ahead](../bugs/clocks/record-3-pushed-clock.md) is treated as unknown. To avoid a second reading of the clock, that check
 first compared the stamp with the floor. A profile showed the second reading anyway wherever no monitor answered, because the

@@ -8,4 +8,13 @@ There were 20 false reports and 20 silent misses, with no gap, in 2 of 2 runs. W
 **Cause.** Cluster time is the leader's monotonic clock. `ClusterClock.measure` and `MeasuredClock.sample` follow it, and state only their distance from it, a few milliseconds.
 Four monitors and every agent see that its pace is wrong, but nothing outvotes it or adds the drift to a window's error.
 
-**State.** Open. `lab/finds/run skew-1` shows it, with `lab/finds/skew/skew-1-slewed-leader-moves-deadlines.py`.
+**Fix.** Each monitor compares its monotonic clock with every peer's, from the times that heartbeats already carry. The leader moves cluster time by what the median clock has gained on it,
+and states what it has moved in about the last second as its error. [The decision](../../decisions/pace-of-cluster-time.md) has the numbers.
+
+The same reading showed a second mistake. A peer adds the time for which it has held a heartbeat to its echo, by its own clock. A fast one's echo lay in the future, and `Peers.heard` then took that peer for dead.
+
+**Tests.** `ClusterClockTest.keepsThePaceOfMostClocksWhileEachIsSlewedInTurn`, `PeersTest.aPeerWhoseClockRunsFastIsLive`, and `lab/finds/run skew-1`.
+
+**Cost.** While the leader is slewed by one part in 12, all clocks state about 90 ms more error. No message has changed.
+
+**What remains.** One or two monitors cannot outvote a clock, and a majority that is slewed the same way sets the pace.

@@ -8,4 +8,9 @@ A new JVM's 20 violations got no report, only `clock-wrong` gaps. At 5,000 parts
 **Cause.** After any slew, `ClusterClock.age` widens a follower's interval by one part in 6 while it hears no leader, up to 1.7 s. Once it leads, that shrinks by only 1 ms a second.
 Every monitor and agent inherits the error, and `Decoder.isMisdated` drops each batch that states over 500 ms.
 
-**State.** Open. `lab/finds/run skew-2` shows it, with `lab/finds/skew/skew-2-new-leader-keeps-its-doubt.py`.
+**Fix.** A leader's doubt ends 2 s after it took over. It says how far the new time may be from the old leader's, which matters only until all follow the new one. An agent whose own count disagrees states that as a jump.
+To drop it at once would leave the batches of the take-over with too small an error, if their monitor had not yet heard the new leader.
+
+**Tests.** `ClusterClockTest.aNewLeaderSoonDropsTheDoubtThatASlewHasLeft`, and `lab/finds/run skew-2`.
+
+**Cost.** None. The time with no leader, and those 2 s, can still be a `clock-wrong` gap.

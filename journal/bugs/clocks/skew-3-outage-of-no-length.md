@@ -7,4 +7,13 @@ There was no report and no gap, in 2 of 2 runs. Cluster time was still 567 s ahe
 
 **Cause.** `StartingTime.choose` goes on from the latest stored time if the clocks are behind that. `UnheardTime.showsOutage` measures an outage in cluster time, and so finds none.
 
-**State.** Open. `lab/finds/run skew-3` shows it, with `lab/finds/skew/skew-3-outage-of-no-length.py`.
+**Fix.** No monitor restarts within 1.5 s, which the ledger relied on already. So unless an agent has counted on, the time now starts over 1.5 s after the latest stored one, whatever the clocks say, and every restart of all is an outage.
+To flag any standstill with no listener would also have flagged each entry of a ledger that works before its monitors take agents.
+
+The first form did that for a new cluster too, whose time then began 1.5 s ahead. `SingleFaultsTest` caught it, and also the guess that a new ledger's time still equals its `checkedThrough`: each entry adds a microsecond.
+
+**Tests.** `StartingTimeTest.clocksThatAreBehindDoNotHideTheOutage`, and `lab/finds/run skew-3`.
+
+**Cost.** Such a restart takes 1.5 s less off the distance from the wall clocks.
+
+**What remains.** Cluster time never goes back, so that outage is still shorter in cluster time than it was. The alert's advice now says how long to stay down.

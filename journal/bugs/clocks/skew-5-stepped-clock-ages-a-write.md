@@ -8,4 +8,11 @@ There were 20 false reports and 20 silent misses, in 2 of 2 runs. With a right c
 **Cause.** `Element.ageOf` takes the store's timestamp from the reader's wall clock, and `JournalAge.writtenBy` believes that to within a minute. The agent knows cluster time, and never compares the two.
 By the code, `CrossingRecord.wasWrittenBefore` has the same mistake for queries and Kafka, and a writer's slow clock has the same effect.
 
-**State.** Open. `lab/finds/run skew-5` shows it, with `lab/finds/skew/skew-5-stepped-clock-ages-a-write.py`.
+**Fix.** `JournalAge.of` compares the wall clock with cluster time, for journals, queries and Kafka alike. If they are over 5 s apart, the writer may have agreed with either. The age is then the smaller one,
+and its sign says that the event may be any older. To take cluster time alone would be wrong whenever that is adrift, and no age at all would doubt events that are years old.
+
+**Tests.** `JournalAgeTest`, and `lab/finds/run skew-5`.
+
+**Cost.** One more reading of the clock for each dated read, which was not measured. While the clocks differ, the archives are asked as for an event with no timestamp.
+
+**What remains.** Nothing shows that a writer with no agent had a clock that was over a minute slow.

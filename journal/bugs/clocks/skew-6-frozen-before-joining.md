@@ -7,4 +7,10 @@ so all 20 had neither a report nor a gap, in 2 of 2 runs. With a clock that ran 
 
 **Cause.** `Encoder.checkApplication` and the hello's `unheardMicros` count back from the join by the monotonic clock alone, which stands still in a suspend. The wall clock was right throughout.
 
-**State.** Open. `lab/finds/run skew-6` shows it, with `lab/finds/skew/skew-6-frozen-before-joining.py`.
+**Fix.** The start of any unheard time is a `Moment`, which has both clocks, and the earlier one counts. Notes in the spool folder did that already. It also covers a node that joins anew after it was disowned.
+
+**Tests.** `DeadNodeSearchTest.aNoteIsToldByOneNodeThoughItsFirstFinderExits` covers `Moment`. Only `lab/finds/run skew-6` shows the bug itself, since a test cannot stop its JVM's monotonic clock.
+
+**Cost.** A wall clock that is stepped ahead before the join makes the gap begin that much too early.
+
+**What remains.** A pause that stops both clocks, and is not corrected before the join, leaves no trace.

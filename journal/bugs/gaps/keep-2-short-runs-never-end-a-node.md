@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. A finder that lacks the ring gives others a minute. `DeadNodeSearch` keeps that wait in memory, so it starts anew with each finder.
 
-**It is open.** `lab/finds/keep/keep-2-short-runs-never-end-a-node.py` shows it.
+**Fix.** The first finder leaves an empty file beside the spool, and the minute counts from that file's time. The spool's own time is that of its last write, which can be days before the kill.
+
+**Tests.** `DeadNodeSearchTest.theWaitForASuccessorOutlastsItsFirstFinder`, and `lab/finds/run keep-2`.
+
+**Cost.** A wall clock that is stepped ahead shortens the wait, and the node then ends with a gap. One that is stepped back, or a mark that cannot be made, leaves each finder its own minute.

@@ -6,4 +6,9 @@
 
 **Cause,** read from the code. When a finder exits, `UnheardRuns.end` drops a stand-in that has registered, with no goodbye. A stand-in leaves no file, so no other finder can end it.
 
-**It is open.** `lab/finds/keep/keep-4-stand-in-stays-silent.py` shows it. It is a race, so the script has eight finders exit early.
+**Fix.** The note holds the stand-in's token, so the next finder goes on as the same node, and the note stays until that node has ended. A finder that exits also finishes its stand-in, within the time that it has for closing.
+Either half alone leaves a hole: a finder may be killed, or may be the last.
+
+**Tests.** `DeadNodeSearchTest.aNoteIsToldByOneNodeThoughItsFirstFinderExits`, and `lab/finds/run keep-4`.
+
+**Cost.** Such an exit can take a few round trips longer.

@@ -6,4 +6,9 @@
 
 **Cause,** read from the code. `SpoolFolder.noteUnheard` tries once, and `keep` tries again only for a node that has joined. `UnheardRuns.search` passes over a note that fails its checksum.
 
-**It is open.** `lab/finds/keep/keep-5-lost-note-hides-a-run.py` shows it.
+**Fix.** The note's file name has the node's name, its token and its start by the wall clock. So a note counts even if it is damaged or empty, and a disk with no free block can still take one.
+A note that cannot be made is tried again each second, and at the exit. A second copy inside the file would not have outlived a power loss.
+
+**Tests.** `SpoolFolderTest.aNoteThatFailedAtFirstIsTriedAgain`, the emptied case of `DeadNodeSearchTest.aNoteIsToldByOneNodeThoughItsFirstFinderExits`, and `lab/finds/run keep-5`.
+
+**Cost.** A damaged note gives only the first 144 bytes of a node's name.

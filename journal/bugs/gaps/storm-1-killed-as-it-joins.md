@@ -8,4 +8,9 @@ All 40 violations had neither a report nor a gap, and the story of a race said `
 **Cause.** `SpoolFolder.begin` deletes the note of the unheard run at the welcome, though only the first batch declares that time.
 The leader declares it for a node with no batch, but only when `Silence` finds that node silent. A neighbour that finds the spool ends the node before that.
 
-**State.** Open. `lab/finds/run storm-1` shows it, with `lab/finds/storm/storm-1-killed-as-it-joins.py`.
+**Fix.** A monitor that takes a goodbye for a node with no batch flags the time before its join, as the leader does for a silent one. It does so before it stores the end.
+To keep the note until the first acknowledgement would have told of one run under two nodes, and missed a JVM that has a ring but no `spool` folder.
+
+**Tests.** `SingleFaultsTest.aJvmThatIsEndedBeforeItsFirstBatchHasAGapFromItsStart`, and `lab/finds/run storm-1`.
+
+**Cost.** A JVM that is killed before its first batch has that gap even if it missed nothing.

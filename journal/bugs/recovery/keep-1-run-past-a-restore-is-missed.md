@@ -6,4 +6,9 @@
 
 **Cause,** read from the code. The backup does not know the node, so it is not silent. Its spool names the old lineage, so `DeadNodeSearch.serves` passes over that file. Only a JVM that never joined leaves a note for `UnheardRuns`.
 
-**It is open.** `lab/finds/keep/keep-1-run-past-a-restore-is-missed.py` shows it.
+**Fix.** An agent whose monitors have been recovered tells them of each dead spool of another lineage, as of an unheard run since the recovery. An empty file beside the spool says that this is done.
+A lineage's id is a hash, so the finder cannot tell an earlier history from another cluster. It therefore leaves the spool. Its first batch would give a later start, but a full spool has dropped the earliest.
+
+**Tests.** `DeadNodeSearchTest.aRunOfAnEarlierHistoryIsAGapSinceTheRecoveryAndIsToldOnce`, and `lab/finds/run keep-1`.
+
+**Cost.** A JVM that died before the recovery, or belongs to another cluster that shares the folder, gets that gap too. `causeline spool` never joins, so it does not tell of such a run.

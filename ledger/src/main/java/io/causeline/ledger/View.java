@@ -134,6 +134,7 @@ public record View(
    * @param missed by consumer, what was deleted before its cursor had passed it
    * @param lineage the history that they keep
    * @param outages the latest few times of which they know nothing
+   * @param founding whether no monitor has ever taken agents
    */
   public record Storage(
       List<String> lowMonitors,
@@ -145,7 +146,8 @@ public record View(
       Map<String, Missed> missed,
       Lineage lineage,
       ForgottenNodes forgottenNodes,
-      List<Outage> outages) {
+      List<Outage> outages,
+      boolean founding) {
     public static final Storage ROOMY =
         new Storage(
             List.of(),
@@ -157,7 +159,8 @@ public record View(
             Map.of(),
             Lineage.FIRST,
             ForgottenNodes.NONE,
-            List.of());
+            List.of(),
+            /* founding= */ false);
 
     public Storage {
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));

@@ -185,8 +185,11 @@ public final class Exchange {
     Heartbeat.Times times = heartbeat.times();
     slowestEcho = Math.max(slowestEcho, echoes ? machine.monotonic() - times.echo() : 0);
     boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
+    if (echoes) {
+      clock.comparePace(peer, times.sentAt(), times.surelySentSince());
+    }
     if (echoes && times.time() != 0 && toFollow) {
-      clock.measure(times.time(), times.error(), times.echo());
+      clock.measure(times.time(), times.error(), times.sentSince(machine.monotonic()));
     }
     listening = listening.with(heartbeat.listening());
     heartbeat.marks().forEach(stages.marks::merge);
@@ -274,10 +277,12 @@ public final class Exchange {
       long stored = newest;
       StartingTime starting = stages.intake.startingTime();
       boolean nodesRan = !Surroundings.isIdle(view);
+      boolean restarts = !view.storage().founding();
       clock.startFrom(
           machine::wallClock,
           own ->
-              starting.choose(peers.medianWallClock(own), peers.wallClocks(own), stored, nodesRan));
+              starting.choose(
+                  peers.medianWallClock(own), peers.wallClocks(own), stored, nodesRan, restarts));
     } else if (clock.now() + clock.error() + TICK_MICROS < view.rosterTime()) {
       clock.startAt(view.rosterTime());
     }

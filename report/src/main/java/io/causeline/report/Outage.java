@@ -8,6 +8,9 @@ public record Outage(long from, long to) {
   /** As much as a node's clock may be off. */
   public static final long MARGIN_MICROS = 500_000;
 
+  /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
+  public static final long STANDSTILL_MICROS = 1_500_000;
+
   /** The end of a peer's unseen run. The peer's own gap covers all that came before. */
   public static Outage endOfPeer(long at) {
     return new Outage(at, at);

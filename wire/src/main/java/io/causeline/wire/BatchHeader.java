@@ -65,7 +65,11 @@ public record BatchHeader(
   }
 
   public BatchHeader withClockError(int micros) {
-    return with(micros, notices);
+    return with(watermark, micros, notices);
+  }
+
+  BatchHeader withWatermark(long time) {
+    return with(time, clockErrorMicros, notices);
   }
 
   /** For an index, which keeps a header for minutes. Only the slice's linker needs the rest. */
@@ -73,11 +77,12 @@ public record BatchHeader(
     return notices.isEmpty()
         ? this
         : with(
+            watermark,
             clockErrorMicros,
             List.copyOf(notices.stream().filter(Notice.Loss.class::isInstance).toList()));
   }
 
-  private BatchHeader with(int micros, List<Notice> notices) {
+  private BatchHeader with(long watermark, int micros, List<Notice> notices) {
     return new BatchHeader(
         node,
         number,

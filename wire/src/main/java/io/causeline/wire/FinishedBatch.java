@@ -1,5 +1,7 @@
 package io.causeline.wire;
 
+import java.util.function.UnaryOperator;
+
 /** Takes a finished batch apart or changes its times, without decoding its records. */
 public final class FinishedBatch {
   private FinishedBatch() {}
@@ -37,10 +39,18 @@ public final class FinishedBatch {
 
   /** Returns the same batch, with a clock error of at least this much. */
   public static byte[] withClockError(byte[] batch, int micros) {
+    return withHeader(batch, old -> old.withClockError(Math.max(old.clockErrorMicros(), micros)));
+  }
+
+  public static byte[] withWatermark(byte[] batch, long time) {
+    return withHeader(batch, old -> old.withWatermark(time));
+  }
+
+  private static byte[] withHeader(byte[] batch, UnaryOperator<BatchHeader> change) {
     ByteReader in = new ByteReader(batch);
     BatchHeader old = BatchHeader.read(in);
     ByteWriter out = new ByteWriter(batch.length + Integer.BYTES);
-    old.withClockError(Math.max(old.clockErrorMicros(), micros)).write(out);
+    change.apply(old).write(out);
     // It keeps its format, since an earlier release may have left it in a spool.
     out.bytes()[0] = batch[0];
     return out.raw(batch, in.position(), in.remaining()).toArray();

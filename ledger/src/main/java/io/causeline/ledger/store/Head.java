@@ -177,6 +177,7 @@ public final class Head implements Cloneable {
         missed,
         lineage,
         forgottenNodes,
-        outages);
+        outages,
+        founding);
   }
 }

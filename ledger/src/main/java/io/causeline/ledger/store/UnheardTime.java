@@ -24,9 +24,6 @@ final class UnheardTime {
   /** A registration waits this long for the ledger, so a longer standstill is always an outage. */
   static final long OUTAGE_MICROS = RaftLedger.WRITE_MILLIS * 1_000;
 
-  /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
-  private static final long STANDSTILL_MICROS = 1_500_000;
-
   /** An agent that has been trying in vain finds a monitor that is back within this time. */
   private static final long AGENT_ARRIVES_MICROS = 3_000_000;
 
@@ -90,7 +87,7 @@ final class UnheardTime {
 
   private static boolean showsOutage(Command.Entry entry, Head head) {
     boolean noneListened = entry.listeningSince() > head.time && !head.founding;
-    long harmless = noneListened ? STANDSTILL_MICROS : OUTAGE_MICROS;
+    long harmless = noneListened ? Outage.STANDSTILL_MICROS : OUTAGE_MICROS;
     return OldEntries.flagsOutages(entry)
         && entry.time() - head.time > (head.losingTime ? 0 : harmless);
   }

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.engine.gap.Joins;
 import io.causeline.engine.gap.UnheardRun;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -20,6 +21,7 @@ import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.DatedPlan;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
@@ -50,6 +52,9 @@ public final class Intake implements FetchServer.Spools {
 
   private static final int NAME_LENGTH_MAX = 256;
 
+  /** An agent may state this in place of any larger error. */
+  private static final int CLOCK_ERROR_CUT_OFF = Integer.MAX_VALUE / 2;
+
   /** A watermark this far in the future would make the monitors vouch for time yet to come. */
   private static final long AHEAD_MICROS_MAX = 5_000_000;
 
@@ -76,6 +81,7 @@ public final class Intake implements FetchServer.Spools {
     @Nullable SpoolCursor cursor;
     boolean paused;
     Notice.@Nullable Loss latestLoss;
+    int latestClockError;
     long acked = -1;
     long ackAt = Long.MIN_VALUE;
     int planVersion = -1;
@@ -457,6 +463,11 @@ public final class Intake implements FetchServer.Spools {
         flagUnheardRun(session.node, loss);
       }
     }
+    session.latestClockError = header.clockErrorMicros();
+    if (header.last()) {
+      batch = FinishedBatch.withWatermark(batch, endedBy(session, header.watermark()));
+      header = BatchHeader.read(batch);
+    }
     Objects.requireNonNull(session.cursor).received(header);
     relay.add(header, batch);
     if (relay.isFull()) {
@@ -465,7 +476,23 @@ public final class Intake implements FetchServer.Spools {
     }
   }
 
-  /** For a node that fell silent before its first batch, which would have said what it missed. */
+  /**
+   * A clock that stood still dates its node's end too early, and no later batch covers the time in
+   * which the node truly did its last work.
+   */
+  private long endedBy(Session session, long stated) {
+    int error = session.latestClockError;
+    if (error <= Timing.CLOCK_ERROR_MAX) {
+      return stated;
+    }
+    long now = around.clock().now();
+    return Math.max(stated, error >= CLOCK_ERROR_CUT_OFF ? now : Math.min(stated + error, now));
+  }
+
+  /**
+   * For a node that fell silent or died before its first batch, which would have said what it
+   * missed.
+   */
   public void flagTimeBeforeJoining(NodeState node) {
     flagUnheardRun(
         node.id(),
@@ -532,11 +559,22 @@ public final class Intake implements FetchServer.Spools {
       return;
     }
     session.ending = true;
+    View view = around.ledger().view();
+    NodeState node = view.node(session.node);
+    NodeMarks.Mark mark = marks.of(session.node);
+    if (node != null
+        && mark.watermark() == 0
+        && Joins.mayBeUnread(node, view.overallCheckedThrough())) {
+      flagTimeBeforeJoining(node);
+    }
+    long time =
+        goodbye.clean()
+            ? Math.max(goodbye.time(), mark.watermark())
+            : endedBy(session, goodbye.time());
     var unused =
         around
             .ledger()
-            .setNodeStatus(
-                session.node, goodbye.clean() ? Status.EXITED : Status.GONE, goodbye.time())
+            .setNodeStatus(session.node, goodbye.clean() ? Status.EXITED : Status.GONE, time)
             .whenCompleteAsync(
                 (done, failure) -> {
                   if (failure != null) {

@@ -8,20 +8,25 @@ import java.util.function.LongSupplier;
  * Cluster time, in microseconds: the monotonic clock plus an offset, which is known to lie in an
  * interval. Each measurement against the leader narrows the interval, and drift widens it. A new
  * leader carries on from its own estimate, so no wall clock is read while any monitor is running.
+ * The leader keeps the pace of most monitors' clocks, which a {@link PaceVote} finds.
  */
 public final class ClusterClock {
   /** Two machines' monotonic clocks are taken to differ in pace by at most one part in this. */
   private static final long DRIFT_DIVISOR = 10_000;
 
   /** Chrony may slew each clock by one part in 12, which is allowed for only once it is seen. */
-  private static final long SLEW_DIVISOR = 6;
+  static final long SLEW_DIVISOR = 6;
 
   private static final long SLEW_MICROS = 10_000_000;
 
   /** A correction backwards is waited out, unless it is so large that time would stand still. */
   private static final long WAIT_MICROS_MAX = 1_000_000;
 
+  /** By then the others follow a new leader, whose time is right from there on by definition. */
+  private static final long TAKE_OVER_MICROS = 2_000_000;
+
   private final LongSupplier monotonic;
+  private final PaceVote pace = new PaceVote();
   private boolean known;
   private long lowOffset;
   private long highOffset;
@@ -30,6 +35,7 @@ public final class ClusterClock {
   private long slewMicrosLeft;
   private long slewWidening;
   private boolean leading;
+  private long leadingSince;
   private long latest;
 
   public ClusterClock(LongSupplier monotonic) {
@@ -52,7 +58,8 @@ public final class ClusterClock {
   /** How far {@link #now} may be from the leader's time. */
   public synchronized long error() {
     age();
-    return (highOffset - lowOffset + 1) / 2 + Math.max(0, now() - estimate());
+    long outvoted = leading ? pace.doubt() : 0;
+    return (highOffset - lowOffset + 1) / 2 + outvoted + Math.max(0, now() - estimate());
   }
 
   /** Begins the time of a cluster in which no monitor knows it. */
@@ -76,7 +83,19 @@ public final class ClusterClock {
   /** Says whether this is the clock that the others follow. */
   public synchronized void lead(boolean leads) {
     age();
+    leadingSince = leading ? leadingSince : agedAt;
     leading = leads;
+  }
+
+  /**
+   * Takes a reading of a peer's monotonic clock, which was made since {@code since} on this one.
+   */
+  public synchronized void comparePace(String peer, long reading, long since) {
+    long gained = pace.hear(peer, reading, since, monotonic.getAsLong());
+    if (leading) {
+      lowOffset += gained;
+      highOffset += gained;
+    }
   }
 
   /** Takes another clock's reading, which was made since {@code since} on the monotonic clock. */
@@ -108,7 +127,9 @@ public final class ClusterClock {
     long slew = (agedAt + slewing) / SLEW_DIVISOR - agedAt / SLEW_DIVISOR;
     slewMicrosLeft -= slewing;
     slewWidening += slew;
-    long widening = leading ? -Math.min(10 * drift, (highOffset - lowOffset) / 2) : drift + slew;
+    long doubt = (highOffset - lowOffset) / 2;
+    long narrowing = now - leadingSince < TAKE_OVER_MICROS ? Math.min(10 * drift, doubt) : doubt;
+    long widening = leading ? -narrowing : drift + slew;
     lowOffset -= widening;
     highOffset += widening;
     agedAt = now;

@@ -37,6 +37,16 @@ public record Heartbeat(
    */
   public record Times(long sentAt, long echo, long heldFor, long time, long error, long wallClock) {
     public static final long NO_ECHO = Long.MIN_VALUE;
+
+    /** On the receiver's clock, even if a slewed clock has measured {@code heldFor}. */
+    public long surelySentSince() {
+      return echo - heldFor / ClusterClock.SLEW_DIVISOR;
+    }
+
+    /** The same if both clocks keep pace, unless an echo from the future shows that they do not. */
+    public long sentSince(long now) {
+      return echo <= now ? echo : surelySentSince();
+    }
   }
 
   /**

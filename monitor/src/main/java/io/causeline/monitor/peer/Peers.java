@@ -129,7 +129,8 @@ public final class Peers {
   public boolean heard(String name, Heartbeat heartbeat) {
     long now = monotonic.getAsLong();
     Heartbeat.Times timing = heartbeat.times();
-    boolean echoes = timing.echo() != Heartbeat.Times.NO_ECHO && timing.echo() <= now;
+    boolean echoes =
+        timing.echo() != Heartbeat.Times.NO_ECHO && timing.echo() - timing.heldFor() <= now;
     long confirmedAt = echoes ? timing.echo() - timing.heldFor() : NEVER;
     Peer before = heard.get(name);
     Heartbeat.Details details = before == null ? Heartbeat.Details.NONE : before.details();

@@ -1,6 +1,7 @@
 package io.causeline.monitor.peer;
 
 import io.causeline.engine.host.Timing;
+import io.causeline.report.Outage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,6 +22,12 @@ public final class StartingTime {
 
   /** By then an agent has tried every monitor again. */
   private static final long WAIT_MICROS = Timing.AGENT_RESENDS;
+
+  /**
+   * No monitor restarts as quickly as this. Clocks that say otherwise are behind, and the ledger
+   * would see no outage if the time went on from where it stopped.
+   */
+  private static final long RESTART_MICROS_MIN = Outage.STANDSTILL_MICROS + 1;
 
   private final LongSupplier monotonic;
 
@@ -43,8 +50,10 @@ public final class StartingTime {
    *
    * @param clocks every monitor's, of which {@code median} is the one to trust by default
    * @param newest the latest time that is stored
+   * @param restarts false for a cluster that has only just been founded
    */
-  public OptionalLong choose(long median, List<Long> clocks, long newest, boolean nodesRan) {
+  public OptionalLong choose(
+      long median, List<Long> clocks, long newest, boolean nodesRan, boolean restarts) {
     long now = monotonic.getAsLong();
     long agents = agentsOffset == null ? Long.MIN_VALUE : now + agentsOffset;
     if (agents >= newest - DELAY_MICROS) {
@@ -59,7 +68,7 @@ public final class StartingTime {
         return OptionalLong.empty();
       }
     }
-    return OptionalLong.of(Math.max(newest, median));
+    return OptionalLong.of(Math.max(newest + (restarts ? RESTART_MICROS_MIN : 0), median));
   }
 
   private static long settle(long median, List<Long> clocks, long agents, long newest) {

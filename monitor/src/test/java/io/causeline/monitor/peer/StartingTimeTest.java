@@ -2,6 +2,7 @@ package io.causeline.monitor.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.report.Outage;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -45,14 +46,22 @@ class StartingTimeTest {
     long whatAnEarlierReleaseSends = 5 * HOUR;
     time.agentSays(whatAnEarlierReleaseSends);
     assertThat(choose(NOON, NOON + SECOND)).hasValue(NOON);
-    assertThat(time.choose(NOON, List.of(NOON, NOON + HOUR), STOPPED, false)).hasValue(NOON);
+    assertThat(time.choose(NOON, List.of(NOON, NOON + HOUR), STOPPED, false, true)).hasValue(NOON);
 
     assertThat(choose(NOON, NOON + HOUR)).isEmpty();
     monotonic += 3 * SECOND;
     assertThat(choose(NOON, NOON + HOUR)).hasValue(NOON);
   }
 
+  @Test
+  void clocksThatAreBehindDoNotHideTheOutage() {
+    long behind = STOPPED - HOUR;
+    assertThat(time.choose(behind, List.of(behind), STOPPED, false, true).orElseThrow())
+        .isGreaterThan(STOPPED + Outage.STANDSTILL_MICROS);
+    assertThat(time.choose(NOON, List.of(NOON), NOON, false, false)).hasValue(NOON);
+  }
+
   private OptionalLong choose(long three, long two) {
-    return time.choose(three, List.of(three, three, three, two, two), STOPPED, true);
+    return time.choose(three, List.of(three, three, three, two, two), STOPPED, true, true);
   }
 }

@@ -7,6 +7,7 @@ import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.Recorder;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.SimBatches;
 import io.causeline.wire.protocol.AgentMessage;
 import java.util.ArrayList;
@@ -28,6 +29,12 @@ final class SimAgent {
 
   /** How long it ran before it joined. */
   long unheardMicros;
+
+  /** What its next batches state at least. */
+  int clockError;
+
+  /** Whether it is killed as it joins, and ended at once by a finder of its files. */
+  boolean diesOnJoining;
 
   private final World world;
   private final Timeline timeline;
@@ -102,7 +109,8 @@ final class SimAgent {
     return true;
   }
 
-  private void store(byte[] batch) {
+  private void store(byte[] made) {
+    byte[] batch = clockError == 0 ? made : FinishedBatch.withClockError(made, clockError);
     boolean says = spool.isEmpty() && unheardMicros > 0;
     spool.add(says ? SimBatches.afterRunningUnheard(batch, unheardMicros) : batch);
   }
@@ -180,6 +188,10 @@ final class SimAgent {
         joinedAt = welcome.joinedAt();
         cursor = Math.min(welcome.nextBatch(), spool.size());
         heardAt = timeline.now();
+        if (diesOnJoining) {
+          toMonitor(new AgentMessage.Goodbye(-1, false, joinedAt + MILLI));
+          kill();
+        }
       } else if (message instanceof AgentMessage.Plan planned && memory == null) {
         plan = planned.plan();
         toMonitor(new AgentMessage.Ping(0));

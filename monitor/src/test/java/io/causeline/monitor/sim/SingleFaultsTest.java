@@ -286,6 +286,33 @@ class SingleFaultsTest {
         .anyMatch(gap -> List.of(job.name).equals(gap.nodes()) && Oracle.spans(gap, began));
   }
 
+  @Test
+  void aJvmThatIsEndedBeforeItsFirstBatchHasAGapFromItsStart() {
+    long began = world.timeline.now() - 10 * SECOND;
+    SimAgent job = world.addAgent();
+    job.unheardMicros = 10 * SECOND;
+    job.diesOnJoining = true;
+    pass(8 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .anyMatch(gap -> List.of(job.name).equals(gap.nodes()) && Oracle.spans(gap, began));
+  }
+
+  @Test
+  void aJvmThatExitsWithAWrongClockHasAGapUntilItsLatestPossibleEnd() {
+    SimAgent job = world.agents.get(0);
+    job.cutOff = true;
+    job.clockError = 4_000_000;
+    long trueEnd = world.timeline.now() + 3_500 * MILLI;
+    job.exit();
+    pass(3_600 * MILLI);
+    job.cutOff = false;
+    pass(8 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .anyMatch(gap -> gap.reason().contains("clock") && Oracle.spans(gap, trueEnd));
+  }
+
   private Map<String, Instant> startsOfUnheardGaps() {
     return world.ledger.gaps.values().stream()
         .filter(gap -> gap.reason().endsWith(LossCause.RAN_UNHEARD.text()))

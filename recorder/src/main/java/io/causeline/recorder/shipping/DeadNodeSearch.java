@@ -61,6 +61,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   /** The cluster that the monitors are known to be; {@link #ANY_CLUSTER} until then. */
   private long monitorsCluster;
 
+  private @Nullable Moment recoveredAt;
   private long searchedAt;
   private long searchAt = System.nanoTime();
   private boolean holdsDeadMemory;
@@ -76,6 +77,10 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     members = latest;
   }
 
+  void monitorsWereRecoveredAt(Moment moment) {
+    recoveredAt = moment;
+  }
+
   void work(long now, long cluster) {
     wantedCluster = cluster;
     monitorsCluster = cluster == ANY_CLUSTER ? monitorsCluster : cluster;
@@ -85,10 +90,16 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     if (!shipping.isEmpty() && shipping.removeIf(node -> !goesOn(node, now))) {
       searchAt = now;
     }
+    var unused = goOnTelling();
+  }
+
+  /** Works for the node that tells of an unheard run, and returns false once there is none. */
+  boolean goOnTelling() {
     try {
-      unheardRuns.work();
+      return unheardRuns.work();
     } catch (IOException e) {
       cannotShip(e.toString());
+      return false;
     }
   }
 
@@ -121,14 +132,31 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     return wantedCluster == ANY_CLUSTER || wantedCluster == node.cluster();
   }
 
+  /** That JVM may have run on past the recovery, whose own gap ends there, and never found it. */
+  @Override
+  public boolean takeForeign(LeftSpool spool, Identity node) {
+    return recoveredAt != null
+        && unheardRuns.tellOfSpool(
+            spool,
+            new UnheardNote(node.name(), node.token() ^ wantedCluster, recoveredAt),
+            config.withMembers(members));
+  }
+
   @Override
   public boolean take(Remains remains) {
     Attempts earlier = attemptsAt(remains);
     if (shipping.size() == AT_ONCE_MAX || searchedAt - earlier.nextAt < 0) {
       return false;
     }
-    earlier.death.overdue = earlier.last == DeadNode.Outcome.INCOMPLETE;
+    earlier.death.overdue = earlier.last == DeadNode.Outcome.INCOMPLETE || waitLeft(remains) == 0;
     return shipping.add(new DeadNode(remains, earlier.death, dialer, config.withMembers(members)));
+  }
+
+  /** The wait counts from the first finder's attempt, since none may run for as long. */
+  private static long waitLeft(Remains remains) {
+    LeftFile file = remains.lastingFile();
+    Duration waited = file == null ? Duration.ZERO : file.ageOf(LeftFile.Mark.WAITING);
+    return Math.max(0, SUCCESSOR_WAIT.minus(waited).toNanos());
   }
 
   private Attempts attemptsAt(Remains remains) {
@@ -166,7 +194,10 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
         node.remains.delete();
         yield 0;
       }
-      case INCOMPLETE -> SUCCESSOR_WAIT.toNanos();
+      case INCOMPLETE -> {
+        Objects.requireNonNull(node.remains.lastingFile()).mark(LeftFile.Mark.WAITING);
+        yield waitLeft(node.remains);
+      }
       case UNREACHABLE -> RETRY_AFTER;
       case DISOWNED -> {
         if (node.identity().cluster() != monitorsCluster && before != DeadNode.Outcome.DISOWNED) {

@@ -41,7 +41,10 @@ public final class Encoder {
   private final Ties ties;
   private final BatchWriter writer;
   private final RecordCopier copier;
+
+  /** Events may have gone unrecorded since this cluster time. */
   private final long wantedSince;
+
   private long watermark;
   private long declaredThrough;
 
@@ -97,7 +100,6 @@ public final class Encoder {
     this.segment = segment;
     this.application = application::follow;
     this.clock = clock;
-    this.wantedSince = wantedSince;
     batchBytesMax = Math.min(BATCH_BYTES_MAX, spoolBytes / 8);
     this.sink = sink;
     ring = new RingReader(segment);
@@ -110,6 +112,7 @@ public final class Encoder {
     }
     clock.start(segment);
     watermark = clock.now() - 1;
+    this.wantedSince = Math.max(0, watermark - (clock.localNanos() - wantedSince) / 1000);
     declaredThrough = watermark;
     completeThrough = watermark;
     int generation = segment.nextAssignment();
@@ -176,9 +179,8 @@ public final class Encoder {
     boolean missed = (!begun || offInBatch) && losses.takeMissed();
     if (!begun && missed) {
       ranUnheard = true;
-      long now = clock.now();
-      long from = Math.max(0, now - (clock.localNanos() - wantedSince) / 1000 - 1);
-      writer.notice(new Notice.Loss(from, now, Notice.Scope.ALL, LossCause.RAN_UNHEARD));
+      writer.notice(
+          new Notice.Loss(wantedSince, clock.now(), Notice.Scope.ALL, LossCause.RAN_UNHEARD));
     }
     begun = true;
   }

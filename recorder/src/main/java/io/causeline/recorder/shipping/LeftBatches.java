@@ -37,7 +37,7 @@ final class LeftBatches {
       Log.warn("the last records of " + remains.node().name() + " cannot be read: " + damaged);
     }
     LeftSpool file = remains.spool();
-    ofFile = file == null ? () -> null : file.batchesOf(remains.node());
+    ofFile = file == null ? () -> null : file.batchesOf(remains.node(), clock);
     long bytes = ofRing.flip().limit() + (file == null ? 0 : file.channel.size());
     run = new Spool((int) Math.min(RUN_BYTES_MAX, bytes + 1));
     nextOfFile = ofFile.next();

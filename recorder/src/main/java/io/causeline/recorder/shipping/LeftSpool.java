@@ -2,14 +2,17 @@ package io.causeline.recorder.shipping;
 
 import io.causeline.recorder.Log;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.FinishedBatch;
 import io.causeline.wire.protocol.AgentMessages;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads another JVM's {@link SpoolFile}. */
@@ -50,8 +53,13 @@ class LeftSpool extends LeftFile {
     return frame(fromStart(), SpoolFile.LABELS_KEY);
   }
 
-  /** It passes over damaged bytes. The monitors see which batches are missing. */
-  Reader batchesOf(Identity node) throws IOException {
+  /**
+   * It passes over damaged bytes. The monitors see which batches are missing. No monitor has
+   * confirmed their times, so they are as far off as the dead node's clock would be now.
+   */
+  Reader batchesOf(Identity node, MeasuredClock measured) throws IOException {
+    Label label = label();
+    boolean sameClock = label != null && !Boot.isAnother(label.boot());
     DataInputStream in = fromStart();
     var unusedLabel = frame(in, SpoolFile.LABELS_KEY);
     return () -> {
@@ -64,7 +72,14 @@ class LeftSpool extends LeftFile {
       if (damaged) {
         warnOfDamage();
       }
-      return batch;
+      if (batch == null) {
+        return null;
+      }
+      long local = measured.localNanos();
+      long error = measured.errorOf(local / 1000 + ByteBuffer.wrap(batch).getLong(), local);
+      return FinishedBatch.withClockError(
+          Arrays.copyOfRange(batch, Long.BYTES, batch.length),
+          sameClock ? (int) Math.min(Integer.MAX_VALUE / 2, error) : 0);
     };
   }
 

@@ -70,13 +70,13 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private KeyedHash hash = KeyedHash.NONE;
   private Identity identity;
 
-  /** The local time since which events may not have reached a monitor. */
-  private long wantedSince;
+  /** Events since then may not have reached a monitor. */
+  private Moment wantedSince;
 
   /** A batch that is on its way, or -1, and what {@link #wantedSince} is once it has arrived. */
   private long awaitedBatch = -1;
 
-  private long wantedAfterIt;
+  private Moment wantedAfterIt;
   private long earlierClusterUntil;
 
   /** Whether the last node of this recorder missed nothing before it joined. */
@@ -123,7 +123,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     losses = new Losses(segment.memory);
     predecessor = segment.lastNode(config.name());
     // Anybody may have ended that node by now, so its own gap need not reach to this one's start.
-    this.wantedSince = predecessor == null ? wantedSince : segment.unconfirmedSince();
+    long since = predecessor == null ? wantedSince : segment.unconfirmedSince();
+    this.wantedSince = Moment.at(since, config.localNanos().getAsLong());
+    wantedAfterIt = this.wantedSince;
     long fillNanos = segment.ringRecords * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
     drainEveryMax = Math.max(IDLE_EVERY, fillNanos);
     spool = new Spool(config.spoolBytes());
@@ -137,14 +139,19 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
 
   private void noteUnheard() {
     if (folder != null) {
-      long now = config.localNanos().getAsLong();
-      folder.noteUnheard(UnheardNote.of(config.name(), wantedSince, now));
+      long standIn = unregistered(config.name()).token();
+      folder.noteUnheard(new UnheardNote(config.name(), standIn, wantedSince));
     }
   }
 
-  /** Whether the monitors have its first batch, which says what it missed before it joined. */
-  boolean wasHeard() {
-    return uplink.acked() >= 0;
+  /** Call it before any work. The monitors give one id to all who register with one token. */
+  void registerWith(long token) {
+    identity = new Identity(identity.name(), token, 0, 0, identity.keyPrint());
+  }
+
+  /** Whether the monitors have taken that node's goodbye, or said that it has ended already. */
+  boolean isDoneWith(long token) {
+    return uplink.finished() || identity.token() != token;
   }
 
   @Override
@@ -181,6 +188,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     yielding.yieldCore();
     uplink.work(now);
     startIfReady();
+    if (folder != null) {
+      folder.keepNote(now);
+    }
     if (clock == null && uplink.noneWillServe()) {
       endApplicationsWait(deadline != null);
     }
@@ -188,7 +198,8 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       endingPredecessor = null;
     }
     if (deadline != null) {
-      boolean finished = uplink.finished() && endingPredecessor == null;
+      boolean standsIn = deadNodes.goOnTelling();
+      boolean finished = uplink.finished() && endingPredecessor == null && !standsIn;
       if (finished || givesUp() || now - (deadline - LAST_MOMENT) >= 0) {
         end();
       }
@@ -267,9 +278,10 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private void followConfirmations() {
     if (encoder != null && clock != null && uplink.acked() >= awaitedBatch) {
       wantedSince = awaitedBatch < 0 ? wantedSince : wantedAfterIt;
-      segment.noteUnconfirmedSince(wantedSince);
+      segment.noteUnconfirmedSince(wantedSince.earliest(clock.localNanos()));
       awaitedBatch = spool.next() - 1;
-      wantedAfterIt = clock.localNanos() - (clock.now() - encoder.watermark()) * 1000;
+      long local = clock.localNanos();
+      wantedAfterIt = Moment.at(local - (clock.now() - encoder.watermark()) * 1000, local);
     }
   }
 
@@ -299,7 +311,12 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
         losses.takeGone();
       }
       predecessor = null;
-      segment.noteUnconfirmedSince(wantedSince);
+      if (lostThrough != 0) {
+        long local = clock.localNanos();
+        deadNodes.monitorsWereRecoveredAt(
+            Moment.at(local - (clock.now() - lostThrough) * 1000, local));
+      }
+      segment.noteUnconfirmedSince(wantedSince.earliest(clock.localNanos()));
       segment.noteNode(identity);
       if (segment.saved != null && folder != null) {
         segment.saved.spoolIsAt(folder.placeOf(identity));
@@ -323,7 +340,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     long micros = Math.max(0, time.now() - lostThrough);
     return earlierBeganInTime && micros < unheardMicros()
         ? time.localNanos() - micros * 1000
-        : wantedSince;
+        : wantedSince.earliest(time.localNanos());
   }
 
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */
@@ -389,7 +406,8 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
 
   @Override
   public long unheardMicros() {
-    return (config.localNanos().getAsLong() - wantedSince) / 1000;
+    long now = config.localNanos().getAsLong();
+    return (now - wantedSince.earliest(now)) / 1000;
   }
 
   @Override
@@ -422,7 +440,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       lostThrough = welcome.lostThrough();
       clock = new MeasuredClock(config.localNanos(), welcome.joinedAt());
       if (folder != null) {
-        folder.begin(identity, ring);
+        folder.begin(identity, ring, clock);
       }
     }
   }

@@ -53,6 +53,11 @@ public final class MeasuredClock {
     return localNanos.getAsLong();
   }
 
+  /** How far cluster time is ahead of local time. */
+  long aheadMicros() {
+    return offsetNanos / 1000;
+  }
+
   int samples() {
     return samples;
   }

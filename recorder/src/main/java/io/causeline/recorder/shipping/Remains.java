@@ -22,6 +22,11 @@ record Remains(
     @Nullable KilledSegment read() throws IOException;
   }
 
+  /** The one that is likelier to outlast a container; null if it has none. */
+  @Nullable LeftFile lastingFile() {
+    return spool != null ? spool : ring;
+  }
+
   /** The spool goes first, since a ring can show by itself that no spool is needed. */
   void delete() throws IOException {
     if (spool != null) {

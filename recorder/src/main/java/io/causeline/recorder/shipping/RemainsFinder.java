@@ -20,6 +20,9 @@ final class RemainsFinder {
     /** Returns whether it keeps the files, which it must then close. */
     boolean take(Remains remains);
 
+    /** The same for a dead node's spool that it does not serve. */
+    boolean takeForeign(LeftSpool spool, Identity node);
+
     void cannotShip(String reason);
   }
 
@@ -145,7 +148,13 @@ final class RemainsFinder {
       return null;
     }
     Identity node = label.node();
-    if (!taker.serves(node) || withRing.contains(node.token())) {
+    if (!taker.serves(node)) {
+      if (taker.takeForeign(spool, node)) {
+        opened.remove(spool);
+      }
+      return null;
+    }
+    if (withRing.contains(node.token())) {
       return null;
     }
     Path ringPath = label.other().find(rings.folders());

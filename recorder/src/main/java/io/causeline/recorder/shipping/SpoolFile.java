@@ -21,8 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * which the kernel lifts when it dies. It is a {@link LeftSpool} from then on.
  *
  * <pre>
- * each frame: | mark | length | checksum | label or batch |
+ * each frame: | mark | length | checksum | label, or clock and batch |
  * </pre>
+ *
+ * <p>The clock says in microseconds how far the node took cluster time to be ahead of local time.
  *
  * <p>The file is not mapped, since a thread that waits on a mapped page holds up every collection.
  * Nor are its batches synced: after a power loss, those that fail their checksums are a gap.
@@ -71,15 +73,16 @@ public final class SpoolFile {
 
   static SpoolFile create(Path folder, Label label) throws IOException {
     Identity node = label.node();
-    return create(folder, nameOf(node), label.write(new ByteWriter()).toArray(), node.token());
+    return create(
+        folder, nameOf(node), label.write(new ByteWriter()).toArray(), node.token(), false);
   }
 
   static SpoolFile create(Path folder, UnheardNote note) throws IOException {
-    return create(folder, UnheardNote.newFileName(), note.encode(), 0);
+    return create(folder, note.fileName(), note.encode(), 0, true);
   }
 
-  private static SpoolFile create(Path folder, String name, byte[] first, long token)
-      throws IOException {
+  private static SpoolFile create(
+      Path folder, String name, byte[] first, long token, boolean nameSuffices) throws IOException {
     Path path = makeFolder(folder).toRealPath().resolve(name);
     // It gets its name only once it is locked, or a neighbour could take the node for dead.
     Path draft = path.resolveSibling(path.getFileName() + ".new");
@@ -89,8 +92,7 @@ public final class SpoolFile {
     OPEN.add(path);
     try {
       channel.lock();
-      file.append(LABELS_KEY, first);
-      file.labelEnd = file.end;
+      file.writeLabel(first, nameSuffices);
       Files.move(draft, path);
     } catch (IOException e) {
       file.close();
@@ -99,6 +101,17 @@ public final class SpoolFile {
     }
     Sender.daemon(file::syncLabel, "causeline-spool").start();
     return file;
+  }
+
+  private void writeLabel(byte[] label, boolean nameSuffices) throws IOException {
+    try {
+      append(LABELS_KEY, label);
+    } catch (IOException e) {
+      if (!nameSuffices) {
+        throw e;
+      }
+    }
+    labelEnd = end;
   }
 
   /** After a power loss, only the label lets a successor end the node. */
@@ -111,14 +124,17 @@ public final class SpoolFile {
   }
 
   /** Brings the file up to date with every batch from this one on. It may be tried again. */
-  void keep(Spool spool, long firstUnacked) throws IOException {
+  void keep(Spool spool, long firstUnacked, MeasuredClock clock) throws IOException {
     boolean startsOver = next < spool.oldest() || end > 2L * spool.capacity();
     if (startsOver) {
       end = labelEnd;
       next = Math.max(spool.oldest(), firstUnacked);
     }
+    long ahead = clock.aheadMicros();
     for (; next < spool.next(); next++) {
-      append(token, spool.get(next));
+      byte[] batch = spool.get(next);
+      append(
+          token, ByteBuffer.allocate(Long.BYTES + batch.length).putLong(ahead).put(batch).array());
     }
     // Only now, so that a kill in between leaves the earlier copies of these batches.
     if (startsOver) {

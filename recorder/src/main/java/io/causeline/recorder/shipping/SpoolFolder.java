@@ -11,7 +11,12 @@ final class SpoolFolder {
   /** A few batches are always on their way, and are not worth writing. */
   private static final int IN_FLIGHT = 3;
 
+  private static final long RETRY_NANOS = 1_000_000_000;
+
   private final Path folder;
+  private @Nullable UnheardNote note;
+  private long noteAt;
+  private @Nullable MeasuredClock clock;
   private @Nullable Label label;
   private @Nullable SpoolFile own;
 
@@ -20,7 +25,18 @@ final class SpoolFolder {
   }
 
   /** The note stays until the monitors know of the run, which they do once a node begins. */
-  void noteUnheard(UnheardNote note) {
+  void noteUnheard(UnheardNote unheard) {
+    note = unheard;
+    noteAt = System.nanoTime();
+    keepNote(noteAt);
+  }
+
+  /** Call it often. It tries again to write a note that the disk has refused. */
+  void keepNote(long now) {
+    if (note == null || own != null || now - noteAt < 0) {
+      return;
+    }
+    noteAt = now + RETRY_NANOS;
     try {
       own = SpoolFile.create(folder, note);
     } catch (IOException e) {
@@ -28,8 +44,9 @@ final class SpoolFolder {
     }
   }
 
-  void begin(Identity node, Place ring) {
+  void begin(Identity node, Place ring, MeasuredClock itsClock) {
     end(true);
+    clock = itsClock;
     label = new Label(node, Boot.ID, ring);
     try {
       own = SpoolFile.create(folder, label);
@@ -49,9 +66,9 @@ final class SpoolFolder {
   /** Called after each batch. After a failure the file stays, and the next call tries again. */
   void keep(Spool spool, long acked, boolean connected) {
     try {
-      if (label != null && (!connected || spool.next() - 1 - acked > IN_FLIGHT)) {
+      if (label != null && clock != null && (!connected || spool.next() - 1 - acked > IN_FLIGHT)) {
         own = own == null ? SpoolFile.create(folder, label) : own;
-        own.keep(spool, acked + 1);
+        own.keep(spool, acked + 1, clock);
       } else if (own != null) {
         own.empty();
       }
@@ -62,7 +79,11 @@ final class SpoolFolder {
 
   /** Lets go of the folder, and leaves the node's file there unless nobody needs it. */
   void end(boolean deleteOwn) {
+    if (!deleteOwn) {
+      keepNote(noteAt);
+    }
     SpoolFile file = own;
+    note = null;
     own = null;
     label = null;
     try {

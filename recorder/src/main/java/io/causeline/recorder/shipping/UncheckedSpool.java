@@ -39,7 +39,7 @@ final class UncheckedSpool extends LeftSpool {
   }
 
   @Override
-  Reader batchesOf(Identity node) throws IOException {
+  Reader batchesOf(Identity node, MeasuredClock measured) throws IOException {
     long doubtfulBytes = channel.size() - bytesBeforeZeros();
     if (doubtfulBytes > 0) {
       warnOfDamage();

@@ -1,43 +1,49 @@
 package io.causeline.recorder.shipping;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
-import java.util.UUID;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 
 /**
  * Lies in the spool folder while a JVM runs and no monitor knows of it. It is a {@link SpoolFile}
  * with this in place of a label. If that JVM never joins, {@link UnheardRuns} tells of it.
  *
- * @param wallMillis the run's start by the wall clock, which goes on through a reboot
- * @param localNanos the same by the monotonic clock of that boot
+ * @param token under which every finder tells of it, so that all of them speak as one node
  */
-record UnheardNote(String name, String boot, long wallMillis, long localNanos) {
+record UnheardNote(String name, long token, Moment start) {
   private static final String SUFFIX = ".unheard";
-  static final String NAMES = SpoolFile.PREFIX + "*" + SUFFIX;
+  static final String NAMES = SpoolFile.PREFIX + "*.*.*" + SUFFIX;
 
-  static String newFileName() {
-    return SpoolFile.PREFIX + UUID.randomUUID() + SUFFIX;
+  /** A file's name has room for this much of a node's. */
+  private static final int NAME_BYTES_MAX = 144;
+
+  /** It says enough by itself, for a file that a full disk or a power loss has left empty. */
+  String fileName() {
+    byte[] whole = name.getBytes(UTF_8);
+    byte[] fitting = Arrays.copyOf(whole, Math.min(whole.length, NAME_BYTES_MAX));
+    String node = Base64.getUrlEncoder().encodeToString(fitting);
+    return SpoolFile.PREFIX + node + "." + token + "." + start.wallMillis() + SUFFIX;
   }
 
-  static UnheardNote of(String name, long sinceNanos, long nowNanos) {
-    long wall = System.currentTimeMillis() - (nowNanos - sinceNanos) / 1_000_000;
-    return new UnheardNote(name, Boot.ID, wall, sinceNanos);
+  static UnheardNote ofFileName(String file, long nowNanos) {
+    List<String> parts = List.of(file.substring(SpoolFile.PREFIX.length()).split("\\.", -1));
+    return new UnheardNote(
+        new String(Base64.getUrlDecoder().decode(parts.get(0)), UTF_8),
+        Long.parseLong(parts.get(1)),
+        new Moment(Boot.ID, Long.parseLong(parts.get(2)), nowNanos));
   }
 
   static UnheardNote decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new UnheardNote(in.text(), in.text(), in.int64(), in.int64());
+    return new UnheardNote(in.text(), in.int64(), new Moment(in.text(), in.int64(), in.int64()));
   }
 
   byte[] encode() {
-    return new ByteWriter().text(name).text(boot).int64(wallMillis).int64(localNanos).toArray();
-  }
-
-  /** The run's start as a local time of this boot. Where two clocks differ, the earlier counts. */
-  long since(long nowNanos) {
-    long ago = MILLISECONDS.toNanos(Math.max(0, System.currentTimeMillis() - wallMillis));
-    return nowNanos - (Boot.isAnother(boot) ? ago : Math.max(ago, nowNanos - localNanos));
+    ByteWriter out = new ByteWriter().text(name).int64(token).text(start.boot());
+    return out.int64(start.wallMillis()).int64(start.localNanos()).toArray();
   }
 }

@@ -9,6 +9,8 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,13 @@ final class UnheardRuns {
     }
   }
 
-  private record Attempt(LeftSpool note, LiveNode node) {}
+  private record Attempt(LeftSpool file, boolean isNote, long token, LiveNode node) {}
 
   private final Dialer dialer;
+
+  /** Files that it has told of, and may have failed to remove or mark. */
+  private final Set<Path> told = new HashSet<>();
+
   private @Nullable Attempt attempt;
   private long retryAt = System.nanoTime();
 
@@ -46,7 +52,7 @@ final class UnheardRuns {
 
   void search(RecorderConfig config) throws IOException {
     Path folder = config.spoolFolder();
-    if (folder == null || attempt != null || System.nanoTime() - retryAt < 0) {
+    if (folder == null || isBusy()) {
       return;
     }
     for (Path path : RingFolders.list(folder, UnheardNote.NAMES)) {
@@ -55,9 +61,8 @@ final class UnheardRuns {
         continue;
       }
       try {
-        byte[] note = file.tryLock() ? file.firstFrame() : null;
-        if (note != null) {
-          attempt = new Attempt(file, standIn(UnheardNote.decode(note), config));
+        if (!told.contains(path) && file.tryLock()) {
+          begin(file, read(file, config), /* isNote= */ true, config);
           return;
         }
       } finally {
@@ -66,6 +71,31 @@ final class UnheardRuns {
         }
       }
     }
+  }
+
+  /** Returns whether it keeps the locked file. That stays, for it may be another cluster's. */
+  boolean tellOfSpool(LeftSpool file, UnheardNote note, RecorderConfig config) {
+    if (isBusy() || told.contains(file.path) || file.has(LeftFile.Mark.TOLD)) {
+      return false;
+    }
+    begin(file, note, /* isNote= */ false, config);
+    return true;
+  }
+
+  private boolean isBusy() {
+    return attempt != null || System.nanoTime() - retryAt < 0;
+  }
+
+  private static UnheardNote read(LeftSpool file, RecorderConfig config) throws IOException {
+    byte[] note = file.firstFrame();
+    return note != null
+        ? UnheardNote.decode(note)
+        : UnheardNote.ofFileName(
+            file.path.getFileName().toString(), config.localNanos().getAsLong());
+  }
+
+  private void begin(LeftSpool file, UnheardNote note, boolean isNote, RecorderConfig config) {
+    attempt = new Attempt(file, isNote, note.token(), standIn(note, config));
   }
 
   private LiveNode standIn(UnheardNote note, RecorderConfig own) {
@@ -82,24 +112,29 @@ final class UnheardRuns {
             /* container= */ null);
     Segment segment = Segment.onHeap(Ring.RECORDS_MIN);
     new Losses(segment.memory).missed();
-    long since = note.since(config.localNanos().getAsLong());
+    long since = note.start().earliest(config.localNanos().getAsLong());
     var node = new LiveNode(config, segment, new Ended(segment), since, RingFolders.NONE, dialer);
+    node.registerWith(note.token());
     node.waitToBeHeard();
     node.beginClosing(System.nanoTime() + ATTEMPT_MAX);
     return node;
   }
 
-  void work() throws IOException {
+  /** Returns whether an attempt is under way. */
+  boolean work() throws IOException {
     if (attempt == null) {
-      return;
+      return false;
     }
     attempt.node.work(System.nanoTime());
-    if (attempt.node.hasEnded()) {
+    if (attempt.node.hasEnded() || attempt.node.isDoneWith(attempt.token)) {
       end();
     }
+    return attempt != null;
   }
 
-  /** Leaves a note that the monitors have not heard for another finder. */
+  /**
+   * Leaves the note of a node that has not ended for another finder, which goes on as that node.
+   */
   void end() throws IOException {
     Attempt last = attempt;
     attempt = null;
@@ -108,12 +143,16 @@ final class UnheardRuns {
     }
     last.node.end();
     retryAt = System.nanoTime() + DeadNodeSearch.RETRY_AFTER;
-    if (last.node.wasHeard()) {
-      // It is emptied first, so that a note which cannot be removed is not told again.
-      last.note.channel.truncate(0);
-      last.note.delete();
+    if (last.node.isDoneWith(last.token)) {
       retryAt = System.nanoTime();
+      told.add(last.file.path);
+      if (last.isNote) {
+        last.file.delete();
+        told.remove(last.file.path);
+      } else {
+        last.file.mark(LeftFile.Mark.TOLD);
+      }
     }
-    last.note.close();
+    last.file.close();
   }
 }

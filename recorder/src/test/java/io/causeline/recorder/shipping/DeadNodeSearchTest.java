@@ -7,6 +7,7 @@ import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.MockMonitor;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.Transcript;
+import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
 import java.io.ByteArrayOutputStream;
@@ -152,13 +153,88 @@ class DeadNodeSearchTest {
   }
 
   @Test
+  void aSpoolWithoutItsRingStatesHowLongItsClockStoodStill() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    replaced(jvm.memory);
+    cluster.aheadMicros = 30_000_000;
+    successorOf(jvm).look();
+    assertThat(cluster.transcriptOf(jvm.node.node()).headers())
+        .hasSize(FEW_BATCHES)
+        .allMatch(header -> header.clockErrorMicros() > 29_000_000);
+  }
+
+  @Test
+  void theWaitForASuccessorOutlastsItsFirstFinder() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    replaced(jvm.memory);
+    successorOf(jvm).look();
+    long aWaitAgo = System.currentTimeMillis() - DeadNodeSearch.SUCCESSOR_WAIT.toMillis();
+    for (Path file : RingFolders.list(jvm.disk, "*")) {
+      assertThat(file.toFile().setLastModified(aWaitAgo)).isTrue();
+    }
+    successorOf(jvm).look();
+    assertThat(hasEnded(jvm)).isTrue();
+    assertThat(jvm.disk).isEmptyDirectory();
+  }
+
+  @Test
+  void aRunOfAnEarlierHistoryIsAGapSinceTheRecoveryAndIsToldOnce() throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    cluster.id = jvm.node.cluster() + 1;
+    successorOf(jvm).look();
+    assertThat(cluster.goodbyes).as("with no recovery").isEmpty();
+    for (int finders = 0; finders < 2; finders++) {
+      cluster.goodbyes.clear();
+      Finder finder = successorOf(jvm);
+      finder.search.monitorsWereRecoveredAt(beforeASuspendOfAnHour());
+      finder.look();
+      assertThat(cluster.goodbyes).hasSize(1 - finders);
+    }
+    assertHasLostAnHour(jvm.node.node() + 1);
+    assertThat(jvm.spool).exists();
+  }
+
+  @ParameterizedTest(name = "emptied: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNoteIsToldByOneNodeThoughItsFirstFinderExits(boolean emptied) throws Exception {
+    var note = new UnheardNote("jobs/1.a", 5, beforeASuspendOfAnHour());
+    SpoolFile.create(root, note).close();
+    if (emptied) {
+      Files.write(root.resolve(note.fileName()), new byte[0]);
+    }
+    var first = new Finder(Kind.AGENT, root, root, key, true);
+    while (cluster.nodesByToken.isEmpty()) {
+      first.search.work(first.now, cluster.id);
+      Thread.sleep(1);
+    }
+    first.search.end();
+
+    new Finder(Kind.AGENT, root, root, key, true).look();
+
+    assertThat(cluster.nodesByToken).hasSize(1);
+    assertThat(cluster.goodbyes).containsKey(1);
+    assertHasLostAnHour(1);
+    assertThat(root.resolve(note.fileName())).doesNotExist();
+    assertThat(UnheardNote.ofFileName(note.fileName(), 0).name()).isEqualTo(note.name());
+  }
+
+  private static Moment beforeASuspendOfAnHour() {
+    return new Moment(Boot.ID, System.currentTimeMillis() - 3_600_000, System.nanoTime());
+  }
+
+  private void assertHasLostAnHour(int node) {
+    assertThat(cluster.transcriptOf(node).notices())
+        .anyMatch(it -> it instanceof Notice.Loss loss && loss.to() - loss.from() > 3_590_000_000L);
+  }
+
+  @Test
   void afterARebootTheNodeEndsAtOnce() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
     var label = new Label(jvm.node, "an earlier boot", RingFolders.beside(jvm.ring).ownPlace());
     replaced(jvm.memory);
     Files.delete(jvm.spool);
     SpoolFile file = SpoolFile.create(jvm.disk, label);
-    file.keep(jvm.batches, 0);
+    file.keep(jvm.batches, 0, jvm.clock);
     file.close();
     successorOf(jvm).look();
     assertThat(arrived(jvm)).isEqualTo(jvm.batched());
@@ -211,7 +287,7 @@ class DeadNodeSearchTest {
 
       List<String> whole = new ArrayList<>();
       for (int batch = FEW_BATCHES - 1; batch >= 0; batch--) {
-        long start = end - SpoolFile.FRAME_HEAD - jvm.batches.get(batch).length;
+        long start = end - SpoolFile.FRAME_HEAD - Long.BYTES - jvm.batches.get(batch).length;
         if (page < start / PAGE || page > (end - 1) / PAGE) {
           int first = batch * KilledJvm.STEPS_IN_A_BATCH;
           whole.addAll(0, jvm.stepped.subList(first, first + KilledJvm.STEPS_IN_A_BATCH));
@@ -325,7 +401,7 @@ class DeadNodeSearchTest {
         if (Thread.interrupted()) {
           throw new InterruptedException("it never stops shipping");
         }
-      } while (search.isShipping());
+      } while (search.isShipping() || search.goOnTelling());
     }
   }
 

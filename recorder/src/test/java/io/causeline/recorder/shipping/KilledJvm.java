@@ -42,6 +42,7 @@ final class KilledJvm {
   final List<String> stepped = new ArrayList<>();
 
   private long nanos = System.nanoTime() - 60_000_000_000L;
+  final MeasuredClock clock = new MeasuredClock(() -> nanos, 0);
 
   KilledJvm(MockMonitor.Cluster cluster, Path home, KeyedHash key, int batchCount)
       throws IOException {
@@ -54,7 +55,7 @@ final class KilledJvm {
     spool = disk.resolve(SpoolFile.nameOf(node));
     Files.write(ring, new byte[(int) SegmentFile.bytes(RING_RECORDS)]);
     SpoolFolder folder = new SpoolFolder(disk);
-    folder.begin(node, RingFolders.beside(ring).ownPlace());
+    folder.begin(node, RingFolders.beside(ring).ownPlace(), clock);
     try (FileChannel channel = FileChannel.open(ring, READ, WRITE)) {
       Segment segment = SegmentFile.mapAll(channel, RING_RECORDS);
       Objects.requireNonNull(segment.saved).spoolIsAt(folder.placeOf(node));
@@ -71,7 +72,6 @@ final class KilledJvm {
 
   private void run(Segment segment, long startMicros, KeyedHash key, int batchCount) {
     RecordWriter writer = new RecordWriter();
-    MeasuredClock clock = new MeasuredClock(() -> nanos, 0);
     clock.sample(nanos, nanos, startMicros, 0);
     var application = new Application(writer, segment, () -> nanos);
     var encoder = new Encoder(segment, application, node, 0, clock, 0, 1 << 30, batches::add);

@@ -13,13 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 class SpoolFolderTest {
   private static final Identity NODE = new Identity("dock", 5, 77, 1, 0);
 
+  private final MeasuredClock clock = new MeasuredClock(() -> 0, 0);
   private final Spool batches = new Spool(Spool.BYTES_MIN);
   private final BatchWriter writer = new BatchWriter(NODE.node());
 
   @Test
   void aFailedWriteLeavesWhatWasWrittenBefore(@TempDir Path path) throws IOException {
     SpoolFolder folder = new SpoolFolder(path);
-    folder.begin(NODE, Place.NONE);
+    folder.begin(NODE, Place.NONE, clock);
     keepOneMore(folder);
     // A channel refuses to write for a thread that is interrupted.
     Thread.currentThread().interrupt();
@@ -33,12 +34,24 @@ class SpoolFolderTest {
   void aFolderThatFailedAtFirstIsTriedAgain(@TempDir Path parent) throws IOException {
     Path path = Files.createFile(parent.resolve("spool"));
     SpoolFolder folder = new SpoolFolder(path);
-    folder.begin(NODE, Place.NONE);
+    folder.begin(NODE, Place.NONE, clock);
     keepOneMore(folder);
     Files.delete(path);
     keepOneMore(folder);
     folder.end(false);
     assertHasFirstBatch(path);
+  }
+
+  @Test
+  void aNoteThatFailedAtFirstIsTriedAgain(@TempDir Path parent) throws IOException {
+    Path path = Files.createFile(parent.resolve("spool"));
+    SpoolFolder folder = new SpoolFolder(path);
+    var note = new UnheardNote("dock", 5, Moment.at(0, 0));
+    folder.noteUnheard(note);
+    Files.delete(path);
+    folder.keepNote(System.nanoTime() + 1_000_000_000);
+    assertThat(path.resolve(note.fileName())).exists();
+    folder.end(true);
   }
 
   private void keepOneMore(SpoolFolder folder) {
@@ -48,7 +61,7 @@ class SpoolFolderTest {
 
   private void assertHasFirstBatch(Path folder) throws IOException {
     try (LeftSpool left = LeftSpool.open(folder.resolve(SpoolFile.nameOf(NODE)))) {
-      assertThat(requireNonNull(left).batchesOf(NODE).next()).isEqualTo(batches.get(0));
+      assertThat(requireNonNull(left).batchesOf(NODE, clock).next()).isEqualTo(batches.get(0));
     }
   }
 }

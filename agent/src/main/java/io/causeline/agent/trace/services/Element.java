@@ -3,12 +3,14 @@ package io.causeline.agent.trace.services;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.trace.tasks.Continuation;
 import io.causeline.recorder.ElementCauses;
 import io.causeline.recorder.Read;
+import io.causeline.wire.JournalAge;
 import io.causeline.wire.Stamp;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -110,9 +112,11 @@ public final class Element {
     }
   }
 
-  /** Milliseconds since a store's timestamp, or 0 if it is none. */
+  /** The {@link JournalAge} of a store's timestamp, or 0 if it is none. */
   public static long ageOf(long timestamp) {
-    return timestamp > DATES_BEGIN ? Math.max(1, System.currentTimeMillis() - timestamp) : 0;
+    return timestamp > DATES_BEGIN
+        ? JournalAge.of(timestamp, System.currentTimeMillis(), Node.recorder().now() / 1_000)
+        : 0;
   }
 
   Read read() {
