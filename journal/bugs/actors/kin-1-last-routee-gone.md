@@ -8,6 +8,7 @@
 
 **Fix.** A dead letter of a group router, a topic or a mediator comes after an unknown past. Its causes stay exact.
 We did not keep the listings and death notices: a mediator hears of remote ends by gossip, and following every notice would order one path's end before another's letter.
+That alone passed the first test and failed the script: a group router's notice still had the stamp of the lost message, so no listener came after the dead letter. It now has the letter's.
 
 **Cost.** A race behind such a letter is a suspect and no report, even if the relay never had a recipient.
 

@@ -60,10 +60,17 @@ class SideDoorsIT {
 
   @Test
   void aRouterWithNoRouteeMayHaveHeardOfAnyEnd() {
-    assertThat(records.all())
-        .filteredOn(
-            entry -> entry.cause() == Stamp.UNKNOWN && entry.role().nature() == Role.Nature.THREAD)
-        .hasSize(1);
+    List<Entry> unknown =
+        records.all().stream()
+            .filter(
+                entry ->
+                    entry.cause() == Stamp.UNKNOWN && entry.role().nature() == Role.Nature.THREAD)
+            .toList();
+
+    assertThat(unknown).hasSize(1);
+    assertThat(records.of(RecordKind.STEP))
+        .anyMatch(
+            step -> step.actorId().equals("listener") && records.isBefore(unknown.get(0), step));
   }
 
   @Test

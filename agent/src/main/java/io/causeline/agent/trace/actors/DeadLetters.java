@@ -102,7 +102,13 @@ public final class DeadLetters {
         && frame.traced != null
         && Framework.nameOf(frame.traced.frameworkClass)
             .startsWith("actor.typed.internal.routing.")) {
-      Frame.leave(arrive(notice, null));
+      Frame letter = arrive(notice, null);
+      if (letter != null) {
+        // The notice is the router's answer to what it has in hand, and listeners receive that.
+        frame.causelineCarry(letter.record, letter.tick, frame.payload);
+        frame.answering = false;
+        Frame.leave(letter);
+      }
     }
   }
 
