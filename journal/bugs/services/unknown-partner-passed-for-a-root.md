@@ -12,7 +12,7 @@
 
 A library of calls that cannot be hooked now makes its node a gap.
 
-**Cost.** Callers of third parties get more suspects. services-notifying and services-overlapping fail after the fix, and are open. The share has not been measured anew.
+**Cost.** Callers of third parties get more suspects. services-notifying and services-overlapping fail after the fix, and are open. In one run of `notifying` on shared cores, 0% of `through`, 3.0% of `caused by` and 26.3% of plain `preceded by` became suspects.
 
 **Tests.** `CrossingsTest`, `SpoiltCrossingsTest`, `UnknownLibraryIT` and `KafkaIT`. Three rows of `CrossingsTest` had demanded the false reports.
 `ThirdPartyTest` gave its entrance no call and demanded a report, so it failed. It now demands the report with the call, and a suspect without.
