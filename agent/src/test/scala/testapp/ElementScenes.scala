@@ -39,6 +39,7 @@ final class ElementScenes(shared: Shared) {
     play("element-fixed")(fixedSources())
     play("element-completeFuture")(completeFutures())
     play("element-replies")(replies())
+    play("element-overtaken")(overtaken())
     play("element-waits")(waits())
     play("element-silent")(silent())
     offered("queue") { out => val queue = Source.queue[Notes](4, OverflowStrategy.backpressure, 50).to(out).run(); queue.offer(_) }
@@ -189,6 +190,14 @@ final class ElementScenes(shared: Shared) {
       val pairs = Await.result(Source(futures).via(stage).map(Seq(_) -> mark()).runWith(Sink.seq), patience)
       exactly((pairs.flatMap(_._1), pairs))
     }
+
+  /** The first result goes out in the handler that finds the second complete. */
+  private def overtaken(): Unit = {
+    val (first, second) = (Promise[Note](), step(answered()))
+    val stream = Source(1 to 2).mapAsync(4) { number => if (number == 1) first.future else { caused(first.success); second } }
+    val pairs = Await.result(stream.map(Seq(_) -> mark()).runWith(Sink.seq), patience)
+    exactly((pairs.flatMap(_._1), pairs))
+  }
 
   private def waits(): Unit = {
     val asking = Source(1 to 4).mapConcat { _ => val reply = Await.result(ask(), patience); Seq(reply, reply) }

@@ -27,6 +27,9 @@ public final class AwaitedResult {
   /** The buffer in which it has just made a place for the result. */
   private @Nullable BufferedElements reserved;
 
+  /** Whether all that was read is among the causes of a place in a buffer. */
+  private boolean placed;
+
   AwaitedResult(StreamActor actor) {
     this.actor = actor;
   }
@@ -35,10 +38,21 @@ public final class AwaitedResult {
     future = null;
     readOthers = false;
     reserved = null;
+    placed = false;
+  }
+
+  /**
+   * Notes that a place comes out of its buffer. It has its own causes, and none of a later one's.
+   */
+  void takePlace() {
+    if (placed) {
+      forget();
+    }
   }
 
   void reserveIn(BufferedElements buffer) {
     reserved = buffer;
+    placed = false;
   }
 
   /**
@@ -50,9 +64,11 @@ public final class AwaitedResult {
     if (future != complete) {
       readOthers |= future != null;
       future = joined ? null : complete;
+      placed = false;
     }
     if (reserved != null) {
       reserved.replaceLast(causes(true));
+      placed = true;
       reserved = null;
     }
   }

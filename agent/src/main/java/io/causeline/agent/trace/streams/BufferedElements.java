@@ -42,6 +42,9 @@ public final class BufferedElements {
     ElementCauses first = causes.size() > left ? causes.remove() : UNKNOWN;
     StreamActor actor = stage.actor;
     if (actor.stage == stage) {
+      if (stage.result != null && element instanceof Carrier) {
+        stage.result.takePlace();
+      }
       VarHandle.acquireFence();
       // A future's callback has stamped the place where it left its result.
       actor.take(
