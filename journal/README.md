@@ -17,6 +17,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What the agent costs, and why two targets are missed](decisions/agent-cost.md)
 - [Where the agent hooks, and what a missing hook does](decisions/agent-hooks.md)
 - [The hooks' own cost](decisions/agent-hot-path.md)
+- [A store's answer is caused by the step that asked](decisions/answers-of-a-store.md)
+- [Archives count their copies until none is lacking](decisions/archives-count-their-copies.md)
 - [The audit of release 0.1.0](decisions/audit-of-0.1.0.md)
 - [The audits of releases 0.2.0 to 0.5.0](decisions/audit-of-0.5.0.md)
 - [Auditing crossings, teams and stories under faults](decisions/audit-of-0.6.0.md)
@@ -95,10 +97,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [How far back a gap must reach](decisions/oldest-open-match.md)
 - [One controller for all that is late](decisions/one-controller.md)
 - [One harness for the finds](decisions/one-harness-for-the-finds.md)
+- [One report for a race over many keys](decisions/one-report-for-many-keys.md)
 - [An open gap keeps the ten seconds under overload](decisions/open-gap-under-overload.md)
 - [Which outages are gaps, and for whom](decisions/outage-gaps.md)
 - [Naming `no outside order` without ending the pages](decisions/outside-order-and-paging.md)
 - [What to give up under overload](decisions/overload.md)
+- [The pace of cluster time](decisions/pace-of-cluster-time.md)
 - [Packed checkpoints](decisions/packed-checkpoints.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The quick visit](decisions/quick-visit.md)
@@ -144,6 +148,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
 - [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
+- [What the fixes of 0.7.0 cost the monitors](decisions/what-the-fixes-of-0.7-cost.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
 - [Witnesses on demand](decisions/witnesses-on-demand.md)
@@ -153,6 +158,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Actors
 
 - [A handshake on Akka 2.6.8 gave a gap](bugs/actors/a-handshake-on-older-akka.md)
+- [A log line that reached an application's actor was taken for a root (jvm-9)](bugs/actors/a-log-line-was-a-root.md)
+- [The message inside one's own sharding envelope has no send (admitted-4)](bugs/actors/admitted-4-own-envelope.md)
+- [`dead letter` misses what is published as `Dropped` (admitted-5)](bugs/actors/admitted-5-dropped.md)
+- [`leaves ... unhandled` misses an FSM, and an overridden `unhandled` (admitted-6)](bugs/actors/admitted-6-unhandled.md)
+- [The messages of `watchWith` and its kin have no send (admitted-7)](bugs/actors/admitted-7-made-by-the-receiver.md)
+- [A replica's write is no `persists` (admitted-8)](bugs/actors/admitted-8-replicated.md)
 - [Stashes that are read in place, or made late (agent-14, agent-15)](bugs/actors/agent-14-stashes.md)
 - [When a reply is passed on, and when it is sent anew (agent-5, agent-8, agent-12)](bugs/actors/agent-5-replies-passed-on.md)
 - [apps-1: a state machine that stashed under a state timeout received the message twice](bugs/actors/apps-1-fsm-stash-and-state-timeout.md)
@@ -160,6 +171,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-5: under `transformMessages`, a message was received when it was stashed](bugs/actors/apps-5-interceptor-around-a-stash.md)
 - [apps-6: the routees of a pool that is an entity had the shard's id as their kind](bugs/actors/apps-6-routees-of-an-entity.md)
 - [apps-9 and apps-10: throws that were no `fails`](bugs/actors/apps-9-failures-in-one-step.md)
+- [What a persistent actor sent as it started did not follow its earlier incarnation (admitted-11)](bugs/actors/before-the-persistence-id.md)
 - [Four events that had no record (connectors-1, connectors-9, connectors-11, connectors-16)](bugs/actors/connectors-1-unrecorded-hand-overs.md)
 - [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
 - [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
@@ -188,6 +200,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
 - [What an actor did under `TestActorRef.receive` was missed](bugs/actors/test-actor-ref-receive.md)
+- [A dead letter of the framework's message did not put its listener after the recipient's end (admitted-17)](bugs/actors/the-frameworks-dead-letters.md)
 - [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
 - [Two living actors of one entity in one actor system passed for one (judge-1)](bugs/actors/twins-in-one-actor-system.md)
 - [A persistent actor started twice](bugs/actors/verdicts-5-second-start.md)
@@ -196,6 +209,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A rule with `[]` used up a collection (admitted-2)](bugs/agent/a-collection-used-up.md)
 - [One failure under `thenCombine` filled the heap (jvm-1)](bugs/agent/a-failure-under-then-combine.md)
+- [Draining a pool's queue in batches took thousands of times as long (jvm-12)](bugs/agent/a-queue-copied-at-each-drain.md)
+- [A message that was about to be stashed at the exit was reported as handled (admitted-19)](bugs/agent/a-stash-cut-off-by-the-exit.md)
+- [On JDK 21, one `submit` to a virtual-thread executor made the node a gap (jvm-7)](bugs/agent/a-virtual-submit-on-jdk-21.md)
 - [`causeline spool` kept a dead node's files from the agents that could ship them](bugs/agent/admin-14-locks-kept-with-no-monitor.md)
 - [A successor deleted a killed container's ring to make room that it did not need](bugs/agent/admin-4-room-before-shipping.md)
 - [A finder ended a node whose ring it could not see](bugs/agent/admin-9-ended-without-its-ring.md)
@@ -209,7 +225,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
+- [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
+- [An application read the agent's manifest for its own (jvm-6)](bugs/agent/the-manifest-was-shadowed.md)
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
 - [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
@@ -279,10 +297,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Futures
 
+- [Two consecutive sends were unordered, if the first was in a callback that ran at once (jvm-5)](bugs/futures/a-callback-inside-a-step.md)
+- [A callback that was not given a reply added a receive of it, or took one away (admitted-18)](bugs/futures/a-callback-that-is-not-given-the-reply.md)
+- [An actor that waited for a pool was named as the sender of another's task (jvm-10)](bugs/futures/a-helper-took-the-blame.md)
+- [A library's worker was taken for the actor that first used the library (admitted-16)](bugs/futures/a-librarys-worker.md)
+- [A task that is a dynamic proxy became a root (jvm-4)](bugs/futures/a-task-behind-a-proxy.md)
 - [`flatMap` onto a shared future linked unrelated requests (agent-1, agent-11b)](bugs/futures/agent-1-shared-future.md)
 - [A slow callback's sends stopped matching its actor (agent-13)](bugs/futures/agent-13-slow-callback.md)
 - [Order through threads, parallel streams and routers (agent-16, agent-18, agent-19)](bugs/futures/agent-19-threads-and-tasks.md)
 - [agent-20: a `SubmissionPublisher` and a wait for a pool's end ordered nothing](bugs/futures/agent-20-unseen-hand-overs.md)
+- [A task with an unknown giver counted as surely no actor's (admitted-12)](bugs/futures/an-unseen-giver-was-nobody.md)
 - [apps-12, apps-13 and foldAsync: three more ways of futures](bugs/futures/apps-12-futures-of-converters.md)
 - [apps-2: on virtual threads, the framework's own tasks counted as the application's](bugs/futures/apps-2-virtual-thread-executor.md)
 - [apps-4: a `fallbackTo` that never fell back doubled the reply](bugs/futures/apps-4-fallback-doubles-a-reply.md)
@@ -293,7 +317,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
 - [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
+- [`invokeAll` on virtual threads did not come after its tasks (jvm-8)](bugs/futures/invoke-all-on-virtual-threads.md)
+- [On JDK 21.0.2, joining a virtual thread ordered nothing (jvm-11)](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md)
+- [The order among a parallel stream's parts was lost (jvm-3)](bugs/futures/parts-of-a-parallel-stream.md)
+- [Under `through`, a periodic run did not follow the run before the last (admitted-9)](bugs/futures/periodic-runs-under-through.md)
 - [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
+- [retry-2: a message is received twice if its handler misses in a Guava cache and then stashes it](bugs/futures/retry-2-cache-miss-before-a-stash.md)
+- [retry-4: the combiner of Guava's `whenAllComplete` does not follow a future that was complete already](bugs/futures/retry-4-when-all-complete.md)
+- [retry-5: a callback on Guava's `ListenableFutureTask` follows its set-up or the task, but not both](bugs/futures/retry-5-listenable-future-task.md)
+- [retry-6: a callback on Guava's sequential executor loses its past if that executor is busy](bugs/futures/retry-6-sequential-executor.md)
 - [seen-1: `through` did not pass a wait for more than 32 tasks](bugs/futures/seen-1-folds-under-through.md)
 - [A task that a rejection handler queued was a root](bugs/futures/tasks-that-reach-a-pool-unseen.md)
 
@@ -308,7 +340,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
 - [A gap whose late checking an upgrade had ended was called checked (admin-11)](bugs/gaps/admin-11-upgrade-ends-a-late-check.md)
 - [A silence that outlasted the log was called checked (admin-12)](bugs/gaps/admin-12-silence-longer-than-the-log.md)
+- [A story says `held` once its node is deleted (admin-5)](bugs/gaps/admin-5-story-of-a-deleted-node.md)
+- [A story shows no loss once its gap is deleted (admin-6)](bugs/gaps/admin-6-story-of-deleted-gaps.md)
 - [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
+- [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
@@ -325,6 +360,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
 - [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
+- [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
@@ -346,6 +382,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Gate
 
+- [admitted-20: `gate` passed a `never` rule whose class had been renamed](bugs/gate/admitted-20-renamed-class.md)
 - [clients-1: `gate` passed a run that broke a rule](bugs/gate/clients-1-gate-passes-a-violation.md)
 - [connectors-14: `gate` could not start if `JAVA_TOOL_OPTIONS` chose a collector](bugs/gate/connectors-14-inherited-jvm-options.md)
 - [connectors-17: a strict gate passed a misspelt declaration](bugs/gate/connectors-17-misspelt-declaration.md)
@@ -369,6 +406,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-1: a power loss hid damage to the logs](bugs/ledger/kept-1-power-loss-hides-damage.md)
 - [kept-6: a copy that took longer than the log reached never ended](bugs/ledger/kept-6-copy-longer-than-the-log.md)
 - [kept-7: every change sent the whole roster to monitors without a vote](bugs/ledger/kept-7-roster-sent-whole.md)
+- [libs-6: with no name server, the leader's death stopped the cluster](bugs/ledger/libs-6-no-election-without-a-name-server.md)
+- [libs-8: with two monitors down, `helm upgrade` stopped a third](bugs/ledger/libs-8-upgrade-stops-a-third-monitor.md)
 - [load-2: while a rule was off, the leader waited for the ledger at every tick](bugs/ledger/load-2-leader-waits-for-a-read.md)
 - [load-3: `violated` was below the stored reports](bugs/ledger/load-3-counts-lose-a-report.md)
 - [load-4: a monitor that started on a full disk exited](bugs/ledger/load-4-start-on-a-full-disk.md)
@@ -383,6 +422,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Membership
 
 - [K20, upkeep-11 and upkeep-12: `up` and `down` on a cluster that changes](bugs/membership/K20-up-and-down.md)
+- [admin-10: the only copies of old slices left with their monitor](bugs/membership/admin-10-only-copies-leave.md)
+- [admin-2: full archives made no missing copies](bugs/membership/admin-2-full-archives-make-no-copies.md)
 - [`steady` did not wait for the records' copies](bugs/membership/history-9-steady-too-soon.md)
 - [kept-10: after `monitors remove`, records kept only two copies](bugs/membership/kept-10-copies-after-a-removal.md)
 - [kept-11: `up` shared a folder with the monitors of a renamed cluster](bugs/membership/kept-11-renamed-folder.md)
@@ -418,14 +459,19 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K12: a flood of violations put the other rules under gaps](bugs/overload/K12-flood.md)
 - [K14: new keys stay under gaps after three or more monitors restart (open: capacity)](bugs/overload/K14-restart-under-load.md)
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
+- [K19: the slower checking was, the more rarely the open gap narrowed](bugs/overload/K19-open-gap-narrowed-too-rarely.md)
 - [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
+- [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
+- [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
 - [judge-4: three messages stalled four monitors](bugs/overload/one-trigger-stalls-a-monitor.md)
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
 - [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
+- [press-4: one search past a wildcard stalled one monitor after another](bugs/overload/search-past-a-wildcard.md)
 - [Late checking after a burst took minutes for one slice, and stopped the present (feared-fall)](bugs/overload/searches-for-a-feared-fall.md)
 - [Searches for correct flows kept a flood going for ever](bugs/overload/searches-prolong-a-flood.md)
 - [Why overload killed monitors with small heaps](bugs/overload/small-heaps.md)
@@ -437,9 +483,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [stress-4: a full log dropped batches that were confirmed and not yet checked](bugs/overload/stress-4-newest-batches-dropped.md)
 - [The leads of the examination of overload](bugs/overload/stress-leads.md)
 - [turn-2: a monitor that restarts while starved stays at "catching up"](bugs/overload/turn-2-starved-restart.md)
+- [press-7: when two monitors died in a burst, the others ran out of heap](bugs/overload/two-deaths-in-a-burst.md)
 
 ### Recovery
 
+- [admin-1: an archive that was refilled dropped its newest slices first](bugs/recovery/admin-1-refilled-archive-drops-newest.md)
+- [admitted-1: after a rollback, an agent kept rules that no longer existed](bugs/recovery/admitted-1-rolled-back-plan.md)
+- [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
@@ -457,12 +507,21 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Rules
 
 - [api-2: a set that was accepted, and that no monitor could compile](bugs/rules/accepted-set-did-not-compile.md)
+- [admitted-13: another set's rule changed what a name meant](bugs/rules/admitted-13-another-sets-field.md)
+- [admitted-14: in a Spring Boot jar, the application's `Done` also matched Pekko's](bugs/rules/admitted-14-jars-inside-a-jar.md)
+- [admitted-15: a lambda beside a `pipeTo` hid Pekko's `Done`](bugs/rules/admitted-15-latest-lambda.md)
+- [The story of a paid item says `violated` (admitted-24)](bugs/rules/admitted-24-story-of-another-element.md)
+- [Two commands deny a stored report (api-11)](bugs/rules/api-11-answers-that-deny-a-report.md)
+- [A story says `held` of a violation after an edit of layout (api-3)](bugs/rules/api-3-story-after-a-layout-edit.md)
+- [Only one key of a race finds its report (api-7)](bugs/rules/api-7-race-for-several-elements.md)
+- [A story lacks its hashed events, with no word (api-8)](bugs/rules/api-8-story-lacks-the-hashed-half.md)
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
 - [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
+- [No rule can name a Scala 3 enum's case with no parameters (outside-4)](bugs/rules/outside-4-enum-case.md)
 - [public-5: different texts were equal if they had unpaired surrogates](bugs/rules/public-5-broken-text.md)
 - [Steps under an older plan counted as none (record-2)](bugs/rules/record-2-steps-under-an-old-plan.md)
 - [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
@@ -480,7 +539,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Security
 
 - [Another user could take a dead monitor's port and be sent entries](bugs/security/K21-port-taken-at-once.md)
+- [`credentials` brought an old hash key back without a word (admitted-31)](bugs/security/admitted-31-old-hash-key.md)
 - [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
+- [The witness kept the credentials of its start (libs-7)](bugs/security/libs-7-witness-old-credentials.md)
+- [The witness was an admin (noted-42)](bugs/security/noted-42-witness-was-an-admin.md)
 - [ops-2: a new authority locked every agent out](bugs/security/ops-2-new-authority-locks-agents-out.md)
 - [A replaced authority's admin still got in](bugs/security/upkeep-5-resumed-sessions.md)
 - [upkeep-7: renewing the agents' certificate brought back the old hash key](bugs/security/upkeep-7-renewal-and-the-hash-key.md)
@@ -492,12 +554,21 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-8: requests to a handler of one connection were put in order](bugs/services/apps-8-http-connection-handlers.md)
 - [A consumer's interceptor made the thread read its whole batch (bridge-10)](bugs/services/bridge-10-interceptor-read-the-batch.md)
 - [A record that came by the application's queue was not read (bridge-14, admitted-10)](bugs/services/bridge-14-records-by-a-queue.md)
+- [With `link-hosts`, a response lost its caller as a cause (bridge-15)](bugs/services/bridge-15-linked-response.md)
+- [A gRPC request did not follow its credentials (bridge-17)](bugs/services/bridge-17-call-credentials.md)
 - [A poll within a poll left the outer records unread (bridge-2)](bugs/services/bridge-2-poll-within-poll.md)
+- [A request that Play's client sent again had no past (bridge-3)](bugs/services/bridge-3-request-sent-again.md)
+- [What a blocking gRPC stub returned did not follow the response (bridge-4)](bugs/services/bridge-4-blocking-iterator.md)
+- [`Source.future` lost its cause if the future was complete (bridge-6)](bugs/services/bridge-6-complete-future.md)
 - [A record whose topic an interceptor changed was cut from its write (bridge-7, outside-9)](bugs/services/bridge-7-rerouted-topic.md)
+- [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [A wait for a Kafka send did not follow its callback (outside-1)](bugs/services/outside-1-waits-for-a-send.md)
+- [A time-out's response was no exit (outside-2)](bugs/services/outside-2-time-out-response.md)
+- [A listener on Guava's future belonged to no actor (outside-3)](bugs/services/outside-3-guava-futures.md)
 - [The later parts of a split batch lost their commit (outside-5)](bugs/services/outside-5-split-batch.md)
+- [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
@@ -533,23 +604,48 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 | Id | Entries |
 |---|---|
+| `admin-1` | [admin-1-refilled-archive-drops-newest](bugs/recovery/admin-1-refilled-archive-drops-newest.md) |
+| `admin-2` | [admin-2-full-archives-make-no-copies](bugs/membership/admin-2-full-archives-make-no-copies.md) |
 | `admin-3` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `admin-4` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
+| `admin-5` | [admin-5-story-of-a-deleted-node](bugs/gaps/admin-5-story-of-a-deleted-node.md) |
+| `admin-6` | [admin-6-story-of-deleted-gaps](bugs/gaps/admin-6-story-of-deleted-gaps.md) |
 | `admin-7` | [admin-7-future-gap-stops-retention](bugs/ledger/admin-7-future-gap-stops-retention.md) |
 | `admin-8` | [admin-8-old-rule-made-shadow](bugs/alerts/admin-8-old-rule-made-shadow.md) |
 | `admin-9` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
+| `admin-10` | [admin-10-only-copies-leave](bugs/membership/admin-10-only-copies-leave.md) |
 | `admin-11` | [admin-11-upgrade-ends-a-late-check](bugs/gaps/admin-11-upgrade-ends-a-late-check.md) |
 | `admin-12` | [admin-12-silence-longer-than-the-log](bugs/gaps/admin-12-silence-longer-than-the-log.md) |
 | `admin-13` | [admin-13-status-denies-the-data](bugs/clients/admin-13-status-denies-the-data.md) |
 | `admin-14` | [admin-14-locks-kept-with-no-monitor](bugs/agent/admin-14-locks-kept-with-no-monitor.md) |
 | `admin-15` | [admin-15-forgotten-nodes-fill-coverage](bugs/clients/admin-15-forgotten-nodes-fill-coverage.md) |
+| `admitted-1` | [admitted-1-rolled-back-plan](bugs/recovery/admitted-1-rolled-back-plan.md) |
 | `admitted-2` | [a-collection-used-up](bugs/agent/a-collection-used-up.md) |
 | `admitted-3` | [admitted-3-order-in-mid-flow](bugs/order/admitted-3-order-in-mid-flow.md) |
+| `admitted-4` | [admitted-4-own-envelope](bugs/actors/admitted-4-own-envelope.md) |
+| `admitted-5` | [admitted-5-dropped](bugs/actors/admitted-5-dropped.md) |
+| `admitted-6` | [admitted-6-unhandled](bugs/actors/admitted-6-unhandled.md) |
+| `admitted-7` | [admitted-7-made-by-the-receiver](bugs/actors/admitted-7-made-by-the-receiver.md) |
+| `admitted-8` | [admitted-8-replicated](bugs/actors/admitted-8-replicated.md) |
+| `admitted-9` | [periodic-runs-under-through](bugs/futures/periodic-runs-under-through.md) |
 | `admitted-10` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
+| `admitted-11` | [before-the-persistence-id](bugs/actors/before-the-persistence-id.md) |
+| `admitted-12` | [an-unseen-giver-was-nobody](bugs/futures/an-unseen-giver-was-nobody.md) |
+| `admitted-13` | [admitted-13-another-sets-field](bugs/rules/admitted-13-another-sets-field.md) |
+| `admitted-14` | [admitted-14-jars-inside-a-jar](bugs/rules/admitted-14-jars-inside-a-jar.md) |
+| `admitted-15` | [admitted-15-latest-lambda](bugs/rules/admitted-15-latest-lambda.md) |
+| `admitted-16` | [a-librarys-worker](bugs/futures/a-librarys-worker.md) |
+| `admitted-17` | [the-frameworks-dead-letters](bugs/actors/the-frameworks-dead-letters.md) |
+| `admitted-18` | [a-callback-that-is-not-given-the-reply](bugs/futures/a-callback-that-is-not-given-the-reply.md) |
+| `admitted-19` | [a-stash-cut-off-by-the-exit](bugs/agent/a-stash-cut-off-by-the-exit.md) |
+| `admitted-20` | [admitted-20-renamed-class](bugs/gate/admitted-20-renamed-class.md) |
+| `admitted-22` | [admitted-22-rolled-back-feed](bugs/recovery/admitted-22-rolled-back-feed.md) |
 | `admitted-23` | [admitted-23-patch-wipes-options](bugs/agent/admitted-23-patch-wipes-options.md) |
+| `admitted-24` | [admitted-24-story-of-another-element](bugs/rules/admitted-24-story-of-another-element.md) |
 | `admitted-26` | [admitted-26-unknown-parameter](bugs/clients/admitted-26-unknown-parameter.md) |
 | `admitted-28` | [admitted-28-given-up-count-restarts](bugs/alerts/admitted-28-given-up-count-restarts.md) |
 | `admitted-29` | [admitted-29-changing-refusals](bugs/alerts/admitted-29-changing-refusals.md) |
+| `admitted-31` | [admitted-31-old-hash-key](bugs/security/admitted-31-old-hash-key.md) |
 | `admitted-32` | [admitted-32-run-that-never-joined](bugs/gaps/admitted-32-run-that-never-joined.md) |
 | `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
 | `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
@@ -577,9 +673,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md) |
 | `api-1` | [api-1-mute-passes-to-another-clause](bugs/alerts/api-1-mute-passes-to-another-clause.md) |
 | `api-2` | [accepted-set-did-not-compile](bugs/rules/accepted-set-did-not-compile.md) |
+| `api-3` | [api-3-story-after-a-layout-edit](bugs/rules/api-3-story-after-a-layout-edit.md) |
 | `api-4` | [api-4-moved-rule-loses-its-alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md) |
 | `api-5` | [story-holds-every-gap](bugs/overload/story-holds-every-gap.md) |
+| `api-6` | [api-6-story-hides-unheard-time](bugs/gaps/api-6-story-hides-unheard-time.md) |
+| `api-7` | [api-7-race-for-several-elements](bugs/rules/api-7-race-for-several-elements.md) |
+| `api-8` | [api-8-story-lacks-the-hashed-half](bugs/rules/api-8-story-lacks-the-hashed-half.md) |
 | `api-9` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
+| `api-11` | [api-11-answers-that-deny-a-report](bugs/rules/api-11-answers-that-deny-a-report.md) |
 | `api-12` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
 | `api-13` | [api-13-promoted-rules-open-gap](bugs/alerts/api-13-promoted-rules-open-gap.md) |
 | `api-14` | [api-14-posted-suspect-never-ends](bugs/alerts/api-14-posted-suspect-never-ends.md) |
@@ -602,15 +703,21 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
+| `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
+| `bridge-4` | [bridge-4-blocking-iterator](bugs/services/bridge-4-blocking-iterator.md) |
 | `bridge-5` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-6` | [bridge-6-complete-future](bugs/services/bridge-6-complete-future.md) |
 | `bridge-7` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `bridge-8` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-9` | [bridge-9-streamed-response](bugs/services/bridge-9-streamed-response.md) |
 | `bridge-10` | [bridge-10-interceptor-read-the-batch](bugs/services/bridge-10-interceptor-read-the-batch.md) |
 | `bridge-11` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-12` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-13` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-14` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
+| `bridge-15` | [bridge-15-linked-response](bugs/services/bridge-15-linked-response.md) |
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
+| `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
 | `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
@@ -691,6 +798,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gone-8` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-9` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-10` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
+| `guest-1` | [loop-on-one-key](bugs/overload/loop-on-one-key.md) |
+| `guest-2` | [guest-2-router-in-a-set-up](bugs/actors/guest-2-router-in-a-set-up.md) |
+| `guest-3` | [guest-3-stop-for-a-stashed-message](bugs/actors/guest-3-stop-for-a-stashed-message.md) |
+| `guest-4` | [guest-4-entities-of-a-region-that-shuts-down](bugs/actors/guest-4-entities-of-a-region-that-shuts-down.md) |
+| `guest-5` | [guest-5-remote-child-found-gone](bugs/actors/guest-5-remote-child-found-gone.md) |
+| `guest-6` | [guest-6-stash-then-unstash](bugs/actors/guest-6-stash-then-unstash.md) |
+| `guest-7` | [guest-7-answer-of-a-snapshot-store](bugs/actors/guest-7-answer-of-a-snapshot-store.md) |
+| `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
+| `guest-9` | [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
+| `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
 | `history-1` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
 | `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
@@ -712,6 +829,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `judge-4` | [one-trigger-stalls-a-monitor](bugs/overload/one-trigger-stalls-a-monitor.md) |
 | `jvm-1` | [a-failure-under-then-combine](bugs/agent/a-failure-under-then-combine.md) |
 | `jvm-2` | [classes-never-unloaded](bugs/agent/classes-never-unloaded.md) |
+| `jvm-3` | [parts-of-a-parallel-stream](bugs/futures/parts-of-a-parallel-stream.md) |
+| `jvm-4` | [a-task-behind-a-proxy](bugs/futures/a-task-behind-a-proxy.md) |
+| `jvm-5` | [a-callback-inside-a-step](bugs/futures/a-callback-inside-a-step.md) |
+| `jvm-6` | [the-manifest-was-shadowed](bugs/agent/the-manifest-was-shadowed.md) |
+| `jvm-7` | [a-virtual-submit-on-jdk-21](bugs/agent/a-virtual-submit-on-jdk-21.md) |
+| `jvm-8` | [invoke-all-on-virtual-threads](bugs/futures/invoke-all-on-virtual-threads.md) |
+| `jvm-9` | [a-log-line-was-a-root](bugs/actors/a-log-line-was-a-root.md) |
+| `jvm-10` | [a-helper-took-the-blame](bugs/futures/a-helper-took-the-blame.md) |
+| `jvm-11` | [joining-a-virtual-thread-on-early-jdk-21](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md) |
+| `jvm-12` | [a-queue-copied-at-each-drain](bugs/agent/a-queue-copied-at-each-drain.md) |
 | `jvm-13` | [writes-left-in-a-journals-outage](bugs/agent/writes-left-in-a-journals-outage.md) |
 | `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
 | `K2` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
@@ -731,7 +858,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `K16` | [K16-stepped-clocks](bugs/clocks/K16-stepped-clocks.md) |
 | `K17` | [K17-hung-disk](bugs/ledger/K17-hung-disk.md), [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
 | `K18` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
-| `K19` | [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md) |
+| `K19` | [K19-defect-or-capacity](bugs/overload/K19-defect-or-capacity.md), [K19-open-gap-narrowed-too-rarely](bugs/overload/K19-open-gap-narrowed-too-rarely.md) |
 | `K20` | [K20-up-and-down](bugs/membership/K20-up-and-down.md), [K20-stall-in-a-test](bugs/tests/K20-stall-in-a-test.md) |
 | `K21` | [K21-port-taken-at-once](bugs/security/K21-port-taken-at-once.md) |
 | `K23` | [K23-tests-left-out](bugs/tests/K23-tests-left-out.md) |
@@ -775,6 +902,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-3` | [admin-4-room-before-shipping](bugs/agent/admin-4-room-before-shipping.md) |
 | `libs-4` | [admin-9-ended-without-its-ring](bugs/agent/admin-9-ended-without-its-ring.md) |
 | `libs-5` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
+| `libs-6` | [libs-6-no-election-without-a-name-server](bugs/ledger/libs-6-no-election-without-a-name-server.md) |
+| `libs-7` | [libs-7-witness-old-credentials](bugs/security/libs-7-witness-old-credentials.md) |
+| `libs-8` | [libs-8-upgrade-stops-a-third-monitor](bugs/ledger/libs-8-upgrade-stops-a-third-monitor.md) |
+| `libs-9` | [libs-9-witness-dead-watch](bugs/gaps/libs-9-witness-dead-watch.md) |
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
@@ -783,6 +914,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-42` | [noted-42-witness-was-an-admin](bugs/security/noted-42-witness-was-an-admin.md) |
 | `old-agents` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
@@ -811,6 +943,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `order-4` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `order-42` | [witnesses-on-demand](decisions/witnesses-on-demand.md) |
 | `outside-1` | [outside-1-waits-for-a-send](bugs/services/outside-1-waits-for-a-send.md) |
+| `outside-2` | [outside-2-time-out-response](bugs/services/outside-2-time-out-response.md) |
+| `outside-3` | [outside-3-guava-futures](bugs/services/outside-3-guava-futures.md) |
+| `outside-4` | [outside-4-enum-case](bugs/rules/outside-4-enum-case.md) |
 | `outside-5` | [outside-5-split-batch](bugs/services/outside-5-split-batch.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
@@ -833,7 +968,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
+| `press-2` | [chains-of-a-failed-batch](bugs/overload/chains-of-a-failed-batch.md) |
+| `press-3` | [lists-of-literals](bugs/overload/lists-of-literals.md) |
+| `press-4` | [search-past-a-wildcard](bugs/overload/search-past-a-wildcard.md) |
 | `press-5` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
+| `press-7` | [two-deaths-in-a-burst](bugs/overload/two-deaths-in-a-burst.md) |
 | `public-1` | [public-1-fatal-errors](bugs/actors/public-1-fatal-errors.md) |
 | `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
 | `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
@@ -854,6 +993,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `record-6` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md) |
 | `record-7` | [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
+| `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
+| `retry-2` | [retry-2-cache-miss-before-a-stash](bugs/futures/retry-2-cache-miss-before-a-stash.md) |
+| `retry-3` | [retry-3-reused-completer](bugs/agent/retry-3-reused-completer.md) |
+| `retry-4` | [retry-4-when-all-complete](bugs/futures/retry-4-when-all-complete.md) |
+| `retry-5` | [retry-5-listenable-future-task](bugs/futures/retry-5-listenable-future-task.md) |
+| `retry-6` | [retry-6-sequential-executor](bugs/futures/retry-6-sequential-executor.md) |
 | `review-1` | [review-1-rejoin-that-never-ends](bugs/ledger/review-1-rejoin-that-never-ends.md) |
 | `review-2` | [operator-3-old-consent](bugs/recovery/operator-3-old-consent.md) |
 | `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
