@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /** Takes a finished batch apart or changes its times, without decoding its records. */
@@ -40,6 +41,11 @@ public final class FinishedBatch {
   /** Returns the same batch, with a clock error of at least this much. */
   public static byte[] withClockError(byte[] batch, int micros) {
     return withHeader(batch, old -> old.withClockError(Math.max(old.clockErrorMicros(), micros)));
+  }
+
+  /** Returns the batch with the clock error that follows from its header, be that smaller. */
+  public static byte[] withExactClockError(byte[] batch, ToIntFunction<BatchHeader> error) {
+    return withHeader(batch, old -> old.withClockError(error.applyAsInt(old)));
   }
 
   public static byte[] withWatermark(byte[] batch, long time) {

@@ -15,4 +15,7 @@ interface Batches {
 
   /** Makes every batch from this one to the latest state a clock error of at least this much. */
   void widenClockError(long from, int micros);
+
+  /** Lets the batches state a smaller clock error. One that stays too large is still true. */
+  default void narrowClockError(Hindsight hindsight) {}
 }

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MeasuredClock {
   /** One part in 2,000 is the most that ntpd and systemd-timesyncd change a clock's pace. */
-  private static final long DRIFT_DIVISOR = 2_000;
+  static final long DRIFT_DIVISOR = 2_000;
 
   /** Chrony may change it by one part in 12, here and at the monitor. */
   private static final long SLEW_DIVISOR = 6;
 
   /** That pace is allowed for only this long after it was seen, since it costs much accuracy. */
   private static final long SLEW_NANOS = 10_000_000_000L;
+
+  /** In a shorter time between two measurements, the drift is too small to matter. */
+  private static final long HINDSIGHT_NANOS_MIN = 60_000_000_000L;
 
   private final LongSupplier localNanos;
   private long offsetNanos;
@@ -33,6 +36,7 @@ public final class MeasuredClock {
   private long measuredAt;
   private long slewNanosLeft;
   private int samples;
+  private @Nullable Hindsight hindsight;
 
   /** Null until the time is in use. */
   private @Nullable SharedClock shared;
@@ -70,6 +74,7 @@ public final class MeasuredClock {
     long lowest = (time - error) * 1000 - receivedNanos;
     long highest = (time + error + 1) * 1000 - sentNanos;
     long jump = 0;
+    hindsight = null;
     if (samples++ > 0) {
       long elapsed = receivedNanos - measuredAt;
       long drift = drift(elapsed);
@@ -82,6 +87,13 @@ public final class MeasuredClock {
       if (apart <= drift) {
         lowest = Math.max(lowest, lowestOffset - drift);
         highest = Math.min(highest, highestOffset + drift);
+        if (elapsed >= HINDSIGHT_NANOS_MIN && drift == elapsed / DRIFT_DIVISOR) {
+          hindsight =
+              new Hindsight(
+                  (measuredAt + offsetNanos) / 1000,
+                  (receivedNanos + offsetNanos) / 1000,
+                  micros(Math.max(highest - offsetNanos, offsetNanos - lowest)));
+        }
       } else {
         // This machine was frozen, a clock is being slewed, or cluster time jumped.
         jump = Math.max(Math.abs(lowest - offsetNanos), Math.abs(highest - offsetNanos));
@@ -100,6 +112,11 @@ public final class MeasuredClock {
     }
     worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
     return jump == 0 ? 0 : micros(jump);
+  }
+
+  /** Null unless the last sample came after a long time, and showed neither a jump nor a slew. */
+  @Nullable Hindsight hindsight() {
+    return hindsight;
   }
 
   /** From here on the time is in use, and never falls. Earlier samples may move it freely. */

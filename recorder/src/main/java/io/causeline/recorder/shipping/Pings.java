@@ -79,6 +79,10 @@ final class Pings {
     if (jump > 0) {
       spool.widenClockError(confirmed, jump);
     }
+    Hindsight hindsight = clock.hindsight();
+    if (hindsight != null) {
+      spool.narrowClockError(hindsight);
+    }
     while (!unanswered.isEmpty() && pong.nonce() - unanswered.getFirst().nonce() >= 0) {
       confirmed = unanswered.removeFirst().confirms();
     }

@@ -14,6 +14,8 @@ public final class Spool implements Batches {
   /** Idle nodes make tiny batches, so their number needs a limit too: about 27 minutes of them. */
   private static final int BATCHES_MAX = 1 << 14;
 
+  private static final int HINDSIGHTS_MAX = 4;
+
   /** A spool this small lies on the heap, so that an application's JVM can have one. */
   public static final int BYTES_MIN = 256 << 10;
 
@@ -26,6 +28,7 @@ public final class Spool implements Batches {
   private final long[] starts = new long[BATCHES_MAX];
 
   private final Deque<Jump> jumps = new ArrayDeque<>();
+  private final Deque<Hindsight> hindsights = new ArrayDeque<>();
   private long oldest;
   private long next;
   private long end;
@@ -57,6 +60,7 @@ public final class Spool implements Batches {
 
   void clear() {
     jumps.clear();
+    hindsights.clear();
     oldest = 0;
     next = 0;
   }
@@ -86,6 +90,9 @@ public final class Spool implements Batches {
     long start = starts[index(number)];
     long until = number + 1 == next ? end : starts[index(number + 1)];
     byte[] batch = CircularCopy.get(bytes, start, (int) (until - start));
+    for (Hindsight hindsight : hindsights) {
+      batch = FinishedBatch.withExactClockError(batch, hindsight::errorOf);
+    }
     for (Jump jump : jumps) {
       if (number >= jump.from() && number < jump.until()) {
         batch = FinishedBatch.withClockError(batch, jump.micros());
@@ -98,6 +105,14 @@ public final class Spool implements Batches {
   public void widenClockError(long from, int micros) {
     jumps.removeIf(jump -> jump.until() <= oldest);
     jumps.addLast(new Jump(from, next, micros));
+  }
+
+  @Override
+  public void narrowClockError(Hindsight hindsight) {
+    if (hindsights.size() == HINDSIGHTS_MAX) {
+      hindsights.removeFirst();
+    }
+    hindsights.addLast(hindsight);
   }
 
   /** Whether one more batch of this length would push none out. */

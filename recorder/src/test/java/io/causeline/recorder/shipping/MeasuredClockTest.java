@@ -2,9 +2,17 @@ package io.causeline.recorder.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.recorder.MemoryNode;
 import io.causeline.recorder.ring.Ring;
 import io.causeline.recorder.ring.Segment;
+import io.causeline.wire.BatchHeader;
+import io.causeline.wire.CapturePlan;
+import io.causeline.wire.FinishedBatch;
+import io.causeline.wire.protocol.AgentMessage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +72,32 @@ class MeasuredClockTest {
     assertThat(clock.takeError()).isGreaterThanOrEqualTo(30_000_000);
     assertThat(clock.takeError()).isLessThan(100);
     assertThat(Math.abs(clock.now() - trueNanos / 1000)).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-490, -20, 0, 20, 490})
+  void afterALongOutageEachBatchStatesItsDriftFromTheNearerEnd(int driftPpm) {
+    roundTrip(50_000, 50_000, 0);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    Spool spool = new Spool(Spool.BYTES_MIN);
+    List<Long> wrongBy = new ArrayList<>();
+    Consumer<byte[]> store =
+        batch -> {
+          wrongBy.add(Math.abs(clock.now() - trueNanos / 1000));
+          spool.add(FinishedBatch.withClockError(batch, clock.takeError()));
+        };
+    var node = new MemoryNode(1, CapturePlan.EMPTY, 1 << 12, () -> clock.now() * 1000, store);
+    for (int second = 0; second < 1_500; second++) {
+      pass(1_000_000_000, driftPpm);
+      node.flushWholeSlices();
+    }
+    new Pings(spool).answered(new AgentMessage.Pong(localNanos, trueNanos / 1000, 0), clock, 0);
+
+    assertThat(spool.next() - spool.oldest()).isGreaterThan(1_400);
+    for (long number = spool.oldest(); number < spool.next(); number++) {
+      assertThat((long) BatchHeader.read(spool.get(number)).clockErrorMicros())
+          .isBetween(wrongBy.get((int) number), Math.abs(driftPpm) > 20 ? 760_000L : 400_000L);
+    }
   }
 
   private void roundTrip(long outNanos, long backNanos, int driftPpm) {
