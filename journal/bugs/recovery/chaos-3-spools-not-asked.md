@@ -1,6 +1,8 @@
 # After a power loss, records count as lost that the spools still hold
 
-The test of the whole cluster under faults found chaos-3. After all five monitors lost power, 76 and 64 of 200 violations had no report, although both JVMs ran on. **It is still open.**
+The test of the whole cluster under faults found chaos-3. After all five monitors lost power, 76 and 64 of 200 violations had no report, although both JVMs ran on.
+
+## The first attempt
 
 By the code, `Intake.request` refuses any slice that is over 20 s behind `checkedThrough`. With that limit removed the script passed once, which proves nothing, since it fails only in some runs.
 
@@ -9,3 +11,18 @@ The results were the same with the limit and without it, so the removal was not 
 
 So there is a second cause. Without the limit, the fetcher gave up 11 times in those two runs, each time for a live node that its intake had called beyond its spool. The spool had every batch.
 That answer came from the last line of `SpoolCursor.prospect`, which calls a slice lost once an earlier one has been asked for. Neither expiry at the asker nor its patience played a part. Why the resent pieces had not reached the asker is not known.
+
+## The fix
+
+That simulation had kept the checkpoints, so no replay went back 20 s and the limit played no part. A power loss takes the recent checkpoints too.
+With four monitors' checkpoints set back by 23 s, 7 of 8 seeds had gaps for missing records. Without the limit none of 28 had. So the limit is deleted: whatever a partition needs is asked of the spool.
+
+**Cost.** A search for an old slice that no disk has can make an agent send its spool again, once in 10 s.
+
+**Test.** `CheckedLateTest.whatNoDiskHasAfterAnOutageComesFromTheSpools`, of the simulation.
+
+## What is left
+
+The first simulation still gives such gaps in 1 of 12 seeds. A trace showed that the intake had received those batches twice, and that the asker still had none.
+The simulated log has 64 KB of memory, and gives up what it has not written when a backlog overflows that. With 4 MB the same seed has no such gap. A real monitor has far more, but a slow disk could do the same.
+Asking a third time was not tried: with disks that are full, every slice would start a resend of the whole spool.

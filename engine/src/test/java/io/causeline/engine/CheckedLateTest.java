@@ -97,6 +97,37 @@ class CheckedLateTest {
         .containsOnly(1L);
   }
 
+  @ParameterizedTest(name = "the monitors restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aClauseThatHasEndedMeanwhileKeepsItsCounts(boolean restart) throws RuleException {
+    String rule =
+        "rule r { when Dock sends Release(shipment: s) %s"
+            + " must be preceded by Dock sends Ack(shipment: s) within 1s }";
+    Scene scene =
+        new Scene(rule.formatted("must be preceded by any sends Ack(shipment: s) within 2s"));
+    scene.pass(ofSeconds(3));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(3));
+    Entity dock = scene.east.start("Dock", 1).wakes();
+    dock.sends(new Ack(7));
+    dock.sends(new Release(7));
+    scene.pass(ofSeconds(4));
+    var before = scene.counts("r");
+    assertThat(before.held()).isEqualTo(2);
+
+    scene.apply(rule.formatted(""));
+    scene.pass(ofSeconds(2));
+    if (restart) {
+      scene.checkpoint(true);
+      scene.restartMonitors();
+    }
+    scene.west.becomes(NodeState.Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.counts("r").triggers()).isEqualTo(before.triggers());
+    assertThat(scene.counts("r").held()).isEqualTo(2);
+  }
+
   private static void breaksTheRule(Entity dock) {
     dock.sends(new Ack(7));
     dock.sends(new Release(7));

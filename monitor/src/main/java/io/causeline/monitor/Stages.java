@@ -332,6 +332,7 @@ public final class Stages {
     EngineConfig config = machine.engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
     config.checkedThrough = () -> around.ledger().view().promisedThrough();
+    config.logKeeps = slice -> !store.hasExpired(slice);
     return new KeyOwner(config, post, recentStates);
   }
 

@@ -2,6 +2,7 @@ package io.causeline.engine.host;
 
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** An engine's limits and resources. An engine reads them once, when it is made. */
@@ -68,6 +69,9 @@ public final class EngineConfig {
 
   /** The latest {@code checkedThrough} that readers have. It can move far within a starved turn. */
   public LongSupplier checkedThrough = () -> 0;
+
+  /** Whether the log still has a slice that is older than it usually keeps them. */
+  public LongPredicate logKeeps = slice -> false;
 
   public StateMemory stateMemory = LongBuffer::allocate;
 

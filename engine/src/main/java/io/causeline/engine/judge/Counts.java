@@ -52,10 +52,23 @@ public final class Counts {
   private static final class Total {
     final long installedAt;
     final long[] byKind = new long[KINDS];
+
+    /** Each clause's part of that, by its trigger's name. Some that have ended are left out. */
+    final Map<String, long[]> byClause = new HashMap<>();
+
     boolean isPressing;
 
     Total(long installedAt) {
       this.installedAt = installedAt;
+    }
+
+    long[] of(String clause) {
+      return byClause.computeIfAbsent(clause, unused -> new long[KINDS]);
+    }
+
+    void add(String clause, int kind, long amount) {
+      byKind[kind] += amount;
+      of(clause)[kind] += amount;
     }
   }
 
@@ -121,7 +134,7 @@ public final class Counts {
           total.isPressing |=
               at % KINDS > Kind.HELD.ordinal()
                   || total.byKind[Kind.TRIGGERS.ordinal()] < FEW_TRIGGERS;
-          total.byKind[at % KINDS] += counts[at];
+          total.add(check.trigger.name, at % KINDS, counts[at]);
         }
       }
       currentEnd = 0;
@@ -141,6 +154,49 @@ public final class Counts {
       byRule.put(rule, fresh);
     }
     return fresh;
+  }
+
+  /** A late pass has not judged the clauses that have ended, so the first one's counts stand. */
+  public void takeEndedClausesFrom(Counts first, Plan plan) {
+    first.byRule.forEach(
+        (rule, theirs) ->
+            theirs.byClause.forEach(
+                (clause, counts) -> {
+                  if (hasEnded(clause, plan)) {
+                    Total own = total(rule, theirs.installedAt);
+                    for (int kind = 0; kind < KINDS; kind++) {
+                      own.add(clause, kind, counts[kind] - own.of(clause)[kind]);
+                    }
+                  }
+                }));
+    forUnsettledOfEnded(plan, (end, check, kind, amount) -> add(end, check, kind, -amount));
+    first.forUnsettledOfEnded(plan, this::add);
+  }
+
+  private interface Unsettled {
+    void accept(long end, Check check, Kind kind, long amount);
+  }
+
+  private void forUnsettledOfEnded(Plan plan, Unsettled each) {
+    bySlice.forEach(
+        (end, counts) -> {
+          for (int at = 0; at < counts.length; at++) {
+            Check check = counts[at] == 0 ? null : plan.checksEver().get(at / KINDS);
+            if (check != null && check.trigger.retired) {
+              each.accept(end, check, Kind.values()[at % KINDS], counts[at]);
+            }
+          }
+        });
+  }
+
+  /** For a pass whose place no late pass will take. The rules' totals stay as they are. */
+  public void forgetEndedClauses(Plan plan) {
+    byRule.values().forEach(total -> total.byClause.keySet().removeIf(it -> hasEnded(it, plan)));
+  }
+
+  private static boolean hasEnded(String clause, Plan plan) {
+    Slot trigger = plan.named(clause);
+    return trigger == null || trigger.retired;
   }
 
   /** Has totals, if only of 0, for the plan's rules, and drops those that nobody knows any more. */
@@ -208,6 +264,9 @@ public final class Counts {
         (rule, total) -> {
           out.text(rule).varint(total.installedAt);
           Arrays.stream(total.byKind).forEach(out::signed);
+          out.varint(total.byClause.size());
+          total.byClause.forEach(
+              (clause, counts) -> Arrays.stream(counts).forEach(out.text(clause)::signed));
         });
     for (Check check : unsettledChecks().stream().mapToObj(plan.checksEver()::get).toList()) {
       out.text(check.trigger.name);
@@ -226,14 +285,18 @@ public final class Counts {
   }
 
   /** What is read takes the place of all that was here. */
-  public void read(ByteReader in, Plan plan) {
+  public void read(ByteReader in, Plan plan, boolean hasClauses) {
     bySlice.clear();
     byRule.clear();
     currentEnd = 0;
     since = in.varint();
     lostMatches = in.int8() != 0;
     for (int left = in.count(); left > 0; left--) {
-      Arrays.setAll(total(in.text(), in.varint()).byKind, kind -> in.signed());
+      Total total = total(in.text(), in.varint());
+      Arrays.setAll(total.byKind, kind -> in.signed());
+      for (int clauses = hasClauses ? in.count() : 0; clauses > 0; clauses--) {
+        Arrays.setAll(total.of(in.text()), kind -> in.signed());
+      }
     }
     for (String name = in.text(); !name.isEmpty(); name = in.text()) {
       Slot trigger = plan.named(name);

@@ -100,7 +100,7 @@ public final class KeyOwner {
     limits = new ClauseAllowances(config);
     pacing = new Pacing(config, plan, limits, questions, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
-    lateChecking = new LateChecking(config, roster, passes, room, pacing, keptCells);
+    lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
     lateStep = new LateStep(config, toKeys);
     supply = new Supply(Request.Purpose.CHECKING, config, null);
     lateSupply = new Supply(Request.Purpose.LATE_CHECKING, config, keptCells);

@@ -5,6 +5,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.NodesById;
+import io.causeline.engine.plan.Plan;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Outline;
 import io.causeline.engine.state.Chunks;
@@ -31,6 +32,7 @@ final class LateChecking {
   private static final int LARGE_BYTES = 2 << 20;
 
   private final EngineConfig config;
+  private final Plan plan;
   private final NodesById roster;
   private final Passes passes;
   private final LateRoom room;
@@ -44,6 +46,7 @@ final class LateChecking {
 
   LateChecking(
       EngineConfig config,
+      Plan plan,
       NodesById roster,
       Passes passes,
       LateRoom room,
@@ -52,6 +55,7 @@ final class LateChecking {
     this.pacing = pacing;
     this.cells = cells;
     this.config = config;
+    this.plan = plan;
     this.roster = roster;
     this.passes = passes;
     this.room = room;
@@ -111,9 +115,13 @@ final class LateChecking {
     long keptFrom = partition.pass.moment.frontier() - outline.retentionMicros();
     Copy copy = partition.copy;
     Pass late = partition.latePass;
-    if (copy != null && Slices.firstMicro(late == null ? copy.slice : late.nextSlice) < keptFrom) {
-      stop(partition);
-      partition.copy = null;
+    if (copy != null) {
+      long next = late == null ? copy.slice : late.nextSlice;
+      // The log keeps what a copy needs beyond its age, which one that only waits must not cause.
+      if (Slices.firstMicro(next) < keptFrom && !(copy.isDue() && config.logKeeps.test(next))) {
+        stop(partition);
+        partition.copy = null;
+      }
     }
     if (partition.parked != null && Slices.firstMicro(partition.parked.slice) < keptFrom) {
       partition.parked = null;
@@ -388,6 +396,7 @@ final class LateChecking {
   /** The late pass's counts take the place of the first one's. */
   private void replace(Partition partition, Copy copy, Pass late) {
     partition.statements.oweAll();
+    late.scope.output.counts.takeEndedClausesFrom(partition.pass.scope.output.counts, plan);
     passes.close(partition.pass);
     late.scope.isLate = false;
     // A run of empty slices can take it past its stop.

@@ -112,7 +112,7 @@ final class Snapshots {
     for (int at = 0; at < readers.size(); at++) {
       ByteReader in = readers.get(at);
       Renumbering renumbering = Renumbering.read(in, types.newReader(), plan);
-      pass.scope.output.counts.read(in, plan);
+      pass.scope.output.counts.read(in, plan, heads.get(at).format != FORMAT_OF_0_6_0);
       in.count(); // The length of the rows, which say themselves where they end.
       pass.rows.read(in, scratch, row -> row.translate(renumbering, removed), lost);
       pass.residences.read(in);

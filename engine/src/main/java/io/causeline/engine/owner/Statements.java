@@ -43,6 +43,9 @@ final class Statements {
     }
     if (stated.isEmpty()) {
       counts.follow(plan, situation.counts().keySet());
+      if (partition.copies().isEmpty()) {
+        counts.forgetEndedClauses(plan);
+      }
     }
     changed = routineMayWait(counts, situation);
     allStatedAt = changed ? allStatedAt : situation.now();

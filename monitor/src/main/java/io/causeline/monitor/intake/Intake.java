@@ -58,9 +58,6 @@ public final class Intake implements FetchServer.Spools {
   /** A watermark this far in the future would make the monitors vouch for time yet to come. */
   private static final long AHEAD_MICROS_MAX = 5_000_000;
 
-  /** No replay goes further back than this, and an older slice is not worth a long resend. */
-  private static final long RESEND_MICROS_MAX = 2 * Timing.PROMISE;
-
   private final Surroundings around;
   private final Executor thread;
   private final Rulebook rulebook;
@@ -274,8 +271,7 @@ public final class Intake implements FetchServer.Spools {
     if (prospect == SpoolCursor.Prospect.COMING || relay.hasUnconfirmed(node, end)) {
       return true;
     }
-    if (prospect == SpoolCursor.Prospect.LOST
-        || end < around.ledger().view().overallCheckedThrough() - RESEND_MICROS_MAX) {
+    if (prospect == SpoolCursor.Prospect.LOST) {
       return false;
     }
     long from = notBefore.getAsLong();

@@ -5,12 +5,15 @@ import static io.causeline.monitor.sim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import io.causeline.wire.Keys;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Faults that keep late checking from finishing. The oracle fails a violation that has no report if
@@ -29,6 +32,41 @@ class CheckedLateTest {
               .isNotEmpty()
               .allMatch(gap -> gap.checkedLate().isEmpty());
         });
+  }
+
+  @Test
+  void anOutageThatOutlastsTheLogIsCheckedLate() {
+    play(1, world -> assertAllCheckedAfterOutage(world, 50));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void whatNoDiskHasAfterAnOutageComesFromTheSpools(int seconds) {
+    play(
+        1,
+        world -> {
+          List<Runnable> losses =
+              world.monitors.subList(0, 4).stream().map(it -> it.disk.stopSyncing()).toList();
+          pass(world, 23 * SECOND);
+          losses.forEach(Runnable::run);
+          assertAllCheckedAfterOutage(world, seconds);
+        });
+  }
+
+  private static void assertAllCheckedAfterOutage(World world, int seconds) {
+    long began = world.timeline.now();
+    world.monitors.forEach(SimMonitor::kill);
+    pass(world, seconds * SECOND);
+    world.monitors.forEach(SimMonitor::start);
+    pass(world, 40 * SECOND);
+
+    assertThat(world.ledger.gaps.values())
+        .map(Gap::reason)
+        .noneMatch(reason -> reason.contains("did not arrive"));
+    assertThat(world.ledger.reports.values())
+        .filteredOn(report -> Times.micros(report.settledAt()) > began + 5 * SECOND)
+        .anyMatch(report -> Times.micros(report.settledAt()) < began + 10 * SECOND);
+    assertThat(world.ledger.view().counts().values()).allMatch(counts -> counts.unchecked() == 0);
   }
 
   @Test

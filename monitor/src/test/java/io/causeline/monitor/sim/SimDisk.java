@@ -39,6 +39,16 @@ public final class SimDisk implements SegmentFiles, ChainFiles {
     }
   }
 
+  /** Returns a power loss that takes the whole log, and the checkpoints from now on. */
+  Runnable stopSyncing() {
+    Map<Integer, byte[]> synced = Map.copyOf(chains);
+    return () -> {
+      segments.clear();
+      chains.clear();
+      chains.putAll(synced);
+    };
+  }
+
   @Override
   public List<Long> list() {
     return List.copyOf(segments.keySet());
