@@ -8,6 +8,8 @@
 
 **Fix.** The actor's open requests are kept by what their answers repeat (`StoreRequests`). The answer is caused by the step that asked, and the contract now says so. See [the decision](../../decisions/answers-of-a-store.md).
 
+**The same mistake elsewhere.** A typed actor that heard of a deletion during a later write gave its reaction to that write. `deletedDuringWrite` in `OrderIT` showed that after the first fix.
+
 **Cost.** A small map for each actor with an open request.
 
 **Test.** `saveSnapshot`, `deleteSnapshot`, `deleteSnapshots` and `deleteMessages` in `AnswersIT`. `lab/finds/run guest-7` runs the case that showed it.

@@ -24,6 +24,7 @@ object OrderApp {
     new PartScenes(shared).playAll()
     new StashScenes(shared).playAll()
     new RouterScenes(shared).playAll()
+    if (!Scene.skips("persistence")) new RetentionScenes(shared).playAll()
     new AbsenceScenes(shared).playAll()
     new PoolScenes(shared).playAll()
     new PeriodicScenes(shared).playAll()

@@ -316,10 +316,13 @@ public final class Activation {
     mark(traced().placeOfWrite());
   }
 
-  /** Comes back to the step that began that write, unless the message is a step of its own. */
+  /**
+   * Comes back to the step that began that write, unless the message has its own cause: it is a
+   * step, or {@link StoreRequests} has stamped it.
+   */
   public void returnToWrite() {
     OwnCarrier write = traced().write;
-    if (write != null && !inStep) {
+    if (write != null && !inStep && frame.payload != BuiltIn.PERSISTED) {
       returnTo(write, BuiltIn.PERSISTED);
     }
   }
