@@ -105,11 +105,14 @@ export function liveTests(given) {
     assert.equal(await page.locator(".timeline a:focus").count(), 1);
 
     await page.getByRole("link", { name: "Cluster" }).click();
+    await page.getByRole("heading", { name: /^\d+ rules?$/ }).waitFor();
     await page.getByRole("link", { name: "paid-release", exact: true }).focus();
-    await page
-      .locator("section table")
-      .first()
-      .evaluate((it) => it.style.setProperty("width", "2000px"));
+    // A width on the table itself would go whenever a count changes and it is drawn again.
+    await page.evaluate(() => {
+      const sheet = new CSSStyleSheet();
+      sheet.replaceSync("section table { width: 2000px !important }");
+      document.adoptedStyleSheets = [sheet];
+    });
     await page
       .locator("section")
       .first()
@@ -178,6 +181,24 @@ export function liveTests(given) {
     });
     await page.getByRole("link", { name: "Dock 7 sent" }).click();
     await page.getByRole("link", { name: "its gap" }).waitFor();
+    await page.close();
+  });
+
+  test("a suspect that becomes a report is shown as one, until that is deleted", async () => {
+    const old = report(7, { settledAt: START });
+    /** @type {Record<string, unknown>} */
+    const answers = { "suspects/r7": { id: "g", suspects: [old] } };
+    const { page, refresh } = await open("suspects/r7", answers);
+    await page.getByText("Not a report").waitFor();
+    Object.assign(answers, { "suspects/r7": 404, "reports/r7": old });
+    await refresh();
+    await page.getByRole("heading", { name: /^Violation/ }).waitFor();
+    assert.equal(await page.getByText("Not a report").count(), 0);
+
+    answers["reports/r7"] = 404;
+    await refresh();
+    await page.getByText("It was cleared, or deleted").waitFor();
+    await page.getByRole("heading", { name: /^Violation/ }).waitFor({ state: "hidden" });
     await page.close();
   });
 

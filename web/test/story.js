@@ -55,6 +55,17 @@ export function storyTests(given) {
     await page.getByText("unknown unit 'fortnights'").waitFor();
   });
 
+  test("an event's causes are sought in the time of the story that showed it", async () => {
+    const shown = story({ events: [event(0, "Dock/1")] });
+    const { page } = await open("trace?actor=Dock/1&since=2h", { trace: shown });
+    await page.locator(".row").first().click();
+    const link = await page.getByRole("link", { name: "Its causes" }).getAttribute("href");
+
+    const query = Object.fromEntries(new URLSearchParams(link?.split("?")[1]));
+    assert.deepEqual(query, { actor: "Dock/1", from: shown.from, to: shown.to, why: "e0" });
+    await page.close();
+  });
+
   test("a long search shows its progress, and a loss appears in its place", async () => {
     let done = false;
     const progress = { job: "j", searchedBackTo: "2027-01-04T10:30:00Z", waiting: true };

@@ -32,14 +32,26 @@ export function reportView(id) {
 /** @param {string} id @returns {View} */
 export function suspectView(id) {
   return chainView(async () => {
-    /** @type {Gap} */
-    const gap = await get(`suspects/${id}`);
-    const report = gap.suspects?.find((candidate) => candidate.id === id);
-    if (!report) {
-      throw new Error("This is no longer a suspect: it was cleared, or it became a report.");
+    /** @type {Gap | undefined} */
+    const gap = await get(`suspects/${id}`).catch(ifAbsent);
+    const suspect = gap?.suspects?.find((candidate) => candidate.id === id);
+    if (suspect) {
+      return { report: suspect, gapId: gap?.id };
     }
-    return { report, gapId: gap.id };
+    /** @type {Violation | undefined} */
+    const report = await get(`reports/${id}`).catch(ifAbsent);
+    if (!report) {
+      throw new Error(`no suspect has the id ${id}. It was cleared, or deleted.`, { cause: 404 });
+    }
+    return { report };
   });
+}
+
+/** @param {Error} failure @returns {undefined} */
+function ifAbsent(failure) {
+  if (failure.cause !== 404) {
+    throw failure;
+  }
 }
 
 /** @typedef {{report: Violation, gapId?: string}} Shown a suspect has a gap */
@@ -47,6 +59,7 @@ export function suspectView(id) {
 /** @param {() => Promise<Shown>} load */
 function chainView(load) {
   let settled = false;
+  let loadedAt = "";
   const exportTrouble = html("p", { class: "finding", role: "alert", hidden: "" });
   const heading = part((/** @type {Shown} */ shown) => drawHeading(shown, exportTrouble));
   const rule = part((/** @type {Violation} */ report) => [drawRule(report)]);
@@ -65,12 +78,20 @@ function chainView(load) {
     title: "Report",
     element: html("div", {}, heading.element, exportTrouble, body),
     async refresh(status) {
-      if (settled) {
+      // One of these changes with each deletion.
+      const stored = `${status.reports} ${status.deletedThrough}`;
+      if (settled && stored === loadedAt) {
         return;
       }
-      const { report, gapId } = await load();
+      const { report, gapId } = await load().catch((failure) => {
+        if (failure.cause === 404) {
+          heading.element.hidden = body.hidden = true;
+        }
+        throw failure;
+      });
+      loadedAt = stored;
       view.title = report.summary;
-      body.hidden = false;
+      heading.element.hidden = body.hidden = false;
       heading.update({ report, gapId });
       rule.update(report);
       chain.update(report);

@@ -107,7 +107,9 @@ function progress({ from, to }, { searchedBackTo, waiting }) {
 
 /** @param {Story} story @param {Record<string, string>} query */
 function draw(story, query) {
-  const { why, after, ...whole } = query;
+  const { why, after, since, ...asked } = query;
+  // A busy actor's latest events are soon others, so links keep this story's time.
+  const whole = { ...asked, from: story.from, to: story.to };
   const subject = query.actor ?? `${query.field ?? "key"} ${query.key}`;
   return [
     html("h1", {}, `${story.events.length > 0 ? "Events" : "No events"} of ${subject}`),
