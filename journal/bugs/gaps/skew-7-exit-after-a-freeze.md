@@ -11,6 +11,6 @@ and no later batch carries that loss up to the true time. So the node counts as 
 **Fix.** If a node's last batch states an error of over 500 ms, the monitor that takes it dates the end later by that error, but not after the present. That moves the batch's watermark, and so its loss and the roster's time.
 The goodbye of a killed node moves likewise. In the monitor this also covers agents of 0.6.0 and shipped spools, which a fix in `LiveNode` would not.
 
-**Tests.** `SingleFaultsTest.aJvmThatExitsWithAWrongClockHasAGapUntilItsLatestPossibleEnd`, and `lab/finds/run skew-7`.
+**Tests.** `SingleFaultsTest.aJvmThatExitsWithAWrongClockHasAGapUntilItsLatestPossibleEnd`, and `lab/finds/run skew-7`. The test's first form looked only at the gaps, and passed without the fix.
 
 **Cost.** The gap of a node whose clock was fast is longer than it need be, by that error at most.

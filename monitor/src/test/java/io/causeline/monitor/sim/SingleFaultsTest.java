@@ -311,6 +311,10 @@ class SingleFaultsTest {
 
     assertThat(world.ledger.gaps.values())
         .anyMatch(gap -> gap.reason().contains("clock") && Oracle.spans(gap, trueEnd));
+    assertThat(world.ledger.roster())
+        .filteredOn(node -> world.ledger.hasExited(node.id()))
+        .singleElement()
+        .matches(node -> node.since() >= trueEnd);
   }
 
   private Map<String, Instant> startsOfUnheardGaps() {
