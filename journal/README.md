@@ -237,6 +237,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [K9: a webhook gave up items that its receiver would have taken](bugs/alerts/K9-webhook-gives-up.md)
 - [admin-8: a rule of 0.5.0 that became a shadow lost its gaps' ends](bugs/alerts/admin-8-old-rule-made-shadow.md)
+- [admitted-25: a webhook is told that a resolved bug is back, for reports of another group](bugs/alerts/admitted-25-regressed-too-early.md)
 - [admitted-28: a restart erased the count of what a webhook gave up](bugs/alerts/admitted-28-given-up-count-restarts.md)
 - [admitted-29: a report that was refused with two statuses in turn stopped its webhook](bugs/alerts/admitted-29-changing-refusals.md)
 - [api-1: a mute passed to another clause](bugs/alerts/api-1-mute-passes-to-another-clause.md)
@@ -275,12 +276,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
 - [page-12 to page-19: green that was not earned, and explanations that misled](bugs/clients/page-12-coverage-and-explanations.md)
+- [page-20 and page-41: the page went on showing what was no longer there](bugs/clients/page-20-suspect-that-became-a-report.md)
+- [page-21: a busy actor's story changed under its reader](bugs/clients/page-21-story-moves-under-its-reader.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
 
 ### Clocks
 
 - [K16: a restart of all five after three wall clocks were stepped (fixed, but for K16d)](bugs/clocks/K16-stepped-clocks.md)
+- [admitted-30: what a node recorded after 17 minutes without monitors was thrown away](bugs/clocks/admitted-30-long-outage.md)
 - [Cluster time began tens of milliseconds behind the wall clock (oracle-1)](bugs/clocks/cluster-time-starts-behind.md)
 - [A frozen machine's stale times decided deadlines](bugs/clocks/core-1-misdated-records.md)
 - [ops-5: `status` advised a restart that no longer reset cluster time](bugs/clocks/ops-5-advice-on-cluster-time.md)
@@ -306,6 +310,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A slow callback's sends stopped matching its actor (agent-13)](bugs/futures/agent-13-slow-callback.md)
 - [Order through threads, parallel streams and routers (agent-16, agent-18, agent-19)](bugs/futures/agent-19-threads-and-tasks.md)
 - [agent-20: a `SubmissionPublisher` and a wait for a pool's end ordered nothing](bugs/futures/agent-20-unseen-hand-overs.md)
+- [An element of `mapAsync` had unknown causes if a later future was complete](bugs/futures/an-overtaken-element.md)
 - [A task with an unknown giver counted as surely no actor's (admitted-12)](bugs/futures/an-unseen-giver-was-nobody.md)
 - [apps-12, apps-13 and foldAsync: three more ways of futures](bugs/futures/apps-12-futures-of-converters.md)
 - [apps-2: on virtual threads, the framework's own tasks counted as the application's](bugs/futures/apps-2-virtual-thread-executor.md)
@@ -346,6 +351,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
+- [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
@@ -490,6 +496,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admin-1: an archive that was refilled dropped its newest slices first](bugs/recovery/admin-1-refilled-archive-drops-newest.md)
 - [admitted-1: after a rollback, an agent kept rules that no longer existed](bugs/recovery/admitted-1-rolled-back-plan.md)
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
+- [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
@@ -642,11 +649,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-22` | [admitted-22-rolled-back-feed](bugs/recovery/admitted-22-rolled-back-feed.md) |
 | `admitted-23` | [admitted-23-patch-wipes-options](bugs/agent/admitted-23-patch-wipes-options.md) |
 | `admitted-24` | [admitted-24-story-of-another-element](bugs/rules/admitted-24-story-of-another-element.md) |
+| `admitted-25` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
 | `admitted-26` | [admitted-26-unknown-parameter](bugs/clients/admitted-26-unknown-parameter.md) |
 | `admitted-28` | [admitted-28-given-up-count-restarts](bugs/alerts/admitted-28-given-up-count-restarts.md) |
 | `admitted-29` | [admitted-29-changing-refusals](bugs/alerts/admitted-29-changing-refusals.md) |
+| `admitted-30` | [admitted-30-long-outage](bugs/clocks/admitted-30-long-outage.md) |
 | `admitted-31` | [admitted-31-old-hash-key](bugs/security/admitted-31-old-hash-key.md) |
 | `admitted-32` | [admitted-32-run-that-never-joined](bugs/gaps/admitted-32-run-that-never-joined.md) |
+| `admitted-33` | [admitted-33-outage-over-the-log](bugs/recovery/admitted-33-outage-over-the-log.md) |
 | `again-1` | [K18-old-loss-doubts-new-keys](bugs/gaps/K18-old-loss-doubts-new-keys.md) |
 | `agent-1` | [agent-1-shared-future](bugs/futures/agent-1-shared-future.md) |
 | `agent-2` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
@@ -722,6 +732,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
 | `chaos-4` | [chaos-4-rules-of-a-past-loss](bugs/gaps/chaos-4-rules-of-a-past-loss.md) |
+| `chaos-5` | [chaos-5-late-check-drops-counts](bugs/gaps/chaos-5-late-check-drops-counts.md) |
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
@@ -965,6 +976,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-17` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
 | `page-18` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
 | `page-19` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
+| `page-20` | [page-20-suspect-that-became-a-report](bugs/clients/page-20-suspect-that-became-a-report.md) |
+| `page-21` | [page-21-story-moves-under-its-reader](bugs/clients/page-21-story-moves-under-its-reader.md) |
+| `page-41` | [page-20-suspect-that-became-a-report](bugs/clients/page-20-suspect-that-became-a-report.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |

@@ -29,7 +29,9 @@ class EnumCaseTest {
     bank.sends(Reply$.Declined);
     scene.pass(ofSeconds(3));
 
-    assertThat(scene.reports()).singleElement().matches(it -> it.summary().contains("case: "));
+    assertThat(scene.reports())
+        .singleElement()
+        .matches(it -> it.summary().contains("case Declined"));
     assertThat(scene.gaps()).isEmpty();
   }
 }
