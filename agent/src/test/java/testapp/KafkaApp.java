@@ -25,7 +25,9 @@ import org.apache.kafka.common.record.CompressionRatioEstimator;
 import org.apache.kafka.common.record.CompressionType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.pekko.actor.ActorRef;
 import org.apache.pekko.actor.ActorSystem;
+import org.apache.pekko.actor.Props;
 import org.apache.pekko.kafka.ConsumerSettings;
 import org.apache.pekko.kafka.ProducerSettings;
 import org.apache.pekko.kafka.Subscriptions;
@@ -64,6 +66,7 @@ public final class KafkaApp {
             app.interceptors();
             app.pollWithinPoll();
             app.lateReaders();
+            app.lookAndStash();
             app.waits();
             app.sameNames();
           }
@@ -249,6 +252,17 @@ public final class KafkaApp {
           done.release();
         };
     Errand.run(system, "start", () -> new Thread(work).start());
+    Errand.await(done, 1);
+  }
+
+  private void lookAndStash() {
+    BlockingQueue<ConsumerRecord<String, String>> queue = new LinkedBlockingQueue<>();
+    Errand.run(system, "fill for the gate", () -> poll("batch").forEach(queue::add));
+    Semaphore done = new Semaphore(0);
+    Runnable handle = () -> Errand.run(system, "after the stash", done::release);
+    ActorRef gate = system.actorOf(Props.create(LookingGate.class, () -> new LookingGate(handle)));
+    gate.tell(new Errand("stashed", queue.remove()::value), ActorRef.noSender());
+    gate.tell("open", ActorRef.noSender());
     Errand.await(done, 1);
   }
 

@@ -61,6 +61,7 @@ class KafkaIT {
     "read outer second, write first + write second",
     "read by an actor first, write first",
     "read by a new thread second, write second",
+    "after the stash, write first",
     "read old, write old",
     "read new, write new",
     "read far, write far"
@@ -85,6 +86,13 @@ class KafkaIT {
         .allSatisfy(
             it -> assertThat(it.fields()).containsEntry("outcome", (long) outcome.ordinal()));
     assertThat(run.marked(Mark.PLACED)).hasSameSizeAs(run.marked(Mark.WRITE));
+  }
+
+  @Test
+  void aMessageThatIsStashedAfterALookIntoARecordIsReceivedOnce() {
+    assertThat(run.before("after the stash"))
+        .filteredOn(it -> it.kind() == RecordKind.STEP && "stashed".equals(it.fields().get("id")))
+        .hasSize(1);
   }
 
   @Test

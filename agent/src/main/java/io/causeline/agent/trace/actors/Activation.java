@@ -19,6 +19,8 @@ import io.causeline.recorder.ring.Hold;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Mark;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Activation {
   /** The thread that a root names when the framework made the message. */
   public static final String FRAMEWORK_THREAD = "(framework)";
+
+  /** Bounds the memory of a handler that reads on and on, and never sends. */
+  private static final int POSTPONED_MAX = 100_000;
 
   private enum Owed {
     NOTHING,
@@ -74,6 +79,9 @@ public final class Activation {
   private @Nullable Carrier resumed;
 
   private boolean stoppedByUnstashed;
+
+  /** See {@link #postpone}. */
+  private @Nullable List<Runnable> postponed;
 
   public Activation(Frame frame) {
     this.frame = frame;
@@ -197,6 +205,29 @@ public final class Activation {
 
   public boolean isInStep() {
     return inStep;
+  }
+
+  /** Whether a record now would make a step of a message that may yet be stashed. */
+  public boolean isUnsettled() {
+    return owed == Owed.STEP;
+  }
+
+  /** Puts off a record until the step is confirmed or withdrawn, and says whether it did. */
+  public boolean postpone(Runnable record) {
+    if (!isUnsettled()) {
+      return false;
+    } else if (postponed == null) {
+      postponed = new ArrayList<>();
+    }
+    return postponed.size() < POSTPONED_MAX && postponed.add(record);
+  }
+
+  private void recordPostponed() {
+    List<Runnable> records = postponed;
+    if (records != null) {
+      postponed = null;
+      records.forEach(Runnable::run);
+    }
   }
 
   /** Whether the step in hand is stashed, and so has left nothing to come back to. */
@@ -441,6 +472,7 @@ public final class Activation {
     stashedAs = null;
     resumed = null;
     stoppedByUnstashed = false;
+    postponed = null;
   }
 
   void begin(Object actorCell, Object message) {
@@ -569,6 +601,7 @@ public final class Activation {
     traced().noteHandled();
     owed = Owed.NOTHING;
     reached();
+    recordPostponed();
     if (leftUnhandled && stashed == null) {
       HandlerEvents.note(frame, EventKind.UNHANDLED, payload);
     }
@@ -635,6 +668,7 @@ public final class Activation {
       oweNothing();
       long record = cause.causelineRecord() == Stamp.NONE ? Stamp.UNKNOWN : cause.causelineRecord();
       Node.recorder().enter(frame.context, traced(), BuiltIn.SIGNAL, record, cause.causelineTick());
+      recordPostponed();
     } else {
       oweStart();
     }

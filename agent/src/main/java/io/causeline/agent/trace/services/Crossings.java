@@ -9,6 +9,7 @@ import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.Context;
 import io.causeline.recorder.Read;
 import io.causeline.wire.Transport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Records a crossing's write or read as part of whatever a frame is doing. */
@@ -51,11 +52,19 @@ final class Crossings {
     out.causelineCarry(context.stampId(), context.stampBits(), null);
   }
 
-  /** Records that a frame, which is recorded, has an element that another has read. */
-  static void readAgain(Frame frame, Read read) {
+  /**
+   * Records that a frame, which is recorded, has an element that another has read. A handler may
+   * look and then stash its message, so this settles no step.
+   *
+   * @param read gives the read with its age at the time of the record
+   */
+  static void readAgain(Frame frame, Supplier<Read> read) {
     frame.untouchedRequest = false;
-    frame.open();
-    Node.recorder().crossings().readAgain(frame.context, read);
+    Runnable record = () -> Node.recorder().crossings().readAgain(frame.context, read.get());
+    if (!frame.activation.postpone(record)) {
+      frame.open();
+      record.run();
+    }
   }
 
   /**

@@ -165,7 +165,7 @@ public final class Element {
     if (commit != null) {
       commit.readAgainIn(frame);
     }
-    Crossings.readAgain(frame, read.withAge(ageOf(writtenAt)));
+    Crossings.readAgain(frame, () -> read.withAge(ageOf(writtenAt)));
   }
 
   private boolean wasReadBy(Frame frame) {
