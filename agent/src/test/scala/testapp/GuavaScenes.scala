@@ -1,7 +1,10 @@
 package testapp
 
+import com.google.common.cache.{CacheBuilder, CacheLoader}
 import com.google.common.util.concurrent.{Futures, MoreExecutors, SettableFuture}
 import java.util.concurrent.Executor
+import org.apache.pekko.actor.{Actor, Props, Stash}
+import scala.util.Try
 
 /** Guava's futures, which gRPC's future stubs return. */
 final class GuavaScenes(shared: Shared) {
@@ -13,7 +16,27 @@ final class GuavaScenes(shared: Shared) {
   private def pending() = SettableFuture.create[String]()
   private def markAnd(act: => Any): Note = step { val note = mark(); act; note }
 
+  private def stashAfter(look: => Any): Unit = {
+    val gate = system.actorOf(Props(new Actor with Stash {
+      def receive: Receive = {
+        case note: Note if note.is("open") => unstashAll(); context.become { case _ => heard.add() }
+        case _ => look; stash()
+      }
+    }))
+    val early = Note.root("early")
+    gate ! early
+    gate ! Note.root("open")
+    Claims.causes(early, heard.next())
+    Claims.received(early, 1)
+  }
+
   def playAll(): Unit = {
+    val cache = CacheBuilder.newBuilder().build[String, String](new CacheLoader[String, String] {
+      def load(key: String): String = if (key == "bad") throw new Planned else key
+    })
+    play("guava-cacheMiss")(stashAfter(cache.get("key")))
+    play("guava-cacheRefresh")(stashAfter(cache.refresh("key")))
+    play("guava-cacheFailure")(stashAfter(Try(cache.get("bad"))))
     for ((name, executor) <- List[(String, Executor)]("direct" -> direct, "pooled" -> system.dispatcher)) {
       play(s"guava-listener-$name") {
         val future = pending()

@@ -2,10 +2,13 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.recorder.BuiltIn;
+import io.causeline.recorder.Privileged;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -14,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Guava's futures, which gRPC's stubs return. A listener is a continuation, and get is a wait. */
 public final class GuavaFutures {
+  /** A loader such as {@code future::get} is the application's, and has only a hidden frame. */
+  private static final StackWalker CALLERS =
+      Privileged.get(() -> StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES));
+
+  /** What lies on the stack between a hook and the code that uses a future. */
+  private static final List<String> PLUMBING =
+      List.of("io.causeline.agent.", "java.lang.invoke.", "com.google.common.util.concurrent.");
+
   /** The note of a future that was told to take another's result. */
   private record Delegation(Noted future, Completion told, Noted source) {}
 
@@ -52,7 +63,7 @@ public final class GuavaFutures {
 
   /** Sets a listener up, and returns the executor that is to be given it. */
   public static Executor listen(Noted future, Executor executor) {
-    return new Continuing(future, SetUp.callback(), executor);
+    return isCacheInUnsettledStep() ? executor : new Continuing(future, SetUp.callback(), executor);
   }
 
   /** Notes that the running code is about to give a future its result, unless it has one. */
@@ -60,6 +71,9 @@ public final class GuavaFutures {
     Noted noted = (Noted) future;
     if (future.isDone()) {
       return;
+    } else if (isCacheInUnsettledStep()) {
+      String thread = Thread.currentThread().getName();
+      noted.causelineSwap(null, Frames.current().pastlessCompletion(thread));
     } else if (!(noted.causelineOutcome() instanceof Delegation)) {
       Tasks.completeFirst(future);
     } else if (cancels) {
@@ -90,7 +104,24 @@ public final class GuavaFutures {
   /** Notes that the running code has read a future's result. */
   public static void read(Noted future) {
     var unused = completionOf(future);
-    Waits.read(future);
+    if (!isCacheInUnsettledStep()) {
+      Waits.read(future);
+    }
+  }
+
+  /**
+   * Whether Guava's cache uses a future of its own, for a handler that may yet stash its message. A
+   * cache is shared memory, so a load is no more a send than a hit is.
+   */
+  private static boolean isCacheInUnsettledStep() {
+    return Frames.current().top().activation.isUnsettled()
+        && CALLERS.walk(
+            calls ->
+                calls
+                    .map(StackWalker.StackFrame::getClassName)
+                    .dropWhile(name -> Framework.startsWithAny(name, PLUMBING))
+                    .limit(1)
+                    .anyMatch(name -> name.startsWith("com.google.common.cache.LocalCache")));
   }
 
   /** That of a complete future. It takes the place of a delegation, so the sources are let go. */
