@@ -27,6 +27,13 @@ final class PartScenes(shared: Shared) {
         lastFollowsBoth()
       }
     }
+    play("reusedCompleter") {
+      val task = new Half(null, new CyclicBarrier(2))
+      def run() = step { task.reinitialize(); forking.invoke(task); (List.fill(3)(take(marks)), mark()) }
+      val ((earlier, _), (parts, after)) = (run(), run())
+      parts.foreach(Claims.before(_, after))
+      earlier.foreach(Claims.notBefore(_, after))
+    }
     val pools = Map("Cached" -> Executors.newCachedThreadPool(), "Forking" -> forking) ++ Option.when(Runtime.version.feature >= 21)(
       "Virtual" -> classOf[Executors].getMethod("newVirtualThreadPerTaskExecutor").invoke(null).asInstanceOf[ExecutorService])
     for ((name, pool) <- pools) {

@@ -191,6 +191,14 @@ public final class TaskHooks {
     }
   }
 
+  @Hook(in = FORKED, method = "reinitialize")
+  public static final class ReuseForked {
+    @OnMethodEnter
+    public static void enter(@This Object task) {
+      Parts.forgetRun(task);
+    }
+  }
+
   @Hook(
       in = COUNTED,
       method = {"compareAndSetPendingCount", "weakCompareAndSetPendingCount"})

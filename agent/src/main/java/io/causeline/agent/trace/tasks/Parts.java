@@ -61,6 +61,16 @@ public final class Parts {
     }
   }
 
+  /** Notes that a task is to run again, so that a wait for it is none for its earlier parts. */
+  public static void forgetRun(Object whole) {
+    if (Outcomes.get(whole) instanceof Completion earlier) {
+      Outcomes.noted(whole).causelineSwap(earlier, null);
+    }
+    if (endsOf(whole) != null) {
+      ENDS.update(whole, earlier -> null);
+    }
+  }
+
   private static @Nullable Completion endsOf(Object whole) {
     return ENDS.isEmpty() ? null : ENDS.get(whole);
   }
