@@ -148,7 +148,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
 - [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
-- [What the fixes of 0.7.0 cost the monitors](decisions/what-the-fixes-of-0.7-cost.md)
+- [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
 - [Witnesses are completed across slices](decisions/witnesses-across-slices.md)
 - [Witnesses on demand](decisions/witnesses-on-demand.md)

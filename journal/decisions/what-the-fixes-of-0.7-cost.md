@@ -1,4 +1,6 @@
-# What the fixes of 0.7.0 cost the monitors
+# What the fixes of 0.7.0 cost
+
+## The monitors
 
 Budgets are now charged inside loops, and each partition keeps the time that it owes. Both lie on the path of every record, so a loss was expected.
 
@@ -14,4 +16,16 @@ No run had a false report, a miss, a late answer or a gap. The host held back th
 The medians differ by less than the runs of either commit do. Without that first run, the means suggest a loss of about 2%, which three runs cannot show.
 The threads that judge keys took 458 to 497 ns a message, against 442 and 464.
 
-The bounds on the heap of searches and of linking came after c0cea2a1, and are not in these figures. Nor is the agent's cost.
+The bounds on the heap of searches and of linking came after c0cea2a1, and are not in these figures.
+
+## The agent
+
+`bench/run agent-cost --runs 1 --warm-up 3 --width 2 --case MESSAGE,CALLBACK,ASK` ran three times on each commit, in turn, on the same kind of machine.
+
+| Nanoseconds added to | 84ec952b | 598f455f | Bytes allocated, before and after |
+|---|---|---|---|
+| A message | 260, 172, 77 | 141; two outputs were cut off | 96, 96 |
+| A callback | 79, 102, 187 | 198, 219, 90 | 193, 193 |
+| An ask | 1,983, 1,406, 986 | 625, 1,273, 1,480 | 1,165, 1,173 |
+
+Two runs with no agent differed by up to 203 ns, so only the bytes are exact. A callback may have become dearer, and needs more runs.
