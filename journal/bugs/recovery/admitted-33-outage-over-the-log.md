@@ -8,6 +8,9 @@
 
 **Fix.** A copy that is due for a late pass goes only once the log has really dropped its next slice. The whole outage is now checked.
 
+**What went wrong.** The first version also kept a copy that lacked a dead node. Its late pass stated gaps with keys for time that `checkedThrough` had long passed, and `SingleFaultsTest.noGapComesForTimeThatTheLeadersGapHasLongPassed` failed.
+Such a copy goes at the log's age again. Within that age a late pass should do the same, which may be the cause of what is left of K4.
+
 **Not chosen.** A late pass from the oldest slice within the age. It would begin with a hole in its state, and check less.
 
 **Cost.** Under a lasting overload the log grows to `--log-size`, and keeps records beyond `--log-minutes`.

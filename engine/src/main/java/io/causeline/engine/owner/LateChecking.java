@@ -118,7 +118,9 @@ final class LateChecking {
     if (copy != null) {
       long next = late == null ? copy.slice : late.nextSlice;
       // The log keeps what a copy needs beyond its age, which one that only waits must not cause.
-      if (Slices.firstMicro(next) < keptFrom && !(copy.isDue() && config.logKeeps.test(next))) {
+      // Nor must one that lacks a node, whose pass would state new gaps for time long passed.
+      boolean outlastsLog = copy.isDue() && copy.awaited.isEmpty();
+      if (Slices.firstMicro(next) < keptFrom && !(outlastsLog && config.logKeeps.test(next))) {
         stop(partition);
         partition.copy = null;
       }
