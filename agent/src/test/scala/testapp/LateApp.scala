@@ -20,10 +20,14 @@ object LateApp {
 
   val done = new Semaphore(0)
   val never = new Semaphore(0)
+  val inputEnded = new Semaphore(0)
 
   private def await(count: Int): Unit = require(done.tryAcquire(count, 60, SECONDS))
 
   def block(): Unit = { done.release(); never.acquire() }
+
+  /** A step that still ran at the exit would stay tentative. */
+  def blockUntilInputEnds(): Unit = { done.release(); inputEnded.acquire() }
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = ActorSystem("late", Scene.config("pekko.actor.default-dispatcher.fork-join-executor.parallelism-min = 8"))
@@ -60,7 +64,7 @@ object LateApp {
     StdIn.readLine()
     println("blocked")
     StdIn.readLine()
-    never.release(4)
+    inputEnded.release(2)
     List(loader, truck).foreach(Patterns.gracefulStop(_, java.time.Duration.ofSeconds(60)).toCompletableFuture.get())
   }
 }
@@ -79,7 +83,7 @@ final class Listener extends AbstractActor {
 
 final class Loader extends AbstractActorWithStash {
   def createReceive(): AbstractActor.Receive = receiveBuilder().`match`(classOf[Parcel], (parcel: Parcel) =>
-    if (parcel.id == "block") block()
+    if (parcel.id == "block") blockUntilInputEnds()
     else { parcel.id = "loaded"; done.release() }).build()
 }
 
@@ -93,7 +97,7 @@ final class Hesitant extends AbstractActorWithStash {
 }
 
 final class Truck extends AbstractActorWithStash {
-  def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => block()).build()
+  def createReceive(): AbstractActor.Receive = receiveBuilder().matchAny(_ => blockUntilInputEnds()).build()
 }
 
 final class Crane extends AbstractActor {
