@@ -437,6 +437,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A removal left no majority](bugs/membership/operator-8-removal-without-a-majority.md)
 - [ops-6: replacing several monitors at once lost records](bugs/membership/ops-6-replaced-together.md)
 - [ops-6b: removing several monitors at once lost records](bugs/membership/ops-6b-removed-together.md)
+- [One short disk stops the replacement of monitors (shelf-1)](bugs/membership/shelf-1-short-disk-is-never-steady.md)
+- [A member without a vote is replaced before its archive is copied (shelf-3)](bugs/membership/shelf-3-replaced-member-without-a-vote.md)
 - [shift-2, shift-3, shift-4: a monitor was replaced while it had the only copies](bugs/membership/shift-2-leaving-with-the-only-copies.md)
 - [shift-7: a partition started empty though its checkpoints were on intact disks](bugs/membership/shift-7-takeover-through-an-outage.md)
 - [turn-1: a lone monitor was removed with the only copies](bugs/membership/turn-1-lone-monitor-removed-early.md)
@@ -538,6 +540,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [rules-3: a field named `value` inside an `Option` was read as something else](bugs/rules/rules-3-value-in-an-option.md)
 - [rules-5: an entity had one path in `rules test` and another on a live cluster](bugs/rules/rules-5-entity-path.md)
 - [rules-6: a text literal was changed](bugs/rules/rules-6-composed-literals.md)
+- [A story shows one of an event's several races (shelf-2)](bugs/rules/shelf-2-story-shows-one-race-of-several.md)
 - [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
@@ -1063,6 +1066,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `shed-1` | [shed-1-hot-key-near-a-start](bugs/gaps/shed-1-hot-key-near-a-start.md) |
+| `shelf-1` | [shelf-1-short-disk-is-never-steady](bugs/membership/shelf-1-short-disk-is-never-steady.md) |
+| `shelf-2` | [shelf-2-story-shows-one-race-of-several](bugs/rules/shelf-2-story-shows-one-race-of-several.md) |
+| `shelf-3` | [shelf-3-replaced-member-without-a-vote](bugs/membership/shelf-3-replaced-member-without-a-vote.md) |
 | `shift-1` | [shift-1-absence-forgets-writes](bugs/stores/shift-1-absence-forgets-writes.md) |
 | `shift-2` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `shift-3` | [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
