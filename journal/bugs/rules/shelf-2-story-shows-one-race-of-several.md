@@ -6,4 +6,6 @@
 
 **Cause.** `Trigger.reportKeys` lists an event's first trigger under every element's key. In `Verdicts.addStored` it is then the first of each listing, and each listing's lines replace those of the one before.
 
-**State.** Open. `lab/finds/run shelf-2` shows it.
+**Fix.** The lines of all listings are gathered first.
+
+**Test.** `lab/finds/run shelf-2`, seen failing.

@@ -187,6 +187,8 @@ final class Verdicts {
         listings.computeIfAbsent(Listing.of(trigger, key), none -> new ArrayList<>()).add(trigger);
       }
     }
+    // A race's trigger is in a listing for each of its elements.
+    Map<Trigger, Map<@Nullable Object, Verdict>> lines = new HashMap<>();
     listings.forEach(
         (listing, listed) -> {
           long from = listed.get(0).record.clock - EARLY_MICROS;
@@ -196,7 +198,6 @@ final class Verdicts {
               listed.stream()
                   .collect(Collectors.groupingBy(it -> List.of(it.record.id, it.check)))
                   .values();
-          Map<Trigger, Map<@Nullable Object, Verdict>> lines = new HashMap<>();
           sources
               .stored(
                   outcome == Outcome.SUSPECT,
@@ -217,13 +218,12 @@ final class Verdicts {
                     }
                   });
           for (List<Trigger> alike : byEvent) {
-            var own = lines.get(alike.get(0));
-            if (own != null) {
+            if (lines.containsKey(alike.get(0))) {
               alike.forEach(it -> into.put(it, List.of()));
-              into.put(alike.get(0), own.values());
             }
           }
         });
+    lines.forEach((first, own) -> into.put(first, own.values()));
   }
 
   private void addGaps(Map<Trigger, Verdict> into) {
