@@ -53,7 +53,8 @@ class StoredFormatTest {
         "format-3.zip",
         "format-4.zip",
         "format-5.zip",
-        "format-6.zip"
+        "format-6.zip",
+        "format-7.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
@@ -90,7 +91,7 @@ class StoredFormatTest {
       assertThat(view.openSince()).isEqualTo(OpenSince.of("r1", 7, 6));
       assertThat(view.fleetOff()).isTrue();
       assertThat(view.cursors()).containsEntry("hook", 1L);
-      assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ kept.equals("format-6.zip"));
+      assertRulesAreTheDefaultSet(ledger, /* hasHistory= */ kept.compareTo("format-6") > 0);
     }
   }
 
@@ -116,7 +117,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-7")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-8")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -135,16 +136,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 7"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 8"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-8"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-9"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 8, from release 9.9");
+          .hasMessageContaining("has stored format 9, from release 9.9");
     }
   }
 
