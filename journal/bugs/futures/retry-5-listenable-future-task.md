@@ -4,6 +4,11 @@
 
 **How it showed.** 20 false reports of 20, which named an assumption, and 20 silent misses.
 
-**Cause,** from reading. That class is a `FutureTask` with an `ExecutionList`, and only `AbstractFuture.addListener` is hooked.
+**Cause.** That class is a `FutureTask` with an `ExecutionList`, and only `AbstractFuture.addListener` is hooked.
 
-It is open, and no fix has been tried. `lab/finds/run retry-5` shows it.
+**Fix.** An `ExecutionList` counts as a future: `add` sets a callback up, and `execute` completes it. That covers every library's future that uses this public class.
+`JdkFutureAdapters` had the same mistake and one more: it does not read a future that is complete. Its list now takes that future's completion.
+
+**Cost.** What a listener on an `AbstractFuture` costs.
+
+**Test.** `guava-task` and `guava-adapter` in `OrderIT`, both seen failing; `lab/finds/run retry-5`.

@@ -1,8 +1,8 @@
 package testapp
 
 import com.google.common.cache.{CacheBuilder, CacheLoader}
-import com.google.common.util.concurrent.{Futures, MoreExecutors, SettableFuture}
-import java.util.concurrent.Executor
+import com.google.common.util.concurrent.{ExecutionSequencer, Futures, JdkFutureAdapters, ListenableFuture, ListenableFutureTask, MoreExecutors, SettableFuture}
+import java.util.concurrent.{CompletableFuture, CountDownLatch, Executor, Executors}
 import org.apache.pekko.actor.{Actor, Props, Stash}
 import scala.util.Try
 
@@ -30,6 +30,15 @@ final class GuavaScenes(shared: Shared) {
     Claims.received(early, 1)
   }
 
+  private def listensTo(future: ListenableFuture[String], executor: Executor)(complete: => Any): Unit = {
+    def listen() = markAnd(future.addListener(() => heard.add(), executor))
+    val (setUp, completed, early) = (listen(), markAnd(complete), heard.next())
+    Claims.before(setUp, early)
+    Claims.before(completed, early)
+    listen()
+    Claims.before(completed, heard.next())
+  }
+
   def playAll(): Unit = {
     val cache = CacheBuilder.newBuilder().build[String, String](new CacheLoader[String, String] {
       def load(key: String): String = if (key == "bad") throw new Planned else key
@@ -40,12 +49,7 @@ final class GuavaScenes(shared: Shared) {
     for ((name, executor) <- List[(String, Executor)]("direct" -> direct, "pooled" -> system.dispatcher)) {
       play(s"guava-listener-$name") {
         val future = pending()
-        def listen() = markAnd(future.addListener(() => heard.add(), executor))
-        val (setUp, completed, early) = (listen(), markAnd(future.set("")), heard.next())
-        Claims.before(setUp, early)
-        Claims.before(completed, early)
-        listen()
-        Claims.before(completed, heard.next())
+        listensTo(future, executor)(future.set(""))
       }
     }
     play("guava-transform") {
@@ -66,6 +70,47 @@ final class GuavaScenes(shared: Shared) {
       val completions = parts.map(future => markAnd(future.set("")))
       val after = step { all.get(); mark() }
       completions.foreach(Claims.before(_, after))
+    }
+    play("guava-whenAllComplete") {
+      val (early, cancelled, late) = (pending(), pending(), pending())
+      val task = ListenableFutureTask.create[String](() => "")
+      val ends = List(markAnd(early.set("")), markAnd(cancelled.cancel(false)), markAnd(task.run()))
+      step(Futures.whenAllComplete[String](early, cancelled, task, late, Futures.immediateFuture("")).run(() => heard.add(), direct))
+      val (last, combined) = (markAnd(late.set("")), heard.next())
+      (last :: ends).foreach(Claims.before(_, combined))
+    }
+    play("guava-task") {
+      val task = ListenableFutureTask.create[String](() => "")
+      listensTo(task, direct)(task.run())
+    }
+    play("guava-adapter") {
+      val future = new CompletableFuture[String]
+      val completed = markAnd(future.complete(""))
+      step(JdkFutureAdapters.listenInPoolThread(future).addListener(() => heard.add(), direct))
+      Claims.before(completed, heard.next())
+    }
+    play("guava-sequentialExecutor") {
+      val serial = MoreExecutors.newSequentialExecutor(Executors.newSingleThreadExecutor())
+      val (busy, future) = (new CountDownLatch(1), pending())
+      val wake = request(serial.execute(() => busy.await()))
+      val (setUp, completed) = (markAnd(future.addListener(() => heard.add(), serial)), markAnd(future.set("")))
+      withNoPast(serial.execute(() => heard.add()))
+      busy.countDown()
+      val (listened, roots) = (heard.next(), heard.next())
+      List(setUp, completed).foreach(Claims.before(_, listened))
+      List(listened, roots).foreach(Claims.doesNotCause(wake, _))
+      Claims.precedes(listened, roots)
+    }
+    play("guava-sequentialInline") {
+      val after = step { MoreExecutors.newSequentialExecutor(direct).execute(() => heard.add()); mark() }
+      Claims.before(heard.next(), after)
+    }
+    play("guava-sequencer") {
+      val (sequencer, gate) = (ExecutionSequencer.create(), pending())
+      step(sequencer.submitAsync[String](() => gate, direct))
+      val requests = List.fill(3)(request(sequencer.submit[Unit](() => heard.add(), direct)))
+      step(gate.set(""))
+      requests.foreach(Claims.causes(_, heard.next()))
     }
     play("guava-cancel") {
       val future = pending()

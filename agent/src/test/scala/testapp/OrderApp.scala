@@ -52,7 +52,15 @@ final class Shared(val system: ActorSystem) {
     take(result).get
   }
 
-  /** The same on a thread with no past. */
+  /** The same, and returns the step's message. */
+  def request(body: => Any): Note = {
+    val (go, result) = (Note.root("go"), new LinkedBlockingQueue[Try[Any]])
+    system.actorOf(Doer.props((_, _) => result.add(Try(body)))) ! go
+    take(result).get
+    go
+  }
+
+  /** Runs this on a thread with no past. */
   def withNoPast[T](body: => T): T = {
     val result = new LinkedBlockingQueue[T]
     Scene.startOutside(new Thread(() => result.put(body)))

@@ -3,8 +3,10 @@ package io.causeline.agent.hooks;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.tasks.GuavaFutures;
 import io.causeline.agent.trace.tasks.Noted;
+import io.causeline.agent.trace.tasks.Tasks;
 import io.causeline.agent.trace.tasks.Waits;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
@@ -18,10 +20,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Guava's futures. All that {@code Futures} derives share one base class. */
+/** Guava's futures and executors. All that {@code Futures} derives share one base class. */
 public final class GuavaHooks {
-  private static final String FUTURE = "com.google.common.util.concurrent.AbstractFuture";
-  private static final String COUNT = "com.google.common.util.concurrent.AggregateFutureState";
+  private static final String GUAVA = GuavaFutures.PACKAGE;
+  private static final String FUTURE = GUAVA + "AbstractFuture";
+  private static final String COUNT = GUAVA + "AggregateFutureState";
+
+  /** The listeners of any other future, such as a {@code ListenableFutureTask}. */
+  private static final String LISTENERS = GUAVA + "ExecutionList";
 
   private GuavaHooks() {}
 
@@ -39,7 +45,9 @@ public final class GuavaHooks {
   public static final class CompleteListenable {
     @OnMethodEnter
     public static void enter(@This Future<?> future, @MethodName String method) {
-      GuavaFutures.complete(future, method.equals("cancel"));
+      if (!future.isDone()) {
+        GuavaFutures.complete((Noted) future, method.equals("cancel"));
+      }
     }
   }
 
@@ -60,6 +68,34 @@ public final class GuavaHooks {
     public static @Nullable Executor enter(
         @This Noted future, @Argument(1) @Nullable Executor executor) {
       return executor == null ? null : GuavaFutures.listen(future, executor);
+    }
+  }
+
+  @Hook(in = LISTENERS, method = "add")
+  public static final class AddToList {
+    @OnMethodEnter(replacesArgument = 1)
+    public static @Nullable Executor enter(
+        @This Noted list, @Argument(1) @Nullable Executor executor) {
+      return AddListener.enter(list, executor);
+    }
+  }
+
+  @Hook(in = LISTENERS, method = "execute")
+  public static final class RunList {
+    @OnMethodEnter
+    public static void enter(@This Noted list, @FieldValue("executed") boolean hasRun) {
+      if (!hasRun) {
+        GuavaFutures.complete(list, false);
+      }
+    }
+  }
+
+  @Hook(in = GUAVA + "JdkFutureAdapters$ListenableFutureAdapter", method = "addListener")
+  public static final class ListenToAdapted {
+    @OnMethodEnter
+    public static void enter(
+        @FieldValue("executionList") Noted list, @FieldValue("delegate") Future<?> adapted) {
+      GuavaFutures.adapt(list, adapted);
     }
   }
 
@@ -95,6 +131,40 @@ public final class GuavaHooks {
       if (left == 0) {
         GuavaFutures.endCount(count);
       }
+    }
+  }
+
+  /** A Guava without this method gives every part a listener. */
+  @Hook(in = GUAVA + "AggregateFuture", method = "processCompleted", optional = true)
+  public static final class HaveAllParts {
+    @OnMethodEnter
+    public static void enter(
+        @This Holder count,
+        @FieldValue("futures") @Nullable Iterable<?> parts,
+        @FieldValue("allMustSucceed") boolean needsSuccess,
+        @FieldValue("collectsValues") boolean needsValues) {
+      if (parts != null) {
+        GuavaFutures.takeEarlyParts(count, parts, needsSuccess || needsValues);
+      }
+    }
+  }
+
+  /** Its one task on the executor below runs all that is queued, whoever gave it. */
+  @Hook(in = GUAVA + "SequentialExecutor", method = "execute")
+  public static final class ExecuteInSequence {
+    @OnMethodEnter(replacesArgument = 0)
+    public static @Nullable Runnable enter(
+        @This Object executor, @Argument(0) @Nullable Runnable task) {
+      return task == null ? null : Tasks.wrapInSequence(executor, task);
+    }
+  }
+
+  /** It puts off a task that would run inside another. */
+  @Hook(in = GUAVA + "ExecutionSequencer$TaskNonReentrantExecutor", method = "execute")
+  public static final class ExecuteUnnested {
+    @OnMethodEnter(replacesArgument = 0)
+    public static Runnable enter(@Argument(0) Runnable task) {
+      return Tasks.wrapAsGuest(task);
     }
   }
 }

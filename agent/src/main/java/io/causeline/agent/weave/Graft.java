@@ -130,6 +130,7 @@ enum Graft {
       "java.util.concurrent.ForkJoinTask",
       "java.util.concurrent.FutureTask",
       "com.google.common.util.concurrent.AbstractFuture",
+      "com.google.common.util.concurrent.ExecutionList",
       "java.util.concurrent.CompletableFuture"),
   STAMPED_DEQUE(
       null,

@@ -27,13 +27,18 @@ public final class Firing implements Runnable {
 
   private static final ClassBits MARKER_COUNTS = ClassFacts.bits(type -> markersOf(type).length);
 
-  /** Null for a periodic task whose giver had no past. */
+  /** Null if the task's giver had no past. */
   private final @Nullable SetUp setUp;
 
   private final Runnable task;
   private final @Nullable PeriodicRuns runs;
 
-  private Firing(@Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs) {
+  /** Whether it runs inside a task that may be somebody else's. */
+  private final boolean isGuest;
+
+  private Firing(
+      @Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs, boolean isGuest) {
+    this.isGuest = isGuest;
     this.runs = runs;
     this.setUp = setUp;
     this.task = task;
@@ -51,11 +56,20 @@ public final class Firing implements Runnable {
     SetUp setUp = SetUp.unlessPastless(frame, BuiltIn.TIMER);
     return setUp == null && frame.isFrameworks()
         ? task
-        : new Firing(setUp, task, new PeriodicRuns()).disguised();
+        : new Firing(setUp, task, new PeriodicRuns(), false).disguised();
   }
 
   static Runnable of(SetUp setUp, Runnable task) {
-    return new Firing(setUp, task, null).disguised();
+    return new Firing(setUp, task, null, false).disguised();
+  }
+
+  static Runnable asGuest(@Nullable SetUp setUp, Runnable task, @Nullable PeriodicRuns runs) {
+    return new Firing(setUp, task, runs, true);
+  }
+
+  @Override
+  public String toString() {
+    return task.toString();
   }
 
   private Runnable disguised() {
@@ -87,7 +101,9 @@ public final class Firing implements Runnable {
     Frame frame = null;
     if (setUp != null) {
       frame = Continuation.begin(setUp);
-    } else if (!Frames.current().top().hasPast() || Frames.current().top().isFrameworks()) {
+    } else if (isGuest
+        || !Frames.current().top().hasPast()
+        || Frames.current().top().isFrameworks()) {
       // The scheduler goes on to set up the next run, which this one must not cause. With no delay,
       // the first run can take place inside the scheduler's own frame.
       frame = Frame.beginRoot(Thread.currentThread().getName());
@@ -104,7 +120,11 @@ public final class Firing implements Runnable {
         runs.end();
       }
     } finally {
-      Continuation.end(frame);
+      if (isGuest) {
+        Continuation.endCallback(frame);
+      } else {
+        Continuation.end(frame);
+      }
     }
   }
 

@@ -10,23 +10,37 @@ import io.causeline.recorder.Privileged;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Guava's futures, which gRPC's stubs return. A listener is a continuation, and get is a wait. */
 public final class GuavaFutures {
+  public static final String PACKAGE = "com.google.common.util.concurrent.";
+
   /** A loader such as {@code future::get} is the application's, and has only a hidden frame. */
   private static final StackWalker CALLERS =
       Privileged.get(() -> StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES));
 
   /** What lies on the stack between a hook and the code that uses a future. */
   private static final List<String> PLUMBING =
-      List.of("io.causeline.agent.", "java.lang.invoke.", "com.google.common.util.concurrent.");
+      List.of("io.causeline.agent.", "java.lang.invoke.", PACKAGE);
 
   /** The note of a future that was told to take another's result. */
-  private record Delegation(Noted future, Completion told, Noted source) {}
+  private record Delegation(Noted future, @Nullable Completion told, Noted source) {}
+
+  /** What is known of the futures that one such as {@code allAsList} waits for. */
+  private static final class Count {
+    final long maker = Frames.current().top().turn();
+
+    /** The pasts of those who have counted a part. */
+    final AtomicReference<@Nullable Completion> counters = new AtomicReference<>();
+
+    volatile boolean hasEarlyParts;
+  }
 
   /**
    * Stands in for a listener's executor. The listener then runs in the continuation, or is a task
@@ -66,16 +80,13 @@ public final class GuavaFutures {
     return isCacheInUnsettledStep() ? executor : new Continuing(future, SetUp.callback(), executor);
   }
 
-  /** Notes that the running code is about to give a future its result, unless it has one. */
-  public static void complete(Future<?> future, boolean cancels) {
-    Noted noted = (Noted) future;
-    if (future.isDone()) {
-      return;
-    } else if (isCacheInUnsettledStep()) {
+  /** Notes that the running code is about to give an incomplete future its result. */
+  public static void complete(Noted noted, boolean cancels) {
+    if (isCacheInUnsettledStep()) {
       String thread = Thread.currentThread().getName();
       noted.causelineSwap(null, Frames.current().pastlessCompletion(thread));
     } else if (!(noted.causelineOutcome() instanceof Delegation)) {
-      Tasks.completeFirst(future);
+      Tasks.completeFirst(noted);
     } else if (cancels) {
       // Guava cancels the sources too, by no method of theirs.
       Completion own = Completion.send(Frames.current().top(), null);
@@ -98,6 +109,15 @@ public final class GuavaFutures {
       noted.causelineSwap(null, new Delegation(noted, told, known));
     } else {
       noted.causelineSwap(null, source.isDone() ? told : Completion.both(told, Completion.UNKNOWN));
+    }
+  }
+
+  /** Notes that these listeners wait for a future, which Guava reads only if it is incomplete. */
+  public static void adapt(Noted listeners, Future<?> source) {
+    if (source instanceof Noted known) {
+      listeners.causelineSwap(null, new Delegation(listeners, null, known));
+    } else if (source.isDone()) {
+      listeners.causelineSwap(null, Completion.UNKNOWN);
     }
   }
 
@@ -129,7 +149,10 @@ public final class GuavaFutures {
     if (future.causelineOutcome() instanceof Completion known) {
       return known;
     }
-    future.causelineSwap(null, Completion.UNKNOWN);
+    // The JDK's futures may have no note if their result has no past.
+    if (!(future instanceof FutureTask || future instanceof CompletableFuture)) {
+      future.causelineSwap(null, Completion.UNKNOWN);
+    }
     ArrayDeque<Delegation> chain = new ArrayDeque<>();
     Noted last = future;
     while (last.causelineOutcome() instanceof Delegation delegation) {
@@ -146,27 +169,57 @@ public final class GuavaFutures {
 
   /** Notes a new count of the futures that one such as {@code allAsList} waits for. */
   public static void beginCount(Holder count) {
-    count.causelineHold(new AtomicReference<@Nullable Completion>());
+    count.causelineHold(new Count());
   }
 
   /** Notes that the running code is about to count one of them as complete. */
-  public static void countPart(Holder count) {
-    Completion own = Frames.current().top().pastSoFar();
-    partsOf(count).updateAndGet(earlier -> Completion.both(own, earlier));
+  public static void countPart(Holder holder) {
+    Count count = countOf(holder);
+    Frame frame = Frames.current().top();
+    Completion own = frame.pastSoFar();
+    if (frame.turn() == count.maker) {
+      count.hasEarlyParts = true;
+    }
+    count.counters.updateAndGet(earlier -> Completion.both(own, earlier));
   }
 
   /** Notes that it has counted the last, and goes on for them all. */
   public static void endCount(Holder count) {
+    goOnFor(countOf(count).counters.getAndSet(null));
+  }
+
+  /**
+   * Adds the parts that were complete from the start, which Guava counts with no listener.
+   *
+   * @param readsParts whether Guava calls {@code get} on each that is not cancelled
+   */
+  public static void takeEarlyParts(Holder count, Iterable<?> parts, boolean readsParts) {
+    if (!countOf(count).hasEarlyParts) {
+      return;
+    }
+    for (Object part : parts) {
+      if (part instanceof Noted known) {
+        goOnFor(completionOf(known));
+      } else if (!readsParts && !isBornComplete(part)) {
+        goOnFor(Completion.UNKNOWN);
+      }
+    }
+  }
+
+  private static boolean isBornComplete(Object future) {
+    return future.getClass().getName().startsWith(PACKAGE + "ImmediateFuture");
+  }
+
+  private static void goOnFor(@Nullable Completion sends) {
     Frame frame = Frames.current().top();
-    for (Completion send = partsOf(count).getAndSet(null); send != null; send = send.also) {
+    for (Completion send = sends; send != null; send = send.also) {
       if (send.hasPast() && frame.isRecorded() && !frame.continuation.follows(send)) {
         Waits.receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", true);
       }
     }
   }
 
-  @SuppressWarnings("unchecked") // Only beginCount stores it.
-  private static AtomicReference<@Nullable Completion> partsOf(Holder count) {
-    return (AtomicReference<@Nullable Completion>) Objects.requireNonNull(count.causelineHeld());
+  private static Count countOf(Holder holder) {
+    return (Count) Objects.requireNonNull(holder.causelineHeld());
   }
 }
