@@ -599,6 +599,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K20: `RollingIT` waited for ever](bugs/tests/K20-stall-in-a-test.md)
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
+- [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 
@@ -1062,6 +1063,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seen-7` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `services-1` | [services-1-calls](bugs/services/services-1-calls.md) |
 | `services-2` | [services-2-stream-sources](bugs/services/services-2-stream-sources.md) |
+| `services-faults` | [checks-that-passed-on-too-little](bugs/tests/checks-that-passed-on-too-little.md) |
 | `services-load` | [cold-monitors](decisions/cold-monitors.md) |
 | `services-notifying` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `services-overlapping` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |

@@ -8,11 +8,14 @@
 import json
 import sys
 from collections import Counter, defaultdict
-from datetime import datetime
 from pathlib import Path
-from typing import Any, Iterator, NamedTuple
+from typing import Iterator, NamedTuple
 
-Json = dict[str, Any]
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[1] / "finds"))
+from harness.api import Json
+from harness.keys import key_range
+from harness.reports import covers_node, covers_time
 
 WINDOW = 30.0
 # A service logs an event just before or after the agent records it, and by another clock.
@@ -23,12 +26,14 @@ class Verdict(NamedTuple):
     rule: str
     shipment: str
     time: float
+    node: str
     violated: bool | None  # None if it is too close to its deadline to tell.
 
 
 class Truth:
     def __init__(self, folder: Path) -> None:
         self.times: dict[str, dict[str, float]] = defaultdict(dict)
+        self.nodes: dict[tuple[str, str, float], str] = {}
         self.shipments_at: dict[str, set[str]] = defaultdict(set)
         for log in folder.glob("mixed-*.log"):
             for line in log.read_text().splitlines():
@@ -36,17 +41,20 @@ class Truth:
                     _, millis, what, shipment, position = line.split()
                     time = int(millis) / 1000
                     self.times[what][shipment] = min(time, self.times[what].get(shipment, time))
+                    self.nodes[what, shipment, time] = log.stem.removeprefix("mixed-")
                     self.shipments_at[position].add(shipment)
 
     def verdicts(self) -> Iterator[Verdict]:
         releases = self.times["DockRelease"]
         for shipment, time in releases.items():
-            yield Verdict("paid-release", shipment, time, races(shipment))
-            yield Verdict("crossed", shipment, time, True)
+            node = self.nodes["DockRelease", shipment, time]
+            yield Verdict("paid-release", shipment, time, node, races(shipment))
+            yield Verdict("crossed", shipment, time, node, True)
         for shipment, time in self.times["Captured"].items():
             late = releases.get(shipment, float("inf")) - time - WINDOW
             violated = races(shipment) or (None if abs(late) < SLACK else late > 0)
-            yield Verdict("paid-is-released", shipment, time, violated)
+            node = self.nodes["Captured", shipment, time]
+            yield Verdict("paid-is-released", shipment, time, node, violated)
 
     def allows_unlogged(self, rule: str, shipment: str) -> bool:
         """Whether a service may have died between this violation and the line that shows it."""
@@ -68,16 +76,14 @@ def findings(folder: Path, kind: str) -> list[Json]:
     return [json.loads(line) for line in lines]
 
 
-def seconds(time: str | None) -> float:
-    return datetime.fromisoformat(time).timestamp() if time else float("inf")
-
-
 def covers(gap: Json, verdict: Verdict) -> bool:
     return (
         verdict.rule in gap["rules"]
         and not gap.get("beforeJoining")
         and (not gap.get("keys") or any(str(key["s"]) == verdict.shipment for key in gap["keys"]))
-        and seconds(gap["from"]) - SLACK <= verdict.time <= seconds(gap["to"]) + SLACK
+        and (not gap.get("keyRanges") or key_range([verdict.shipment]) in gap["keyRanges"])
+        and covers_node(gap, verdict.node)
+        and covers_time(gap, verdict.time, SLACK)
     )
 
 

@@ -209,7 +209,7 @@ class Truth:
         )
 
 
-def take_cluster_time(record, truth):
+def take_cluster_time(record, truth, broken):
     """Moves the logs to the cluster's time, which each start of all monitors sets anew."""
     offsets = sorted(
         (e.t, instant(x["time"]) - e.t)
@@ -221,6 +221,8 @@ def take_cluster_time(record, truth):
     for e in truth.events if offsets else ():
         at = bisect.bisect(offsets, (e.t,))
         e.offset = statistics.median(offset for _, offset in offsets[max(0, at - 10) : at + 10])
+        if abs(e.offset) > SLACK:
+            broken["the cluster's time is off"].append((e, e.offset))
 
 
 def covers(gap, rule, e):
@@ -414,7 +416,7 @@ def check(folder):
     record = pickle.loads(Path(folder, "record").read_bytes())
     ORIGIN, truth = record["origin"], Truth(folder, record["killed"])
     broken, figures = collections.defaultdict(list), collections.Counter()
-    take_cluster_time(record, truth)
+    take_cluster_time(record, truth, broken)
     told = check_reports(record, truth, broken, figures)
     unreported, timeline = check_violations(record, truth, told, broken, figures)
     print(dict(figures))

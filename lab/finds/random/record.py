@@ -10,26 +10,15 @@ import random
 import threading
 import time
 
+from harness.keys import key_range
 from harness.script import instant
-
-MASK = 2**64 - 1
-
-
-def mix(bits):
-    bits = ((bits ^ bits >> 30) * 0xBF58476D1CE4E5B9) & MASK
-    bits = ((bits ^ bits >> 27) * 0x94D049BB133111EB) & MASK
-    return bits ^ bits >> 31
 
 
 def key_ranges(bindings):
     """The key ranges that any ordered subset of the whole-number variables falls into."""
     values = [value for value in bindings.values() if isinstance(value, int)]
     for size in (1, 2):
-        for key in itertools.permutations(values, size):
-            code = 0
-            for value in key:
-                code = mix((code * 31 + mix((value + 0x9E3779B97F4A7C15) & MASK)) & MASK)
-            yield (code >> 32) * 60 >> 32
+        yield from map(key_range, itertools.permutations(values, size))
 
 
 def covers(gap, report):

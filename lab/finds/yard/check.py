@@ -6,7 +6,6 @@ import collections
 import gc
 import itertools
 import math
-import os
 import pickle
 import sys
 from pathlib import Path
@@ -85,6 +84,8 @@ class Check:
             place = bisect.bisect(offsets, (event.time,))
             near = sorted(offset for _, offset in offsets[max(0, place - 10) : place + 10]) or [0]
             moved = event.time + near[len(near) // 2]
+            if abs(moved - event.time) > SLACK:
+                self.broken["the cluster's time is off"].append((number, moved - event.time))
             self.events[number] = event._replace(time=shown.get(number, moved))
 
     def show(self, event: Event) -> str:
@@ -224,9 +225,7 @@ class Check:
                     self.broken["checkedThrough passed a violation"].append((*case, told))
                 excused = any(start - 10 < settled < end + 30 for start, end in record.outages)
                 if first.seen > settled + 10.5 and not excused:  # A follower asks every 0.4 s.
-                    self.counts["told after 10 s"] += 1
-                    if os.environ.get("TIMED"):
-                        self.broken["a late answer"].append((*case, told))
+                    self.broken["a late answer"].append((*case, told))
         if self.counts["violations reported"] < 100:
             self.broken["the run shows too little"].append(self.counts["violations reported"])
 

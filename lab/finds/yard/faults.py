@@ -6,7 +6,8 @@ Usage, as root from the project's root: faults.py SEED FOLDER [SECONDS]. FOLDER 
 MONITORS, NODES  list the kinds of fault. Outages come only if named: all, three and pause-three
 WAYS             lists what flows may pass: stashes, calls and queries
 RATE             is the keys a second
-TIMED=1          also demands the 10 seconds, which needs 8 free cores
+
+It demands the 10 seconds, so it needs 8 free cores.
 """
 
 import gc
