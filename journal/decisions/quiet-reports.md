@@ -27,7 +27,7 @@ the match turns up. The user sees and mutes that second group, and every new rep
 On three of five monitors, a real application then had two late acknowledgements and one that never came, with the late group muted. Only the third was posted.
 
 The reverse happens too: a late acknowledgement passes through the resolved group "never came". It is counted as a return, and uncounted as it leaves, so the group does not stay `regressed`.
-Its first webhook call may still say so.
+Its first webhook call could still say so, which was admitted-25. It is now called a return only when it has stopped growing.
 
 ## What a second reading found
 
@@ -42,7 +42,7 @@ Each was shown by a failing test, in `AddedWebhooksTest` or `QuietReportsTest`.
 | It also fired when `#values` was added to a URL with old misses | The old webhook and its successor both counted them | Only the successor does |
 | One URL for a set and for all, or also as `--webhook`, got each report twice | Two cursors | It is refused |
 
-Stamping each gap and suspect, as reports are, would also remember a second time as a shadow. But a gap names several rules and is merged again and again. Two times a rule were simpler, and err towards posting.
+Stamping each gap and suspect, as reports are, would also remember a second time as a shadow. But a gap names several rules and is merged again and again. Two times a rule were simpler, and erred towards posting. That was noted-29, and the tags now keep the quiet times between them too.
 
 ## Paging on `history`
 

@@ -118,6 +118,10 @@ def check_refusals(run: Teams, monitor: int, group: str) -> None:
         )
 
 
+def triages(reports: list[dict]) -> list[tuple[str, str | None]]:
+    return sorted((it["bindings"]["i"], it.get("triage")) for it in reports)
+
+
 def main() -> int:
     receiver = http.server.ThreadingHTTPServer(("127.0.0.1", RECEIVER), Receiver)
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
@@ -149,8 +153,13 @@ def main() -> int:
 
         triage = {"dropped-1": None, "dropped-2": "muted", "dropped-3": "regressed"}
         triage |= {"lost-1": "shadow", "lost-2": "shadow", "lost-3": None}
-        found = sorted((it["bindings"]["i"], it.get("triage")) for it in reports)
-        expect("each violation has one report, quiet or not", found, sorted(triage.items()))
+        # The regression alerts at once, but is named only when no late match can move it.
+        alerting = {"regressed": None}
+        found = [(key, alerting.get(its, its)) for key, its in triages(reports)]
+        wanted = sorted((triage | {"dropped-3": None}).items())
+        expect("each violation has one report, quiet or not", found, wanted)
+        wait_for(lambda: triages(run.read("reports")) == sorted(triage.items()), 30)
+        expect("only the return regressed", triages(run.read("reports")), sorted(triage.items()))
         expect("no gap", [gap["reason"] for gap in gaps], [])
         ids = {it["bindings"]["i"]: it["id"] for it in reports}
         alerts = {("/batching", ids.get(key), "batching") for key in ("dropped-1", "dropped-3")}

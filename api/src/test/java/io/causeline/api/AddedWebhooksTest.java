@@ -91,6 +91,27 @@ class AddedWebhooksTest {
   }
 
   @Test
+  void nothingIsPostedOfASecondTimeAsAShadow() throws Exception {
+    suspect(1, install(false));
+    suspect(2, install(true));
+    suspect(3, install(false));
+    suspect(4, install(true));
+
+    assertThat(owed()).containsExactlyInAnyOrder("1", Samples.id(1), "3", Samples.id(3));
+  }
+
+  @Test
+  void aSetThatHadARuleOnlyAsAShadowGetsNoneOfItsGaps() throws Exception {
+    Instant quiet = install(true);
+    monitor.store(
+        List.of(), new Gap("g", List.of("paid"), quiet, null, "g", null, null, null, List.of()));
+    move("payments", "docks");
+
+    assertThat(owed()).isEmpty();
+    assertThat(owedTo("docks")).containsExactly("g");
+  }
+
+  @Test
   void deletingWhatAWebhookWouldNotGetIsNoMiss() {
     install(false);
     monitor.store(List.of(Samples.report(1, "paid", "D"), Samples.report(2, "others", "D")));

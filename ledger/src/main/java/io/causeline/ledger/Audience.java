@@ -16,8 +16,8 @@ public record Audience(@Nullable String set) {
 
   public boolean wantsReport(
       String rule, Instant settledAt, @Nullable Triage triage, StoredRules rules) {
-    long time = Times.micros(settledAt);
-    return isOwn(rules.tagsOf(rule), time, time) && !Triage.isQuiet(triage);
+    return (set == null || set.equals(rules.tagsOf(rule).setAt(Times.micros(settledAt))))
+        && !Triage.isQuiet(triage);
   }
 
   /** The same holds for its clearing. */
@@ -32,11 +32,7 @@ public record Audience(@Nullable String set) {
 
   private boolean wants(RuleTags tags, Instant from, @Nullable Instant to) {
     long first = Times.micros(from);
-    long last = to == null ? Long.MAX_VALUE : Times.micros(to);
-    return isOwn(tags, first, last) && tags.alertedWithin(first, last);
-  }
-
-  private boolean isOwn(RuleTags tags, long from, long to) {
-    return set == null || tags.wasIn(set, from, to);
+    long last = to == null ? Long.MAX_VALUE : Math.max(first, Times.micros(to));
+    return set == null ? tags.alertedWithin(first, last) : tags.alertedIn(set, first, last);
   }
 }

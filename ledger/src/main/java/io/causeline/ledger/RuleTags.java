@@ -1,6 +1,7 @@
 package io.causeline.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.causeline.ledger.migration.OldEntries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Objects;
  * @param promotedAt when it first alerted, if it began as a shadow rule, and otherwise 0
  * @param demotedAt when it last stopped alerting, or 0. Both are microseconds of cluster time
  * @param moves its latest changes of set, oldest first
+ * @param quietTimes its latest times as a shadow rule between two times of alerting
  */
 public record RuleTags(
     String set,
@@ -20,36 +22,49 @@ public record RuleTags(
     boolean shadow,
     long promotedAt,
     long demotedAt,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Move> moves) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Move> moves,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<QuietTime> quietTimes) {
   public static final RuleTags NONE = new RuleTags(NamedSet.DEFAULT, Map.of(), false);
 
-  private static final int MOVES_KEPT = 50;
+  private static final int CHANGES_KEPT = 50;
 
   /** At this time another set took on a rule that had last been in the set {@code from}. */
   public record Move(String from, long at) {}
 
+  public record QuietTime(long from, long to) {}
+
   public RuleTags {
+    quietTimes = Objects.requireNonNullElse(quietTimes, List.of());
     moves = Objects.requireNonNullElse(moves, List.of());
   }
 
   public RuleTags(String set, Map<String, String> labels, boolean shadow) {
-    this(set, labels, shadow, 0, 0, List.of());
+    this(set, labels, shadow, 0, 0, List.of(), List.of());
   }
 
   /** These tags, as they replace the old ones. */
-  public RuleTags after(RuleTags old, long now, boolean notesMoves) {
+  public RuleTags after(RuleTags old, long now, int entryFormat) {
     List<Move> all = new ArrayList<>(old.moves);
-    if (notesMoves && !set.equals(old.set)) {
+    if (OldEntries.keepsAlertsThroughEdits(entryFormat) && !set.equals(old.set)) {
       all.add(new Move(old.set, now));
     }
     boolean firstAlerts = !shadow && old.shadow && old.demotedAt == 0;
+    List<QuietTime> quiet = new ArrayList<>(old.quietTimes);
+    if (OldEntries.keepsQuietTimes(entryFormat) && !shadow && old.shadow && !firstAlerts) {
+      quiet.add(new QuietTime(old.demotedAt, now));
+    }
     return new RuleTags(
         set,
         labels,
         shadow,
         firstAlerts ? now : old.promotedAt,
         shadow && !old.shadow ? now : old.demotedAt,
-        List.copyOf(all.subList(Math.max(0, all.size() - MOVES_KEPT), all.size())));
+        latest(all),
+        latest(quiet));
+  }
+
+  private static <T> List<T> latest(List<T> all) {
+    return List.copyOf(all.subList(Math.max(0, all.size() - CHANGES_KEPT), all.size()));
   }
 
   /** Whether these tags alert somebody whom the old ones did not. */
@@ -57,20 +72,27 @@ public record RuleTags(
     return !shadow && (old.shadow || !set.equals(old.set));
   }
 
-  /** Whether the rule was that set's at any moment of a time. A removed rule stays its set's. */
-  boolean wasIn(String wanted, long from, long to) {
-    for (Move move : moves) {
-      if (from < move.at && move.from.equals(wanted)) {
-        return true;
-      } else if (to < move.at) {
-        return false;
-      }
-    }
-    return set.equals(wanted);
+  /** The set that had the rule at a time. A removed rule stays its set's. */
+  String setAt(long time) {
+    return moves.stream().filter(move -> time < move.at).findFirst().map(Move::from).orElse(set);
   }
 
-  /** A quiet time between two times of alerting is forgotten, which errs towards telling. */
+  /** Whether there was a moment of a time at which the rule alerted and was that set's. */
+  boolean alertedIn(String wanted, long from, long to) {
+    long first = from;
+    for (Move move : moves) {
+      if (move.from.equals(wanted) && alertedWithin(first, Math.min(to, move.at - 1))) {
+        return true;
+      }
+      first = Math.max(from, move.at);
+    }
+    return set.equals(wanted) && alertedWithin(first, to);
+  }
+
   boolean alertedWithin(long from, long to) {
-    return (promotedAt == 0 || to >= promotedAt) && (!shadow || from < demotedAt);
+    return from <= to
+        && (promotedAt == 0 || to >= promotedAt)
+        && (!shadow || from < demotedAt)
+        && quietTimes.stream().noneMatch(quiet -> quiet.from <= from && to < quiet.to);
   }
 }

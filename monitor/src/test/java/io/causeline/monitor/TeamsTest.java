@@ -151,7 +151,8 @@ class TeamsTest extends WithMonitors {
       eventually().until(() -> client.reports().size() == 2);
       client.resolveGroup(group, "");
       recorder.send(context, new Release(4));
-      eventually().until(() -> !posted("/all", "reports").isEmpty());
+      eventually()
+          .until(() -> posted("/all", "reports").stream().anyMatch(it -> it.has("regressed")));
       eventually().until(() -> counts(client, "released").held() == 1);
       recorder.close();
     }
@@ -161,8 +162,9 @@ class TeamsTest extends WithMonitors {
         .map(Report::triage)
         .containsExactly(Triage.SHADOW, Triage.MUTED, Triage.REGRESSED);
     assertThat(posted("/all", "reports"))
-        .map(it -> it.get("regressed") + " " + it.get("ids"))
-        .containsOnly("true [\"" + reports.get(2).id() + "\"]");
+        .map(it -> it.get("ids").toString())
+        .containsOnly("[\"" + reports.get(2).id() + "\"]");
+    assertThat(posted("/all", "reports")).last().matches(it -> it.path("regressed").asBoolean());
     assertThat(client.gaps()).isEmpty();
   }
 

@@ -51,6 +51,16 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
+  /** Whether a report is called a regression only once it has stopped growing. */
+  public static boolean provesRegressions(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
+  /** Whether a rule's tags keep each time as a shadow rule, and not only the first and last. */
+  public static boolean keepsQuietTimes(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

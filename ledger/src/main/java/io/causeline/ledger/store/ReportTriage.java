@@ -2,10 +2,12 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.Audience;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGroup;
 import io.causeline.ledger.store.Layout.StoredReport;
 import io.causeline.report.Times;
 import io.causeline.report.Triage;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ final class ReportTriage {
       WaitingReports.add(report.id(), now, writing);
       return Triage.WAITING;
     }
-    return afterWaiting(group, report);
+    return whileGrowing(group, report);
   }
 
   /** For one that a late match has moved to another group, and so shown to be another bug. */
@@ -58,13 +60,40 @@ final class ReportTriage {
     }
     if (!Triage.isQuiet(old.triage())) {
       // It has paged, so it is still owed to a webhook that is behind, and must not page again.
-      Triage next = afterWaiting(joined, grown);
+      Triage next = whileGrowing(joined, grown);
       return Triage.isQuiet(next) ? null : next;
     }
     return old.triage() == Triage.SHADOW ? Triage.SHADOW : onJoining(joined, grown);
   }
 
-  @Nullable Triage afterWaiting(StoredGroup group, PackedReport report) {
+  /** For one whose wait is over. */
+  @Nullable Triage afterWaiting(StoredGroup group, StoredReport old) {
+    PackedReport report = old.asPacked();
+    if (old.triage() != Triage.WAITING && (old.triage() != null || !mayBeAReturn(group, report))) {
+      return old.triage();
+    }
+    boolean isWhole =
+        Collections.min(head.checkedThrough) >= report.settledAt() + WaitingReports.GROWS_MICROS;
+    return isWhole ? forGood(group, report) : whileGrowing(group, report);
+  }
+
+  /** A report that may only be passing through a resolved group alerts as an ordinary one. */
+  private @Nullable Triage whileGrowing(StoredGroup group, PackedReport report) {
+    if (mayBeAReturn(group, report)) {
+      WaitingReports.add(report.id(), now, writing);
+      return null;
+    }
+    return forGood(group, report);
+  }
+
+  /** Whether it is a regression unless a late match moves it. Only one that lacks a match grows. */
+  private boolean mayBeAReturn(StoredGroup group, PackedReport report) {
+    return OldEntries.provesRegressions(head.entryFormat)
+        && byOwnMark(group, report) == Triage.REGRESSED
+        && report.unpack().missing() != null;
+  }
+
+  private @Nullable Triage forGood(StoredGroup group, PackedReport report) {
     Triage triage = byOwnMark(group, report);
     if (triage == Triage.REGRESSED) {
       countReturns(group, report, 1);

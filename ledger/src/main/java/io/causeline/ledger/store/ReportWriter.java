@@ -81,14 +81,15 @@ final class ReportWriter {
     }
   }
 
-  /**
-   * Lets the reports alert that have waited in vain for a match that would make them a known bug.
-   */
+  /** Decides on the reports that have waited for a match that would make them another bug. */
   void endWaits() {
     for (String id : WaitingReports.takeDue(head.time, writing)) {
       StoredReport old = writing.get(Layout.report(id), StoredReport.class);
-      if (old != null && old.triage() == Triage.WAITING) {
-        replace(old, old.asPacked(), triage.afterWaiting(groupOf(old), old.asPacked()));
+      if (old != null) {
+        Triage next = triage.afterWaiting(groupOf(old), old);
+        if (next != old.triage()) {
+          replace(old, old.asPacked(), next);
+        }
       }
     }
   }

@@ -6,6 +6,7 @@ import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredRules.Installed;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.InstalledClause;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +39,7 @@ public record RuleBook(
    *
    * @param setVersion the set's version, if its text changes
    */
-  RuleBook apply(SetEdit edit, int setVersion, long now, boolean keepsAlerts) {
+  RuleBook apply(SetEdit edit, int setVersion, long now, int entryFormat) {
     if (!edit.others().equals(current.versionsBeside(edit.set()))) {
       throw new RefusedException(SetEdit.STALE);
     }
@@ -54,7 +55,7 @@ public record RuleBook(
     }
     List<NamedSet> sets = setsAfter(edit, setVersion, now);
     boolean same = sets.equals(current.sets()) && rules.equals(current.rules());
-    return same ? this : next(sets, rules, tagsAfter(edit, now, keepsAlerts), serial, now);
+    return same ? this : next(sets, rules, tagsAfter(edit, now, entryFormat), serial, now);
   }
 
   private List<NamedSet> setsAfter(SetEdit edit, int setVersion, long now) {
@@ -70,7 +71,8 @@ public record RuleBook(
   }
 
   /** Installed rules come last, so that those which were removed longest ago go first. */
-  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, boolean keepsAlerts) {
+  private Map<String, RuleTags> tagsAfter(SetEdit edit, long now, int entryFormat) {
+    boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(entryFormat);
     Map<String, RuleTags> tags = new LinkedHashMap<>(current.tags());
     for (StoredRules.Definition rule : edit.rules()) {
       RuleTags old = tags.remove(rule.name());
@@ -79,7 +81,7 @@ public record RuleBook(
         old = RuleTags.NONE;
       }
       RuleTags next = edit.tags().getOrDefault(rule.name(), RuleTags.NONE);
-      tags.put(rule.name(), old == null ? next : next.after(old, now, keepsAlerts));
+      tags.put(rule.name(), old == null ? next : next.after(old, now, entryFormat));
     }
     while (tags.size() > Math.max(TAGS_KEPT, edit.rules().size())) {
       tags.remove(tags.keySet().iterator().next());

@@ -250,7 +250,7 @@ public final class State {
             ? rules.lastVersion() + 1
             : SetHistory.nextVersion(writing, set);
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
-    RuleBook next = rules.apply(edit, version, head.time, keepsAlerts);
+    RuleBook next = rules.apply(edit, version, head.time, head.entryFormat);
     if (keepsAlerts) {
       GroupMarks.tieToClauses(rules, writing);
     }

@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The queue of reports that are {@link Triage#WAITING}, in the database.
+ * The queue of reports whose {@link Triage} awaits the end of their growth, in the database.
  *
  * @param first the number of the one that has waited longest
  * @param next the number that the next will get
  */
 record WaitingReports(long first, long next) {
-  /** A report grows for 10 s after its verdict, and the news of that takes a little longer. */
+  /** A report grows for this long after its verdict. */
+  static final long GROWS_MICROS = 10_000_000;
+
+  /** The news of that takes a little longer. */
   static final long WAIT_MICROS = 15_000_000;
 
   record Entry(String id, long until) {}

@@ -13,6 +13,7 @@ import io.causeline.ledger.SetEdit;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.report.Event;
+import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -22,6 +23,7 @@ import io.causeline.report.Triage;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,12 +86,51 @@ class QuietReportsTest {
     assertThat(add(delayed)).isEqualTo(Triage.RESOLVED);
     assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
     Report after = missing();
-    assertThat(add(after)).isEqualTo(Triage.REGRESSED);
+    assertThat(add(after)).as("it may yet be another bug").isNull();
+    assertThat(meter().plainReports()).isEqualTo(2);
+    assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
+    assertThat(afterAWait(after, /* checked= */ false)).isNull();
+    assertThat(afterAWait(after, /* checked= */ true)).isEqualTo(Triage.REGRESSED);
     assertThat(states()).containsExactly(GroupMark.State.REGRESSED);
 
     assertThat(add(grown(after))).as("it was another bug").isNull();
     assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
     assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  @Test
+  void aReportThatOnlyPassesThroughAResolvedGroupIsNoRegression() {
+    add(missing());
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+    Report late = missing();
+
+    assertThat(add(late)).isNull();
+    assertThat(add(grown(late))).isNull();
+    assertThat(afterAWait(late, /* checked= */ true)).isNull();
+    assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
+  }
+
+  @Test
+  void aReportThatGrowsIntoAResolvedGroupIsARegression() {
+    add(grown(missing()));
+    mark(LATE, GroupMark.State.RESOLVED, 0);
+    Report late = missing();
+    add(late);
+    add(grown(late));
+
+    assertThat(afterAWait(late, /* checked= */ true)).isEqualTo(Triage.REGRESSED);
+    assertThat(meter().plainReports()).isEqualTo(2);
+  }
+
+  @Test
+  void aReportThatCannotGrowIsARegressionAtOnceAsIsAnyInAnOldEntry() {
+    add(missing());
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+    ObjectNode forbidden = Json.MAPPER.<ObjectNode>valueToTree(missing()).putNull("missing");
+
+    assertThat(add(Json.MAPPER.convertValue(forbidden, Report.class))).isEqualTo(Triage.REGRESSED);
+    store.format = 7;
+    assertThat(add(missing())).isEqualTo(Triage.REGRESSED);
   }
 
   @Test
@@ -185,7 +226,7 @@ class QuietReportsTest {
     var untagged = new StoredRules(tagged.version(), tagged.appliedAt(), "", tagged.rules(), 0);
     var book = new RuleBook(untagged, List.of(), tagged.version(), 1);
 
-    RuleTags tags = book.apply(edit(true), 1, store.now, true).current().tagsOf("even");
+    RuleTags tags = book.apply(edit(true), 1, store.now, Format.CURRENT).current().tagsOf("even");
 
     assertThat(tags.demotedAt()).isEqualTo(store.now);
   }
@@ -252,8 +293,13 @@ class QuietReportsTest {
     add(checkedLate);
     mark(NEVER, GroupMark.State.RESOLVED, 0);
 
-    assertThat(add(breaking(1, "weighed"))).isNull();
-    assertThat(add(breaking(1, "paid"))).isEqualTo(Triage.REGRESSED);
+    Report other = breaking(1, "weighed");
+    Report back = breaking(1, "paid");
+    add(other);
+    add(back);
+
+    assertThat(afterAWait(other, /* checked= */ true)).isNull();
+    assertThat(triageOf(back)).isEqualTo(Triage.REGRESSED);
   }
 
   @Test
@@ -368,6 +414,23 @@ class QuietReportsTest {
 
   private @Nullable Triage add(Report report) {
     store.apply(new Command.Reports(List.of(PackedReport.of(report))));
+    return triageOf(report);
+  }
+
+  private @Nullable Triage afterAWait(Report report, boolean checked) {
+    Map<Integer, Long> through = new HashMap<>();
+    for (int part = 0; checked && part < store.view().checkedThrough().size(); part++) {
+      through.put(part, store.now + WaitingReports.GROWS_MICROS);
+    }
+    var news = new Command.Submit(new Findings(List.of(), List.of(), List.of(), through, Map.of()));
+    store.now += WaitingReports.GROWS_MICROS;
+    store.apply(news);
+    store.now += WaitingReports.WAIT_MICROS - WaitingReports.GROWS_MICROS;
+    store.apply(news);
+    return triageOf(report);
+  }
+
+  private @Nullable Triage triageOf(Report report) {
     return store.query(archive -> archive.report(report.id())).orElseThrow().triage();
   }
 
