@@ -204,6 +204,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
 - [Two living actors of one entity in one actor system passed for one (judge-1)](bugs/actors/twins-in-one-actor-system.md)
 - [A persistent actor started twice](bugs/actors/verdicts-5-second-start.md)
+- [wire-4: what `transformMessages`, an interceptor or `pipeToSelf`'s function does around a router in a set-up is not that actor's](bugs/actors/wire-4-code-around-a-router.md)
 
 ### Agent
 
@@ -237,7 +238,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [K9: a webhook gave up items that its receiver would have taken](bugs/alerts/K9-webhook-gives-up.md)
 - [admin-8: a rule of 0.5.0 that became a shadow lost its gaps' ends](bugs/alerts/admin-8-old-rule-made-shadow.md)
-- [admitted-25: a webhook is told that a resolved bug is back, for reports of another group](bugs/alerts/admitted-25-regressed-too-early.md)
+- [admitted-25 (noted-28): a webhook was told that a resolved bug is back, for reports of another group](bugs/alerts/admitted-25-regressed-too-early.md)
 - [admitted-28: a restart erased the count of what a webhook gave up](bugs/alerts/admitted-28-given-up-count-restarts.md)
 - [admitted-29: a report that was refused with two statuses in turn stopped its webhook](bugs/alerts/admitted-29-changing-refusals.md)
 - [api-1: a mute passed to another clause](bugs/alerts/api-1-mute-passes-to-another-clause.md)
@@ -248,6 +249,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
 - [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
+- [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
 - [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
@@ -545,6 +547,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
 - [`caused by` took an unreadable element for a non-match (judge-3)](bugs/rules/unreadable-element-of-a-cause.md)
+- [wire-6: if your `Done` is a case of a Scala 3 enum, a rule's `Done` also matches the framework's](bugs/rules/wire-6-enum-namesake.md)
 
 ### Security
 
@@ -582,6 +585,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
+- [wire-1: the error that a gRPC caller gets does not follow the handler that threw it](bugs/services/wire-1-grpc-handler-throws.md)
+- [wire-2: a gRPC call that the channel retries does not follow its first attempt](bugs/services/wire-2-grpc-retry.md)
+- [wire-3: a listener on a gRPC server's `Context` does not follow the caller's cancellation](bugs/services/wire-3-grpc-context-cancelled.md)
+- [wire-5: a later chunk of an upload by the JDK's `BodyPublishers.ofInputStream` does not follow the read that gave it](bugs/services/wire-5-upload-read-ahead.md)
 
 ### Stores
 
@@ -929,6 +936,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
+| `noted-29` | [noted-29-second-time-as-a-shadow](bugs/alerts/noted-29-second-time-as-a-shadow.md) |
 | `noted-42` | [noted-42-witness-was-an-admin](bugs/security/noted-42-witness-was-an-admin.md) |
 | `old-agents` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
@@ -1177,3 +1186,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `wary-5` | [tentative-steps](decisions/tentative-steps.md) |
 | `wary-6` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
 | `wary-7` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
+| `wire-1` | [wire-1-grpc-handler-throws](bugs/services/wire-1-grpc-handler-throws.md) |
+| `wire-2` | [wire-2-grpc-retry](bugs/services/wire-2-grpc-retry.md) |
+| `wire-3` | [wire-3-grpc-context-cancelled](bugs/services/wire-3-grpc-context-cancelled.md) |
+| `wire-4` | [wire-4-code-around-a-router](bugs/actors/wire-4-code-around-a-router.md) |
+| `wire-5` | [wire-5-upload-read-ahead](bugs/services/wire-5-upload-read-ahead.md) |
+| `wire-6` | [wire-6-enum-namesake](bugs/rules/wire-6-enum-namesake.md) |

@@ -1,0 +1,9 @@
+# wire-6: if your `Done` is a case of a Scala 3 enum, a rule's `Done` also matches the framework's
+
+**Found by** the test of the agent and its connectors in ordinary applications.
+
+**How it showed.** 5 false reports of 5, with no assumption, and 5 silent misses. The agent printed no warning. With a `case object Done`, every verdict was right.
+
+**Cause,** not yet proved. `ClassPath.namesakesFor` looks only for classes, and a case with no parameters has none of its own.
+
+It is open, and no fix has been tried. `lab/finds/run wire-6` shows it.
