@@ -24,6 +24,10 @@ final class ArchiveRoom {
   private final ArchiveFiles files;
   private boolean isShort;
   private long shortSince;
+
+  /** Whether this shortage has taken all. New slices then go before any count sees them. */
+  private boolean isEmptied;
+
   private long bytesBeforeShortage;
   private long measuredAt;
 
@@ -54,10 +58,11 @@ final class ArchiveRoom {
     while (room.spareBytes() < 0 && (hasLasted || costsLittle(room)) && archive.dropOldest()) {
       room = files.room();
       capacityAtDrop = archive.bytes() + room.spareBytes();
-      changes += hasLasted ? 1 : 0;
+      changes += hasLasted && !isEmptied ? 1 : 0;
     }
     boolean hasEnded = isShort && room.spareBytes() >= 0;
     isShort = room.spareBytes() < 0;
+    isEmptied = isShort && hasLasted;
     if (!isShort && archive.bytes() + room.spareBytes() - REGAINED_BYTES_MIN > capacityAtDrop) {
       capacityAtDrop = Long.MAX_VALUE;
       archive.regainRoom();

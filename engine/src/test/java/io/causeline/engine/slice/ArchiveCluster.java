@@ -48,9 +48,12 @@ final class ArchiveCluster implements Owners {
     /** What other programs leave to the archive. */
     long capacity = 1L << 40;
 
+    /** A disk that is short by less than this is still written to. */
+    long margin;
+
     @Override
     public Room room() {
-      return new Room(capacity - bytes(), capacity > 0);
+      return new Room(capacity - bytes(), capacity + margin > 0);
     }
 
     long bytes() {

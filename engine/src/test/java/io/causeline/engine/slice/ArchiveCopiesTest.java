@@ -133,6 +133,19 @@ class ArchiveCopiesTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} copies")
+  @ValueSource(ints = {2, 3})
+  void aDiskThatKeepsNothingCostsNoCopyAndKeepsNoOneWaiting(int copies) {
+    var cluster = new ArchiveCluster(5, copies, ROOMY);
+    cluster.get(0).disk.capacity = -SMALL;
+    cluster.get(0).disk.margin = ROOMY;
+    cluster.pass(45);
+
+    assertThat(cluster.running.values()).allMatch(it -> it.old.hasItsShare());
+    assertThat(cluster.copies(FIRST + 1, cluster.present - 50)).containsOnly(copies);
+    assertThat(cluster.remove(4, 10)).isTrue();
+  }
+
   @Test
   void archivesThatOutgrowTheirDisksKeepTheNewestSlices() {
     var cluster = new ArchiveCluster(3, 3, 2 * SMALL);
