@@ -6,4 +6,10 @@
 
 **Cause.** `Membership.admit` dismisses such a member at once. Only removals and the replacements of voters wait for `Succession`.
 
-**State.** Open. `lab/finds/run shelf-3` shows it. Its control passed once, and once gave 23 of 28 with a `near-skip` gap. That run was overloaded and may have mixed two builds, and its cause is not known.
+**Fix.** The replaced member stays, and is listed as `leaving`. The leader asks for its removal until that is granted, so it waits for just what `monitors remove` waits for. A successor that is itself replaced does so too, since it may have run for a while.
+
+**Not chosen.** Letting the command wait, as a removal does. The new monitor would be admitted only afterwards, and its disk may be the only one with room for the copies.
+
+**Cost.** The replacement takes as long as the copying. A dead member leaves a moment after the command returns. Entries of ledger format 7 still dismiss at once.
+
+**Tests.** `SuccessionTest.aReplacedMemberWithoutAVoteStaysUntilItsArchiveIsCopiedUnlessItIsDead`, and `lab/finds/run shelf-3`. Before the fix its control passed once, and once gave 23 of 28 with a `near-skip` gap. That run was overloaded and may have mixed two builds, and its cause is not known.

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -92,6 +93,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   private CompletableFuture<?> proof = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> roomTold = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> expiry = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> removals = CompletableFuture.completedFuture(null);
 
   /** The latest state from the replica or the observer. It has every write that was answered. */
   private final AtomicReference<Store.Summary> latest = new AtomicReference<>();
@@ -284,7 +286,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public Map<String, String> successors() {
     Store.Summary known = latest.get();
-    return known == null ? Map.of() : known.membership().replacing();
+    return known == null ? Map.of() : known.membership().predecessors();
   }
 
   @Override
@@ -457,7 +459,21 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       renewal.follow(peers, supervisor.instance());
     }
     expire();
+    removeReplaced();
     return supervisor.problem() == null;
+  }
+
+  /** A removal that comes before its turn fails, and is asked for again. */
+  private void removeReplaced() {
+    RaftInstance instance = supervisor.instance();
+    Store.Summary known = latest.get();
+    if (instance != null && instance.leading() && known != null && removals.isDone()) {
+      for (String name : known.membership().leaving().keySet()) {
+        long seen = known.lastChange();
+        var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
+        removals = CompletableFuture.allOf(removals, changes(basis).removeMonitor(name));
+      }
+    }
   }
 
   /** Runs on the supervisor's thread, since it reads the disk. */

@@ -1,11 +1,13 @@
 package io.causeline.ledger.membership;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.Member;
 import io.causeline.ledger.RefusedException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -17,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacing for a monitor that does not vote yet, the one whose vote it will take
  * @param voters as of the latest applied configuration
+ * @param leaving for a member without a vote that has been replaced, its successor. The leader
+ *     removes it once the others have its copies
  */
-public record Membership(List<Member> members, Map<String, String> replacing, List<Voter> voters) {
+public record Membership(
+    List<Member> members,
+    Map<String, String> replacing,
+    List<Voter> voters,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> leaving) {
   public static final Membership NONE = new Membership(List.of(), Map.of(), List.of());
 
   static final int VOTERS_MAX = 5;
@@ -29,6 +37,11 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
 
   public Membership {
     members = members.stream().sorted(Comparator.comparing(Member::name)).toList();
+    leaving = Objects.requireNonNullElse(leaving, Map.of());
+  }
+
+  public Membership(List<Member> members, Map<String, String> replacing, List<Voter> voters) {
+    this(members, replacing, voters, Map.of());
   }
 
   public boolean admits(String name) {
@@ -52,20 +65,35 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
       throw new RefusedException("a cluster can have at most " + MEMBERS_MAX + " monitors");
     }
     Map<String, String> next = new TreeMap<>(replacing);
+    Map<String, String> leavers = new TreeMap<>(leaving);
+    leavers.remove(name);
     if (replaces != null) {
       requireMember(replaces);
       if (replacing.containsValue(replaces)) {
         throw new RefusedException(
             replaces + " is already being replaced; remove its replacement first");
       }
-      next.put(name, predecessor);
+      if (leaving.containsKey(replaces)) {
+        throw new RefusedException(replaces + " has been replaced already, and is about to leave");
+      }
+      if (takesAVote || replacing.containsKey(replaces)) {
+        next.put(name, predecessor);
+      }
+      if (!names(voters).contains(replaces)) {
+        next.remove(replaces);
+        leavers.put(replaces, name);
+      }
     }
     List<Member> more = new ArrayList<>(without(Set.of(name)).members);
     more.add(monitor);
-    Membership admitted = new Membership(more, next, voters);
-    return replaces == null || names(voters).contains(replaces)
-        ? admitted
-        : admitted.without(Set.of(replaces));
+    return new Membership(more, next, voters, leavers);
+  }
+
+  /** By successor, the monitor that has yet to make way for it. */
+  public Map<String, String> predecessors() {
+    Map<String, String> all = new TreeMap<>(replacing);
+    leaving.forEach((leaver, successor) -> all.putIfAbsent(successor, leaver));
+    return all;
   }
 
   /** The names of those among these voters that are still members. */
@@ -115,7 +143,7 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
   /** Takes note of a configuration. A monitor whose replacement now votes instead is dismissed. */
   public Membership withVoters(List<Voter> current) {
     Set<String> voting = names(current);
-    return new Membership(members, replacing, current)
+    return new Membership(members, replacing, current, leaving)
         .without(
             replacing.entrySet().stream()
                 .filter(pair -> voting.contains(pair.getKey()) && !voting.contains(pair.getValue()))
@@ -127,8 +155,13 @@ public record Membership(List<Member> members, Map<String, String> replacing, Li
     Map<String, String> next = new TreeMap<>(replacing);
     next.keySet().removeAll(names);
     next.values().removeAll(names);
+    Map<String, String> leavers = new TreeMap<>(leaving);
+    leavers.keySet().removeAll(names);
     return new Membership(
-        members.stream().filter(member -> !names.contains(member.name())).toList(), next, voters);
+        members.stream().filter(member -> !names.contains(member.name())).toList(),
+        next,
+        voters,
+        leavers);
   }
 
   /** The voters that there should be, given the present ones and the instances that ask to join. */

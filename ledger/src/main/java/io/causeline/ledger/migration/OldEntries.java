@@ -61,6 +61,11 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether a replaced member without a vote stays until the leader removes it. */
+  public static boolean keepsReplacedMembers(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /**
    * Before format 6, only the reason of the gaps that it closed told a {@link Command.PeerGone}.
    */

@@ -226,6 +226,9 @@ public final class State {
       }
     } else if (command instanceof Command.Admit admit) {
       head.membership = head.membership.admit(admit.monitor(), admit.replaces());
+      if (!OldEntries.keepsReplacedMembers(head.entryFormat)) {
+        head.membership = head.membership.without(head.membership.leaving().keySet());
+      }
     } else if (command instanceof Command.Dismiss dismiss) {
       head.membership = head.membership.dismiss(dismiss.name());
     }

@@ -22,7 +22,8 @@ class MembershipTest {
 
     List<Voter> target = corrected.target(voters, List.of(voter(6)));
     assertThat(Membership.names(target)).containsExactly("m1", "m2", "m3", "m4", "m6");
-    assertThat(corrected.withVoters(target).members())
+    assertThat(corrected.withVoters(target).leaving()).containsOnlyKeys("m5");
+    assertThat(corrected.dismiss("m5").withVoters(target).members())
         .map(Member::name)
         .containsExactly("m1", "m2", "m3", "m4", "m6");
   }

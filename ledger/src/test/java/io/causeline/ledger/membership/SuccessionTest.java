@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,29 @@ class SuccessionTest {
       cluster.await(
           "the next may leave",
           () -> ledger.removeMonitor(next).handle((done, failure) -> failure == null).join());
+    }
+  }
+
+  @Test
+  void aReplacedMemberWithoutAVoteStaysUntilItsArchiveIsCopiedUnlessItIsDead() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir, 7).startAll()) {
+      Ledger ledger = cluster.get(0);
+      var isCopied = new AtomicBoolean();
+      for (int i = 0; i < 5; i++) {
+        cluster.get(i).copiesAreWholeOn(Set.of("m0", "m1", "m2", "m3", "m4"));
+        cluster.get(i).askBeforeOneLeaves(monitor -> isCopied.get());
+      }
+      cluster.stop(6);
+
+      ledger.replaceMonitor("m5", cluster.member(7)).get();
+      ledger.replaceMonitor("m6", cluster.member(8)).get();
+      cluster.await("the dead one has left", () -> !members(ledger).contains("m6"));
+      assertThat(members(ledger)).contains("m5", "m7", "m8");
+      assertThat(ledger.successors()).isEqualTo(Map.of("m7", "m5"));
+
+      isCopied.set(true);
+      cluster.await("the other has left", () -> !members(ledger).contains("m5"));
+      assertThat(ledger.view().health().voters()).containsExactly("m0", "m1", "m2", "m3", "m4");
     }
   }
 
