@@ -36,6 +36,11 @@ public final class OldEntries {
     return entryFormat >= 7;
   }
 
+  /** Whether the time of a rule's oldest open match can move back. */
+  public static boolean reopensMatches(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /** Whether the deletion of a gap of missing records is noted apart from the others. */
   public static boolean tellsDeletedLosses(int entryFormat) {
     return entryFormat >= 7;
