@@ -191,9 +191,13 @@ public final class Route {
     }
     String name = Objects.requireNonNull(pattern.type());
     Shape shape = Objects.requireNonNull(type.shape);
-    return shape.types().contains(Shape.unrecorded(name))
-        ? List.of()
-        : Arrays.asList(name, shape.absentFieldOf(name));
+    // The agent knows only which fields any pattern reads. Another's says nothing of this one.
+    for (FieldPattern field : pattern.fields()) {
+      if (shape.types().contains(Shape.unrecordedUnlessOwn(name, field.path()))) {
+        return Arrays.asList(name, field.path());
+      }
+    }
+    return List.of();
   }
 
   private static boolean isOfCase(Pattern pattern, @Nullable Shape shape) {

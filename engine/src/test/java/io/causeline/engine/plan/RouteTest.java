@@ -37,6 +37,17 @@ class RouteTest {
   }
 
   @Test
+  void theSameHoldsWhereTheFrameworksClassIsNeverRecorded() throws RuleException {
+    String bare = "rule r { never any sends Done }";
+    String own = "rule r { never any sends Done(k: 1) }";
+    String unlessOwn = Shape.unrecordedUnlessOwn("Done", "k");
+
+    assertThat(routes(bare, unlessOwn)[0].ownClassMeant()).isEmpty();
+    assertThat(routes(own, unlessOwn, Shape.unrecorded("Done"))[0].ownClassMeant())
+        .containsExactly("Done", "k");
+  }
+
+  @Test
   void anUnrecordedEventIsUnderNoKeyEvenIfTheKeyIsEmpty() throws RuleException {
     Route omitted = route(Shape.unrecorded("Done"), 7);
     assertThat(omitted.bind(VALUES, Route.unbound(0))).isEqualTo(Answer.UNKNOWN);

@@ -47,7 +47,7 @@ public final class UnrecordedEvents {
     List<String> types =
         role.captures(event, null, role.kindOpen).stream()
             .filter(capture -> names(capture, type, names))
-            .map(capture -> spelling(capture, type))
+            .flatMap(capture -> spellings(capture, type).stream())
             .distinct()
             .toList();
     return standIn(standIn, event, why.cause, types);
@@ -116,13 +116,14 @@ public final class UnrecordedEvents {
   }
 
   /** A simple name with other fields may mean another service's class. The monitors can tell. */
-  private static String spelling(CapturePlan.Capture capture, Class<?> type) {
+  private static List<String> spellings(CapturePlan.Capture capture, Class<?> type) {
     String written = String.valueOf(capture.type());
-    return capture.fields().stream()
-        .filter(path -> !written.contains(".") && new FieldPath(type, path).isAbsent())
-        .map(path -> Shape.unrecordedUnlessOwn(written, path))
-        .findFirst()
-        .orElse(Shape.unrecorded(written));
+    List<String> unlessOwn =
+        capture.fields().stream()
+            .filter(path -> !written.contains(".") && new FieldPath(type, path).isAbsent())
+            .map(path -> Shape.unrecordedUnlessOwn(written, path))
+            .toList();
+    return unlessOwn.isEmpty() ? List.of(Shape.unrecorded(written)) : unlessOwn;
   }
 
   /** A wide name such as {@code Object} means only what is recorded. */
