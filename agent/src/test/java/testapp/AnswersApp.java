@@ -1,5 +1,6 @@
 package testapp;
 
+import com.typesafe.config.ConfigFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -200,6 +201,7 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
         ShardRegion.CurrentShardRegionState.class,
         context -> request(context, region, ShardRegion.getShardRegionStateInstance()));
     shutDownRegion(extractor);
+    ignoreStopMessage(extractor);
   }
 
   private void shutDownRegion(ShardRegion.MessageExtractor extractor) throws Exception {
@@ -223,6 +225,27 @@ public record AnswersApp(ActorSystem left, ActorSystem right) {
     Scene.play("shutDown", 1, () -> Doer.tell(region, Asker.note("shutDown/wake")));
     Asker.act(left, "shutDown", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
     Scene.await(1);
+  }
+
+  private void ignoreStopMessage(ShardRegion.MessageExtractor extractor) throws Exception {
+    BlockingQueue<ActorRef> entities = new LinkedBlockingQueue<>();
+    Props entity = Doer.props((got, context) -> entities.add(context.getSelf()));
+    // The stopper waits five seconds less than this.
+    var config =
+        ConfigFactory.parseString("handoff-timeout = 6s")
+            .withFallback(left.settings().config().getConfig("pekko.cluster.sharding"));
+    ClusterSharding sharding = ClusterSharding.get(left);
+    ClusterShardingSettings settings = ClusterShardingSettings.create(config);
+    var strategy = sharding.defaultShardAllocationStrategy(settings);
+    ActorRef region =
+        sharding.start("Deaf", entity, settings, extractor, strategy, Asker.note("deaf/stop"));
+    Scene.play("deaf", 1, () -> Doer.tell(region, Asker.note("deaf/wake")));
+    ActorRef deaf = entities.take();
+    Asker.Running watcher =
+        Asker.start(left, "deafEnd", Terminated.class::isInstance, c -> c.watch(deaf));
+    Asker.act(left, "deaf", c -> request(c, region, ShardRegion.gracefulShutdownInstance()));
+    Scene.await(1);
+    watcher.await();
   }
 
   private void shrinkPool() throws Exception {

@@ -74,6 +74,11 @@ class AnswersIT {
   }
 
   @Test
+  void anEntityThatIgnoresItsStopMessageIsStoppedForTheRequest() {
+    assertThat(records.causesOf(receives("deafEnd/end").get(0))).containsExactly("deaf/begin@deaf");
+  }
+
+  @Test
   void aRelayDoesNotOrderOneRequestBeforeAnothersAnswer() {
     assertThat(isBefore("subscribeAck", "otherSubscribeAck")).isFalse();
   }

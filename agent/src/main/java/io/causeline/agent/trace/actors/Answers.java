@@ -107,7 +107,10 @@ public final class Answers {
   private static boolean answers(Frame frame, TracedActor traced, Object message) {
     if (traced.frameworkRole == FrameworkRole.SILENT || frame.relays == Frame.Relays.NOTHING) {
       return false;
-    } else if (message == BuiltIn.TIMER && traced.role != Role.BACKOFF && !managesPool(frame)) {
+    } else if (message == BuiltIn.TIMER
+        && traced.role != Role.BACKOFF
+        && !managesPool(frame)
+        && !HandOffs.isStopper(traced)) {
       // A timer that is armed again at each tick would keep one request's past alive for ever.
       return false;
     } else if (traced.frameworkRole.keepsState()) {

@@ -32,8 +32,13 @@ public final class HandOffs {
 
   /** A shard's stopper sends the stop messages as it is set up, so its spawn is their request. */
   static void setUp(Frame frame, TracedActor relay) {
-    if (Framework.nameOf(relay.frameworkClass).equals(STOPPER)) {
+    if (isStopper(relay)) {
       frame.payload = BuiltIn.REQUEST;
     }
+  }
+
+  /** It lives for one request. Its timer stops the entities that ignore their stop message. */
+  static boolean isStopper(TracedActor relay) {
+    return Framework.nameOf(relay.frameworkClass).equals(STOPPER);
   }
 }
