@@ -3,13 +3,14 @@ package testapp
 import java.util.concurrent.{CountDownLatch, Semaphore}
 import java.util.concurrent.TimeUnit.SECONDS
 import org.apache.pekko.NotUsed
-import org.apache.pekko.actor.{AbstractActor, AbstractActorWithStash, AbstractFSM, ActorSystem, Dropped, Props}
+import org.apache.pekko.actor.{AbstractActor, AbstractActorWithStash, AbstractFSM, ActorRef, ActorSystem, Dropped, Identify, Props}
 import org.apache.pekko.actor.typed.SupervisorStrategy
+import org.apache.pekko.actor.typed.pubsub.Topic
 import org.apache.pekko.actor.typed.receptionist.ServiceKey
 import org.apache.pekko.actor.typed.scaladsl.{ActorContext, Behaviors, Routers}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.cluster.Cluster
-import org.apache.pekko.cluster.pubsub.{DistributedPubSub, DistributedPubSubMediator}
+import org.apache.pekko.cluster.pubsub.{DistributedPubSub, DistributedPubSubMediator, DistributedPubSubSettings}
 import org.apache.pekko.cluster.sharding.{ClusterSharding, ClusterShardingSettings}
 import org.apache.pekko.pattern.Patterns
 import org.apache.pekko.persistence.query.{javadsl, scaladsl, EventEnvelope, ReadJournalProvider}
@@ -23,13 +24,23 @@ import scala.concurrent.duration._
 object SideDoorsApp {
   final case class Item(id: String)
   final case class Wrapping(entity: String, item: Item)
+  final case class Cargo(id: String)
+  final case class Crate(cargo: Cargo)
+  final case class Recipe(id: String)
+  final case class Dish(id: String)
 
   private val done = new Semaphore(0)
 
+  private def node() = ActorSystem("doors", Scene.config(s"""
+    pekko.actor.provider = cluster
+    pekko.cluster.typed.receptionist.distributed-data { notify-subscribers-interval = 50ms, gossip-interval = 100ms }
+    silent.class = "${classOf[Silent].getName}"
+    """))
+
   def main(arguments: Array[String]): Unit = Scene.main { () =>
-    val system = ActorSystem("doors", Scene.config(s"""pekko.actor.provider = cluster, silent.class = "${classOf[Silent].getName}""""))
+    val system = node()
     Cluster(system).join(Cluster(system).selfAddress)
-    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, count))
+    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, holdBack, count, countFromAfar))
       require(done.tryAcquire(scene(system), 60, SECONDS))
   }
 
@@ -90,7 +101,9 @@ object SideDoorsApp {
 
   private def wrap(system: ActorSystem): Int = {
     val region = ClusterSharding(system).start(
-      "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item) }, _ => "1")
+      "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item); case other => ("one", other) }, _ => "1")
+    region ! "start the shard"
+    require(done.tryAcquire(60, SECONDS))
     region ! Wrapping("one", Item("wrapped"))
     1
   }
@@ -98,12 +111,45 @@ object SideDoorsApp {
   private def count(system: ActorSystem): Int = {
     val mediator = DistributedPubSub(system).mediator
     val recipient = system.actorOf(Props(new Berth), "recipient")
-    def awaitCount(wanted: Int): Unit =
-      while (Await.result(Patterns.ask(mediator, DistributedPubSubMediator.Count, 60000), 1.minute) != wanted) Thread.sleep(10)
     mediator ! DistributedPubSubMediator.Put(recipient)
-    awaitCount(1)
+    awaitCount(mediator, 1)
     system.stop(recipient)
-    awaitCount(0)
+    awaitCount(mediator, 0)
+    0
+  }
+
+  private def countFromAfar(system: ActorSystem): Int = {
+    val far = node()
+    Cluster(far).join(Cluster(system).selfAddress)
+    val settings = DistributedPubSubSettings(system).withGossipInterval(50.millis)
+    val mediators = List(system, far).map(_.actorOf(DistributedPubSubMediator.props(settings), "gossiper"))
+    val topics = List(system, far).map(_.spawn(Topic[String]("news"), "topic"))
+    def awaitCounts(wanted: Int): Unit = {
+      awaitCount(mediators.head, wanted)
+      def stats = Patterns.askWithReplyTo(topics.head.toClassic, (to: ActorRef) => Topic.GetTopicStats[String](to), 60000L)
+      while (Await.result(stats.mapTo[Topic.TopicStats], 1.minute).topicInstanceCount != wanted) Thread.sleep(10)
+    }
+    val recipient = far.actorOf(Props(new Berth))
+    mediators.last ! DistributedPubSubMediator.Put(recipient)
+    topics.last ! Topic.Subscribe(recipient)
+    awaitCounts(1)
+    far.stop(recipient)
+    awaitCounts(0)
+    0
+  }
+
+  private def awaitCount(mediator: ActorRef, wanted: Int): Unit =
+    while (Await.result(Patterns.ask(mediator, DistributedPubSubMediator.Count, 60000), 1.minute) != wanted) Thread.sleep(10)
+
+  /** No node has these entities, so the proxy keeps their messages. */
+  private def holdBack(system: ActorSystem): Int = {
+    val proxy = ClusterSharding(system).startProxy("Nowhere", None, {
+      case Crate(cargo) => ("one", cargo)
+      case Recipe(id)   => ("one", Dish(id))
+    }, _ => "1")
+    proxy ! Crate(Cargo("held"))
+    proxy ! Recipe("held")
+    Await.result(Patterns.ask(proxy, Identify(0), 60000), 1.minute)
     0
   }
 

@@ -10,10 +10,13 @@ import io.causeline.wire.RecordKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
 import io.causeline.wire.Stamp;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** An event that a rule names is recorded, or owned up to, by whichever way it happens. */
 class SideDoorsIT {
@@ -24,7 +27,10 @@ class SideDoorsIT {
     var captures =
         Stream.of(EventKind.SEND, EventKind.PERSIST, EventKind.UNHANDLED, EventKind.DEAD_LETTER)
             .map(event -> new CapturePlan.Capture(event, null, "Item", List.of("id")))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (String type : List.of("Cargo", "Dish")) {
+      captures.add(new CapturePlan.Capture(EventKind.SEND, null, type, List.of()));
+    }
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
       App.Result result = App.run(List.of(App.agent(monitor, "doors")), "SideDoorsApp");
@@ -85,6 +91,12 @@ class SideDoorsIT {
   }
 
   @Test
+  void soMayOneThatOnlyGossipHasLowered() {
+    assertThat(records.withUnknownPast())
+        .contains("gossiper WAIT (completions)", "topic WAIT (completions)");
+  }
+
+  @Test
   void eachReplicaPersistsAnEvent() {
     assertThat(noted(EventKind.PERSIST).map(Entry::actorId))
         .containsExactlyInAnyOrder("east", "west");
@@ -92,9 +104,23 @@ class SideDoorsIT {
 
   @Test
   void theSendOfWhatAnExtractorTakesOutIsOwnedUpTo() {
+    assertOwnedUpTo("Item");
+  }
+
+  @Test
+  void soItIsWhileShardingHoldsItsEnvelopeBack() {
+    assertOwnedUpTo("Cargo");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void soIsThatOfAMessageThatTheExtractorWillMake() {
+    assertOwnedUpTo("Dish");
+  }
+
+  private static void assertOwnedUpTo(String type) {
     assertThat(records.of(RecordKind.ROOT))
-        .filteredOn(
-            entry -> requireNonNull(entry.shape()).types().contains(Shape.unrecorded("Item")))
+        .filteredOn(entry -> requireNonNull(entry.shape()).types().contains(Shape.unrecorded(type)))
         .hasSize(1);
   }
 }

@@ -1,14 +1,16 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.actors.Gossip;
 import io.causeline.agent.trace.actors.HandOffs;
 import io.causeline.agent.trace.actors.Systems;
 import io.causeline.agent.weave.Advice.Argument;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
 
-/** Which cluster an actor system is in, and how its regions shut down. */
+/** Which cluster an actor system is in, what it hears by gossip, and how its regions shut down. */
 public final class ClusterHooks {
   private ClusterHooks() {}
 
@@ -19,6 +21,23 @@ public final class ClusterHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object message) {
       HandOffs.atRegion(message);
+    }
+  }
+
+  @Hook(in = "cluster.pubsub.DistributedPubSubMediator", method = "aroundReceive")
+  public static final class MediatorTold {
+    @OnMethodEnter
+    public static void enter(@Argument(1) Object message) {
+      Gossip.atMediator(message);
+    }
+  }
+
+  @Hook(in = "actor.typed.internal.pubsub.TopicImpl", method = "onMessage")
+  public static final class TopicTold {
+    @OnMethodEnter
+    public static void enter(
+        @Argument(0) Object message, @FieldValue("topicInstances") Object known) {
+      Gossip.atTopic(message, known);
     }
   }
 

@@ -250,6 +250,7 @@ public final class MessageHooks {
       // An application's own buffer is its state, and what it sends from there is a new send.
       if (frame.isFrameworks()) {
         frame.send(node.causelineMessage(), node);
+        Omissions.heldBack(frame, node.causelineMessage());
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the framework's objects by name, since the hooks are compiled against no version of it. */
@@ -46,6 +47,20 @@ public final class Reflect {
       @Nullable Getter earlier) {}
 
   private Reflect() {}
+
+  /**
+   * With those that it inherits. None if the class of any is missing, as an optional one may be.
+   */
+  public static List<Field> instanceFields(Class<?> type) {
+    try {
+      return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+          .flatMap(level -> Stream.of(level.getDeclaredFields()))
+          .filter(field -> !Modifier.isStatic(field.getModifiers()))
+          .toList();
+    } catch (NoClassDefFoundError missing) {
+      return List.of();
+    }
+  }
 
   /** Calls public methods that take no argument, each on the result of the one before. */
   public static Object call(Object target, String... getters) {

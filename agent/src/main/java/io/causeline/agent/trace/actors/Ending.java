@@ -29,7 +29,7 @@ public final class Ending {
   private long requestRecord = Stamp.NONE;
   private long requestTick = Stamps.NO_PAST;
 
-  /** Whether any death notice has come, a child's or not. */
+  /** Whether a death notice or gossip has told of any end, a child's or not. */
   private boolean hasHeardOfEnd;
 
   private Ending() {}
@@ -37,7 +37,7 @@ public final class Ending {
   /** Keeps the death notice that the frame has in hand, if it is a child's. */
   static void noteDeath(Frame frame, TracedActor traced, Object actorCell, Object notice) {
     if (Misses.formerRecipientsOf(traced) != null) {
-      of(traced).hasHeardOfEnd = true;
+      hearOfEnd(traced);
     }
     if (!needsPast(traced) || Stamps.hasNoPast(frame.record, frame.tick)) {
       return;
@@ -51,6 +51,12 @@ public final class Ending {
       of(traced).add(0, record, frame.tick);
       String name = (String) Reflect.call(dead, "path", "name");
       StoppedActors.addRemote(Address.ofChild(traced.path(), name), record, frame.tick);
+    }
+  }
+
+  static void hearOfEnd(@Nullable TracedActor relay) {
+    if (relay != null) {
+      of(relay).hasHeardOfEnd = true;
     }
   }
 

@@ -9,9 +9,12 @@ import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.recorder.Privileged;
+import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Unrecorded;
+import java.io.Serializable;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,9 @@ public final class Omissions {
 
   private static final ClassFacts<Optional<Class<?>>> SPELLED =
       ClassFacts.from(Omissions::spelling);
+
+  private static final ClassFacts<List<StoredField>> CONTENTS =
+      ClassFacts.from(Omissions::contentsOf);
 
   private Omissions() {}
 
@@ -68,6 +74,34 @@ public final class Omissions {
     if (MessageClasses.isApplications(sent) && MessageClasses.isApplications(message)) {
       Node.recorder().omitSendInside(relay.context, sent.getClass(), message.getClass());
     }
+  }
+
+  /**
+   * Notes that a relay holds a message back. If that is sharding, it may be an envelope, and a
+   * verdict on the send of its content cannot wait until the extractor has run.
+   */
+  public static void heldBack(Frame relay, Object sent) {
+    if (relay.traced != null && relay.traced.doesSharding && MessageClasses.isApplications(sent)) {
+      for (StoredField field : CONTENTS.get(sent.getClass())) {
+        Object content = field.in(sent);
+        if (content != null) {
+          extracted(relay, sent, content);
+        }
+      }
+    }
+  }
+
+  /** Ids, amounts and other fields of the platform's types are left out. */
+  private static List<StoredField> contentsOf(Class<?> envelope) {
+    return Reflect.instanceFields(envelope).stream()
+        .filter(
+            field ->
+                field.getType() == Object.class
+                    || field.getType() == Serializable.class
+                    || !Framework.isPlatform(field.getType().getName()))
+        .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
+        .map(StoredField::new)
+        .toList();
   }
 
   public static boolean hasOtherSpelling(Class<?> type) {
