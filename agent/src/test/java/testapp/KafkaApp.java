@@ -264,6 +264,16 @@ public final class KafkaApp {
     gate.tell(new Errand("stashed", queue.remove()::value), ActorRef.noSender());
     gate.tell("open", ActorRef.noSender());
     Errand.await(done, 1);
+
+    BlockingQueue<ConsumerRecords<String, String>> unread = new LinkedBlockingQueue<>();
+    Errand.run(system, "poll for the gate", () -> unread.add(poll("batch")));
+    ConsumerRecords<String, String> batch = unread.remove();
+    Runnable last = () -> Errand.run(system, "after the stashed batch", done::release);
+    gate = system.actorOf(Props.create(LookingGate.class, () -> new LookingGate(last)));
+    gate.tell(
+        new Errand("stashed", () -> batch.forEach(ConsumerRecord::value)), ActorRef.noSender());
+    gate.tell("open", ActorRef.noSender());
+    Errand.await(done, 1);
   }
 
   private void waits() {

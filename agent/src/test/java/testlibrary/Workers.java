@@ -1,10 +1,38 @@
 package testlibrary;
 
-/** A library that the agent does not know, and that starts threads of its own. */
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A library that the agent does not know, and that has threads and tasks of its own. */
 public final class Workers {
   private Workers() {}
 
   public static void start(Runnable work) {
     new Thread(work).start();
+  }
+
+  public static Runnable wrap(Runnable work) {
+    return () -> work.run();
+  }
+
+  /** A task that gives the handler whatever waits in the queue. */
+  public static Runnable drain(Queue<String> jobs, Consumer<String> handler) {
+    return () -> jobs.forEach(handler);
+  }
+
+  /** Queues its tasks, and runs them inside one of its own. */
+  public static final class Serial implements Executor {
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    public void runOn(Executor pool) {
+      pool.execute(() -> tasks.forEach(Runnable::run));
+    }
   }
 }

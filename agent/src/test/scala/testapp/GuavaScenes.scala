@@ -3,7 +3,6 @@ package testapp
 import com.google.common.cache.{CacheBuilder, CacheLoader}
 import com.google.common.util.concurrent.{ExecutionSequencer, Futures, JdkFutureAdapters, ListenableFuture, ListenableFutureTask, MoreExecutors, SettableFuture}
 import java.util.concurrent.{CompletableFuture, CountDownLatch, Executor, Executors}
-import org.apache.pekko.actor.{Actor, Props, Stash}
 import scala.util.Try
 
 /** Guava's futures, which gRPC's future stubs return. */
@@ -16,19 +15,7 @@ final class GuavaScenes(shared: Shared) {
   private def pending() = SettableFuture.create[String]()
   private def markAnd(act: => Any): Note = step { val note = mark(); act; note }
 
-  private def stashAfter(look: => Any): Unit = {
-    val gate = system.actorOf(Props(new Actor with Stash {
-      def receive: Receive = {
-        case note: Note if note.is("open") => unstashAll(); context.become { case _ => heard.add() }
-        case _ => look; stash()
-      }
-    }))
-    val early = Note.root("early")
-    gate ! early
-    gate ! Note.root("open")
-    Claims.causes(early, heard.next())
-    Claims.received(early, 1)
-  }
+  private def stashAfter(look: => Any): Unit = new StashScenes(shared).stashAfter(look)
 
   private def listensTo(future: ListenableFuture[String], executor: Executor)(complete: => Any): Unit = {
     def listen() = markAnd(future.addListener(() => heard.add(), executor))
@@ -43,6 +30,7 @@ final class GuavaScenes(shared: Shared) {
     val cache = CacheBuilder.newBuilder().build[String, String](new CacheLoader[String, String] {
       def load(key: String): String = if (key == "bad") throw new Planned else key
     })
+    play("guava-completeAndStash")(stashAfter(pending().set("")))
     play("guava-cacheMiss")(stashAfter(cache.get("key")))
     play("guava-cacheRefresh")(stashAfter(cache.refresh("key")))
     play("guava-cacheFailure")(stashAfter(Try(cache.get("bad"))))

@@ -28,6 +28,12 @@ object SharedTaskApp {
       println(s"second ${take(marks).id}")
       step(pool.execute(task))
       println(s"third ${take(marks).id}")
+      val serial = new testlibrary.Workers.Serial
+      step(serial.execute(() => marks.add(mark())))
+      step(serial.runOn(pool))
+      println(s"wokenByStep ${take(marks).id}")
+      withNoPast(serial.runOn(pool))
+      println(s"wokenByRoot ${take(marks).id}")
     }
   }
 }

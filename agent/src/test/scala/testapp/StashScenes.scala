@@ -1,9 +1,11 @@
 package testapp
 
-import java.util.concurrent.LinkedBlockingQueue
+import java.util.concurrent.{CompletableFuture, LinkedBlockingQueue}
+import org.apache.pekko.actor.{Actor, Props, Stash}
 import org.apache.pekko.actor.typed.{ActorRef, Behavior}
-import org.apache.pekko.actor.typed.scaladsl.{Behaviors, StashBuffer}
+import org.apache.pekko.actor.typed.scaladsl.{Behaviors, Routers, StashBuffer}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
+import scala.concurrent.Promise
 
 /** Typed stashes that are read in place, or made only when they are needed. */
 final class StashScenes(shared: Shared) {
@@ -52,6 +54,49 @@ final class StashScenes(shared: Shared) {
     play("stashAndUnstashOther")(sendAfterUnstashing(1))
     play("stashAndUnstashOwn")(sendAfterUnstashing(3))
     play("lookAndStash")(lookAndStash())
+    play("completeAndStash")(stashAfter { val own = new CompletableFuture[String]; own.complete(""); own.join() })
+    play("promiseAndStash")(stashAfter(Promise[String]().success("").future.value))
+    for ((name, derive) <- List[(String, CompletableFuture[String] => CompletableFuture[String])]("Handle" -> identity, "Copy" -> (_.copy()))) play(s"completeAnd$name") {
+      val made = new LinkedBlockingQueue[CompletableFuture[String]]
+      val maker = system.spawnAnonymous(Behaviors.receiveMessage[Note] { _ =>
+        val own = new CompletableFuture[String]
+        own.complete("")
+        made.add(derive(own))
+        Behaviors.same
+      })
+      val go = step { val go = Note.root("go"); maker ! go; maker ! Note.root("next"); go }
+      val (first, _) = (take(made), take(made))
+      Claims.before(go, step { first.join(); mark() })
+    }
+    play("unstashIntoRouter") {
+      val worker = Behaviors.receiveMessage[Note] { _ => marks.add(mark()); Behaviors.same }
+      val afterwards = new LinkedBlockingQueue[Note]
+      val (first, second, flush) = feed(onFlush { (stash, _) =>
+        val router = stash.unstashAll(Routers.pool(1)(worker))
+        afterwards.add(mark())
+        router
+      })
+      for (job <- List(first, second)) {
+        Claims.causes(job, take(marks))
+        Claims.sent(job, 1)
+        Claims.received(job, 1)
+      }
+      Claims.causes(flush, take(afterwards))
+    }
+  }
+
+  def stashAfter(look: => Any): Unit = {
+    val gate = system.actorOf(Props(new Actor with Stash {
+      def receive: Receive = {
+        case note: Note if note.is("open") => unstashAll(); context.become { case _ => marks.add(mark()) }
+        case _ => look; stash()
+      }
+    }))
+    val early = Note.root("early")
+    gate ! early
+    gate ! Note.root("open")
+    Claims.causes(early, take(marks))
+    Claims.received(early, 1)
   }
 
   private def stopped = Behaviors.stopped[Note](() => marks.put(mark()))

@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.{Callable, CancellationException, CountDownLatch, ExecutorService, Executors, ForkJoinPool, FutureTask, LinkedBlockingQueue}
+import java.util.concurrent.{Callable, CancellationException, CompletableFuture, CountDownLatch, ExecutorService, Executors, ForkJoinPool, FutureTask, LinkedBlockingQueue}
 import java.util.stream.IntStream
 import org.apache.pekko.actor.{AbstractActor, Props, Status}
 import org.apache.pekko.routing.{Group, ScatterGatherFirstCompletedGroup, TailChoppingGroup}
@@ -30,6 +30,19 @@ final class ThreadScenes(shared: Shared) {
     play("poolThread")(poolThread())
     play("ownThreadIsCaused")(startedFor(new Thread(_).start())(Claims.causes))
     play("librarysThread")(startedFor(testlibrary.Workers.start)(Claims.mayCause))
+    val ways = List[Runnable => Unit](
+      Executors.newCachedThreadPool().submit(_), ForkJoinPool.commonPool.execute(_), system.dispatcher.execute, CompletableFuture.runAsync(_))
+    play("librarysWrapper")(for (give <- ways) startedFor(work => give(testlibrary.Workers.wrap(work)))(Claims.causes))
+    play("librarysLoop") {
+      val jobs = new LinkedBlockingQueue(List("job").asJava)
+      for (give <- ways) startedFor(work => give(testlibrary.Workers.drain(jobs, _ => work.run())))(Claims.mayCause)
+    }
+    if (java.lang.Boolean.getBoolean("open")) play("librarysLoopCompletes") {
+      val (done, marks) = (new CompletableFuture[String], new LinkedBlockingQueue[Note])
+      step(done.thenRun(() => marks.add(mark())))
+      val jobs = new LinkedBlockingQueue(List("another's job").asJava)
+      Claims.notKnownToCause(request(ways.head(testlibrary.Workers.drain(jobs, done.complete(_)))), take(marks))
+    }
     play("threadAsTask")(threadAsTask())
     play("cancelledTask")(cancelledTask())
     play("parallelStreamCauses")(handsOut(inParallel))

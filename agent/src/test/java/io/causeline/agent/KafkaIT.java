@@ -88,9 +88,10 @@ class KafkaIT {
     assertThat(run.marked(Mark.PLACED)).hasSameSizeAs(run.marked(Mark.WRITE));
   }
 
-  @Test
-  void aMessageThatIsStashedAfterALookIntoARecordIsReceivedOnce() {
-    assertThat(run.before("after the stash"))
+  @ParameterizedTest
+  @CsvSource({"after the stash", "after the stashed batch"})
+  void aMessageThatIsStashedAfterALookIntoARecordIsReceivedOnce(String last) {
+    assertThat(run.before(last))
         .filteredOn(it -> it.kind() == RecordKind.STEP && "stashed".equals(it.fields().get("id")))
         .hasSize(1);
   }

@@ -38,7 +38,11 @@ class OrderIT {
   Stream<DynamicTest> everyClaimHolds() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       // With two cores, JDK 17's futures have another default executor.
-      List<String> options = List.of(App.agent(monitor, "order"), "-XX:ActiveProcessorCount=2");
+      List<String> options =
+          List.of(
+              App.agent(monitor, "order"),
+              "-XX:ActiveProcessorCount=2",
+              "-Dopen=" + Boolean.getBoolean("open"));
       App.Result result = App.run(options, "OrderApp");
       Records records = monitor.records();
       assertThat(result.errors()).doesNotContain("causeline");
@@ -102,6 +106,15 @@ class OrderIT {
           .map(Records::idOf)
           .contains(result.value("first"), result.value("second"))
           .doesNotContain(result.value("third"));
+      assertThat(records.all())
+          .as("the tasks of an unknown library's executor")
+          .filteredOn(OrderIT::isSend)
+          .filteredOn(
+              send ->
+                  Records.idOf(send).equals(result.value("wokenByStep"))
+                      || Records.idOf(send).equals(result.value("wokenByRoot")))
+          .hasSize(2)
+          .allMatch(send -> requireNonNull(all.get(send.previous())).cause() == Stamp.UNKNOWN);
       assertThat(records.of(RecordKind.STEP))
           .as("the receive of a step's log line")
           .filteredOn(step -> step.actorId().equals("alerter"))

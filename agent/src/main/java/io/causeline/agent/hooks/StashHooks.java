@@ -77,7 +77,7 @@ public final class StashHooks {
     @OnMethodExit
     public static void exit(@Return Stashed node) {
       node.causelineSeen(true);
-      Frames.current().top().resume(node);
+      Unstashing.resume(node);
     }
   }
 
@@ -140,10 +140,14 @@ public final class StashHooks {
       return activation.beforeUnstash();
     }
 
-    @OnMethodExit
-    public static void exit(@Enter @Nullable Carrier mark, @Return @Nullable Object next) {
+    @OnMethodExit(onThrow = true)
+    public static void exit(
+        @Enter @Nullable Carrier mark,
+        @Return @Nullable Object next,
+        @Thrown @Nullable Throwable failure) {
+      Unstashing.endRouting();
       Activation activation = Frames.current().top().activation();
-      if (activation != null && mark != null) {
+      if (activation != null && mark != null && failure == null) {
         activation.afterUnstash(
             mark, next != null && Framework.nameOf(next.getClass()).equals(STOPPED));
       }

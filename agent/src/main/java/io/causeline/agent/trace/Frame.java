@@ -519,7 +519,10 @@ public final class Frame extends OwnCarrier {
       out.causelineCarry(Stamp.NONE, Stamps.NO_PAST, content);
       return;
     }
-    untouchedRequest &= !applications;
+    if (applications) {
+      untouchedRequest = false;
+      continuation.beforeApplicationsSend();
+    }
     open();
     Node.recorder().send(context, applications ? content : MessageClasses.asRecorded(content));
     out.causelineCarry(context.stampId(), context.stampBits(), content);

@@ -1,20 +1,21 @@
 package io.causeline.agent.trace.actors;
 
+import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.Watched;
 import java.util.function.Function;
 
-/**
- * Watches the function with which an actor wraps what it unstashes. Its result is what may then be
- * stashed again or go to dead letters, and so must be known as the message in hand.
- */
+/** What becomes of the messages that a typed actor unstashes. */
 public final class Unstashing {
   private static final String SCALA_FUNCTION = "scala.Function1";
 
   private Unstashing() {}
 
-  /** A stand-in for the argument {@code wrap} of the buffer's method with this signature. */
+  /**
+   * A stand-in for the argument {@code wrap} of the buffer's method with this signature. Its result
+   * may be stashed again or go to dead letters, and so must be known as the message in hand.
+   */
   public static Object watch(Object buffer, String signature, Object wrap)
       throws ClassNotFoundException {
     Class<?> type = wrap.getClass();
@@ -28,6 +29,26 @@ public final class Unstashing {
             ? Class.forName(SCALA_FUNCTION, false, loader)
             : Function.class;
     return Watched.function(function, wrap, Unstashing::note, failure -> {});
+  }
+
+  /** Takes up a message that leaves its stash. If a router gets it, that is transport. */
+  public static void resume(Stashed node) {
+    Frame frame = Frames.current().top();
+    TracedActor router = frame.traced == null ? null : frame.traced.router;
+    if (router != null && frame.activation() != null) {
+      frame = frame.stack.next().push(Frame.Mode.FRAMEWORK, Frame.Relays.SAME);
+      frame.traced = router;
+    }
+    frame.resume(node);
+  }
+
+  /** Ends that transport, if there is one. */
+  public static void endRouting() {
+    Frame top = Frames.current().top();
+    TracedActor host = top.isFrameworks() ? top.stack.below(top).traced : null;
+    if (host != null && host.router != null && host.router == top.traced) {
+      Frame.leave(top);
+    }
   }
 
   private static void note(Object wrapped) {

@@ -53,14 +53,17 @@ final class Crossings {
   }
 
   /**
-   * Records that a frame, which is recorded, has an element that another has read. A handler may
-   * look and then stash its message, so this settles no step.
+   * Records that a frame, which is recorded, has an element that another has read.
    *
    * @param read gives the read with its age at the time of the record
    */
   static void readAgain(Frame frame, Supplier<Read> read) {
+    look(frame, () -> Node.recorder().crossings().readAgain(frame.context, read.get()));
+  }
+
+  /** Records a read. A handler may look and then stash its message, so this settles no step. */
+  static void look(Frame frame, Runnable record) {
     frame.untouchedRequest = false;
-    Runnable record = () -> Node.recorder().crossings().readAgain(frame.context, read.get());
     if (!frame.activation.postpone(record)) {
       frame.open();
       record.run();

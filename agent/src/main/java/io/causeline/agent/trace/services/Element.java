@@ -150,11 +150,15 @@ public final class Element {
     if (commit != null) {
       commit.readIn(frame, isCause);
     }
-    Crossings.read(frame, read.withAge(ageOf(writtenAt)), isCause);
+    Crossings.look(frame, () -> recordRead(frame, isCause));
+    return true;
+  }
+
+  private void recordRead(Frame frame, boolean isCause) {
+    Node.recorder().crossings().read(frame.context, read.withAge(ageOf(writtenAt)), isCause);
     if (firstReadAt == 0) {
       firstReadAt = Stamp.clock(frame.context.stampBits());
     }
-    return true;
   }
 
   private void readAgainIn(Frame frame) {

@@ -62,6 +62,8 @@ public final class Continuation {
 
   boolean gaveTask;
 
+  LibraryTasks.@Nullable Work work;
+
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
 
@@ -75,6 +77,14 @@ public final class Continuation {
   /** Enters one run of a task. A repeating timer's runs share their set-up. */
   public static Frame begin(SetUp setUp) {
     return begin(setUp, null, null, null);
+  }
+
+  /** The same for one that may be a library's. */
+  static Frame beginTask(SetUp setUp, Object task) {
+    LibraryTasks.Work work = LibraryTasks.workOf(task);
+    Frame frame = begin(setUp);
+    frame.continuation.work = work;
+    return frame;
   }
 
   /** Enters the run of a callback, which has received these completions. */
@@ -298,6 +308,18 @@ public final class Continuation {
     return setUp != null && !open && !gaveTask;
   }
 
+  /** Notes that it sends an application's message. A library's loop may do that for anybody. */
+  public void beforeApplicationsSend() {
+    LibraryTasks.Work doubted = work;
+    if (doubted != null && doubted != LibraryTasks.Work.GIVERS) {
+      work = null;
+      beganIn(Ticks.longAgo());
+      if (doubted == LibraryTasks.Work.QUEUED_UNSEEN) {
+        Waits.receive(frame, BuiltIn.COMPLETION, Stamp.NONE, 0, "", false);
+      }
+    }
+  }
+
   /** Says that the run began earlier than its frame did. */
   void beganIn(int tick) {
     begunInTick = tick;
@@ -417,6 +439,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
+      work = null;
       oweNoReply();
     }
     passedOn = false;

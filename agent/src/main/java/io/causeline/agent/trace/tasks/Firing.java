@@ -100,7 +100,7 @@ public final class Firing implements Runnable {
   private @Nullable Frame begin() {
     Frame frame = null;
     if (setUp != null) {
-      frame = Continuation.begin(setUp);
+      frame = Continuation.beginTask(setUp, task);
     } else if (isGuest
         || !Frames.current().top().hasPast()
         || Frames.current().top().isFrameworks()) {

@@ -86,7 +86,10 @@ public final class GuavaFutures {
       String thread = Thread.currentThread().getName();
       noted.causelineSwap(null, Frames.current().pastlessCompletion(thread));
     } else if (!(noted.causelineOutcome() instanceof Delegation)) {
-      Tasks.completeFirst(noted);
+      Frame frame = Frames.current().top();
+      if (!OwnFutures.wouldSettle(frame, noted) || !OwnFutures.completeLater(frame, noted)) {
+        Tasks.completeFirst(noted);
+      }
     } else if (cancels) {
       // Guava cancels the sources too, by no method of theirs.
       Completion own = Completion.send(Frames.current().top(), null);
@@ -123,6 +126,9 @@ public final class GuavaFutures {
 
   /** Notes that the running code has read a future's result. */
   public static void read(Noted future) {
+    if (OwnFutures.isPutOffHere(future.causelineOutcome())) {
+      return;
+    }
     var unused = completionOf(future);
     if (!isCacheInUnsettledStep()) {
       Waits.read(future);
@@ -146,7 +152,7 @@ public final class GuavaFutures {
 
   /** That of a complete future. It takes the place of a delegation, so the sources are let go. */
   private static @Nullable Completion completionOf(Noted future) {
-    if (future.causelineOutcome() instanceof Completion known) {
+    if (OwnFutures.lastingNote(future) instanceof Completion known) {
       return known;
     }
     // The JDK's futures may have no note if their result has no past.

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.recorder.ActorState;
 import io.causeline.recorder.Privileged;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JdkFutures {
   /** A subclass may override or refuse every public way to read it. */
-  private static final VarHandle RESULT = Privileged.get(JdkFutures::resultHandle);
+  private static final VarHandle RESULT = Privileged.get(() -> handleOf("result"));
+
+  private static final VarHandle WAITERS = Privileged.get(() -> handleOf("stack"));
 
   private static final @Nullable Object NULL = resultOf(CompletableFuture.completedFuture(null));
 
@@ -41,7 +44,13 @@ public final class JdkFutures {
 
   /** Notes that the running code is about to complete a future. */
   public static void complete(Object future, @Nullable Object result) {
-    note(future, Completion.send(Frames.current().top(), result));
+    Frame frame = Frames.current().top();
+    Noted noted = Outcomes.noted(future);
+    if (!OwnFutures.wouldSettle(frame, noted)
+        || WAITERS.getVolatile(future) != null
+        || !OwnFutures.completeLater(frame, noted)) {
+      note(future, Completion.send(frame, result));
+    }
   }
 
   /** Notes that the running code is about to set a future's result, whether it has one or not. */
@@ -150,7 +159,7 @@ public final class JdkFutures {
 
   /** Every send that a complete future's result came from. Null if it was born complete. */
   static @Nullable Completion completionOf(Object done) {
-    Object note = Outcomes.get(done);
+    Object note = OwnFutures.lastingNote(done);
     if (note instanceof Attempt attempt) {
       Completion found = attempt.resolve();
       Outcomes.noted(done).causelineSwap(attempt, found);
@@ -242,12 +251,12 @@ public final class JdkFutures {
     return done.size() == 1 ? done.get(0) : null;
   }
 
-  private static VarHandle resultHandle() {
+  private static VarHandle handleOf(String field) {
     try {
       return MethodHandles.privateLookupIn(CompletableFuture.class, MethodHandles.lookup())
-          .findVarHandle(CompletableFuture.class, "result", Object.class);
+          .unreflectVarHandle(CompletableFuture.class.getDeclaredField(field));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("result", e);
+      throw new LinkageError(field, e);
     }
   }
 }

@@ -25,7 +25,7 @@ public final class Promises {
 
   /** Every send that a complete future's result came from. Null if it was born complete. */
   public static @Nullable Completion completionOf(Noted future) {
-    Object note = future.causelineOutcome();
+    Object note = OwnFutures.lastingNote(future);
     if (note instanceof MergedFuture merge) {
       Completion found = merge.completion();
       future.causelineSwap(merge, found);
@@ -51,6 +51,12 @@ public final class Promises {
     }
     Frame frame = Frames.current().top();
     Object from = frame.resultFrom();
+    if (from == null
+        && OwnFutures.wouldSettle(frame, promise)
+        && !hasCallbacks(promise)
+        && OwnFutures.completeLater(frame, promise)) {
+      return;
+    }
     Completion sends = from == null ? null : Outcomes.of(from);
     if (sends == null || !frame.isFrameworks()) {
       sends = Folds.shorten(Completion.both(Completion.send(frame, result), sends), frame.owner());
@@ -95,6 +101,13 @@ public final class Promises {
         return;
       }
     }
+  }
+
+  /** An incomplete promise with none holds a callback that nobody has set up. */
+  private static boolean hasCallbacks(Noted promise) {
+    return !(((AtomicReference<?>) promise).get() instanceof Callback held
+        && held.causelineSetUp() == null
+        && held.causelineSource() == null);
   }
 
   private static boolean isComplete(Object future) {

@@ -126,7 +126,11 @@ public abstract class StageCallback {
       if (dependent != null) {
         JdkFutures.callBack(dependent);
       }
-      return Continuation.begin(setUp, received(input, given), callback, input);
+      Frame frame = Continuation.begin(setUp, received(input, given), callback, input);
+      if (first == null) {
+        frame.continuation.work = LibraryTasks.workOf(callback);
+      }
+      return frame;
     } catch (Throwable failure) {
       Node.hookFailed(failure);
       return null;

@@ -139,7 +139,7 @@ public final class Tasks {
             && PoolEnds.isApplications(pool)
             && (task instanceof Callback || task instanceof AsynchronousCompletionTask);
     if (setUp != null) {
-      Continuation.begin(setUp);
+      Continuation.beginTask(setUp, task);
     }
   }
 
@@ -162,9 +162,10 @@ public final class Tasks {
   @DontInline
   private static void forkAnew(Object task) {
     Origin origin = originOfTask(task);
-    if (isApplications(origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task)) {
+    Object given = origin == Origin.ADAPTER ? ((Adapter) task).causelineAdapted() : task;
+    if (isApplications(given)) {
       Waits.made(task);
-      SetUp setUp = SetUp.unlessPastless(BuiltIn.TASK);
+      SetUp setUp = orUnknown(SetUp.unlessPastless(BuiltIn.TASK), given);
       Outcomes.noted(task).causelineNote(setUp == null ? BY_A_ROOT : setUp);
     } else if (task instanceof Noted noted) {
       noted.causelineMadeBy(BY_A_LIBRARY);
@@ -194,7 +195,7 @@ public final class Tasks {
       Outcomes.noted(task).causelineSwap(note, null);
     }
     if (note instanceof SetUp setUp) {
-      return Continuation.begin(setUp);
+      return Continuation.beginTask(setUp, task);
     }
     Thread thread = Thread.currentThread();
     if (thread instanceof ForkJoinWorkerThread && Frames.current().beginOutermostTask()) {
@@ -249,9 +250,13 @@ public final class Tasks {
   }
 
   private static @Nullable SetUp setUp(Object task) {
-    return !Frames.isThreadIdle() && isApplications(task)
-        ? SetUp.unlessPastless(BuiltIn.TASK)
-        : null;
+    boolean mayHavePast = !Frames.isThreadIdle() && isApplications(task);
+    return orUnknown(mayHavePast ? SetUp.unlessPastless(BuiltIn.TASK) : null, task);
+  }
+
+  /** A root that wakes a library's executor is not the only one whose tasks that will run. */
+  private static @Nullable SetUp orUnknown(@Nullable SetUp given, Object task) {
+    return given == null && LibraryTasks.runsUnseenQueue(task) ? QueuedRuns.unknown() : given;
   }
 
   /** Whether the task is of a class that the application may look for, and no wrapper. */
@@ -276,7 +281,7 @@ public final class Tasks {
   }
 
   /** The JDK puts its proxies, for handlers and for method handles, in modules of no layer. */
-  private static boolean isProxy(Class<?> type) {
+  static boolean isProxy(Class<?> type) {
     return type.getModule().isNamed() && type.getModule().getLayer() == null;
   }
 

@@ -27,7 +27,7 @@ public final class Waits {
   /** Notes that the running code has read the result of a complete future. */
   public static void read(Object future) {
     Object note = Outcomes.get(future);
-    if (note != null && !isOutside(future, note)) {
+    if (note != null && !isOutside(future, note) && !OwnFutures.isPutOffHere(note)) {
       readNoted(future);
     }
   }
