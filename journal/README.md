@@ -157,6 +157,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Actors
 
+- [A message was received twice if its handler completed its own future, or was the first to read a Kafka record, and then stashed it](bugs/actors/a-completion-or-a-read-before-a-stash.md)
+- [A count of subscribers that only gossip had lowered did not follow their end (the rest of guest-9)](bugs/actors/a-count-that-gossip-lowers.md)
 - [A handshake on Akka 2.6.8 gave a gap](bugs/actors/a-handshake-on-older-akka.md)
 - [A log line that reached an application's actor was taken for a root (jvm-9)](bugs/actors/a-log-line-was-a-root.md)
 - [The message inside one's own sharding envelope has no send (admitted-4)](bugs/actors/admitted-4-own-envelope.md)
@@ -166,6 +168,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A replica's write is no `persists` (admitted-8)](bugs/actors/admitted-8-replicated.md)
 - [Stashes that are read in place, or made late (agent-14, agent-15)](bugs/actors/agent-14-stashes.md)
 - [When a reply is passed on, and when it is sent anew (agent-5, agent-8, agent-12)](bugs/actors/agent-5-replies-passed-on.md)
+- [The gap for a message in one's own sharding envelope came only when it was unwrapped (the rest of admitted-4)](bugs/actors/an-envelope-that-sharding-holds-back.md)
+- [The stop of an entity that ignores its stop message was not the request's (the rest of guest-4)](bugs/actors/an-ignored-stop-message.md)
 - [apps-1: a state machine that stashed under a state timeout received the message twice](bugs/actors/apps-1-fsm-stash-and-state-timeout.md)
 - [apps-11: a restart during a write lost its `persists`, with no gap](bugs/actors/apps-11-restart-during-a-write.md)
 - [apps-5: under `transformMessages`, a message was received when it was stashed](bugs/actors/apps-5-interceptor-around-a-stash.md)
@@ -203,6 +207,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A dead letter of the framework's message did not put its listener after the recipient's end (admitted-17)](bugs/actors/the-frameworks-dead-letters.md)
 - [turns-2, -3, -5, -6 and -7: what the holds, the namesakes and the pools missed](bugs/actors/turns-2-what-the-holds-missed.md)
 - [Two living actors of one entity in one actor system passed for one (judge-1)](bugs/actors/twins-in-one-actor-system.md)
+- [Messages that were unstashed into a new router were its actor's steps (the rest of guest-2)](bugs/actors/unstashing-into-a-router.md)
 - [A persistent actor started twice](bugs/actors/verdicts-5-second-start.md)
 - [wire-4: what `transformMessages`, an interceptor or `pipeToSelf`'s function does around a router in a set-up is not that actor's](bugs/actors/wire-4-code-around-a-router.md)
 
@@ -306,6 +311,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Two consecutive sends were unordered, if the first was in a callback that ran at once (jvm-5)](bugs/futures/a-callback-inside-a-step.md)
 - [A callback that was not given a reply added a receive of it, or took one away (admitted-18)](bugs/futures/a-callback-that-is-not-given-the-reply.md)
 - [An actor that waited for a pool was named as the sender of another's task (jvm-10)](bugs/futures/a-helper-took-the-blame.md)
+- [A library's loop in a pool was taken for its giver's task (the rest of admitted-16 and agent-19)](bugs/futures/a-librarys-loop-in-a-pool.md)
 - [A library's worker was taken for the actor that first used the library (admitted-16)](bugs/futures/a-librarys-worker.md)
 - [A task that is a dynamic proxy became a root (jvm-4)](bugs/futures/a-task-behind-a-proxy.md)
 - [`flatMap` onto a shared future linked unrelated requests (agent-1, agent-11b)](bugs/futures/agent-1-shared-future.md)
@@ -373,6 +379,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
+- [A silent node's peer with no agent gets no gap (ordeal-1)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
+- [An outage's gap leaves out matches that late checking has opened again (ordeal-2)](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
@@ -522,6 +530,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-14: in a Spring Boot jar, the application's `Done` also matched Pekko's](bugs/rules/admitted-14-jars-inside-a-jar.md)
 - [admitted-15: a lambda beside a `pipeTo` hid Pekko's `Done`](bugs/rules/admitted-15-latest-lambda.md)
 - [The story of a paid item says `violated` (admitted-24)](bugs/rules/admitted-24-story-of-another-element.md)
+- [Another rule's field took away the gap for an event that is never recorded (the rest of admitted-13)](bugs/rules/anothers-field-hid-an-unrecorded-event.md)
 - [Two commands deny a stored report (api-11)](bugs/rules/api-11-answers-that-deny-a-report.md)
 - [A story says `held` of a violation after an edit of layout (api-3)](bugs/rules/api-3-story-after-a-layout-edit.md)
 - [Only one key of a race finds its report (api-7)](bugs/rules/api-7-race-for-several-elements.md)
@@ -640,7 +649,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-1` | [admitted-1-rolled-back-plan](bugs/recovery/admitted-1-rolled-back-plan.md) |
 | `admitted-2` | [a-collection-used-up](bugs/agent/a-collection-used-up.md) |
 | `admitted-3` | [admitted-3-order-in-mid-flow](bugs/order/admitted-3-order-in-mid-flow.md) |
-| `admitted-4` | [admitted-4-own-envelope](bugs/actors/admitted-4-own-envelope.md) |
+| `admitted-4` | [admitted-4-own-envelope](bugs/actors/admitted-4-own-envelope.md), [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md) |
 | `admitted-5` | [admitted-5-dropped](bugs/actors/admitted-5-dropped.md) |
 | `admitted-6` | [admitted-6-unhandled](bugs/actors/admitted-6-unhandled.md) |
 | `admitted-7` | [admitted-7-made-by-the-receiver](bugs/actors/admitted-7-made-by-the-receiver.md) |
@@ -649,10 +658,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-10` | [bridge-14-records-by-a-queue](bugs/services/bridge-14-records-by-a-queue.md) |
 | `admitted-11` | [before-the-persistence-id](bugs/actors/before-the-persistence-id.md) |
 | `admitted-12` | [an-unseen-giver-was-nobody](bugs/futures/an-unseen-giver-was-nobody.md) |
-| `admitted-13` | [admitted-13-another-sets-field](bugs/rules/admitted-13-another-sets-field.md) |
+| `admitted-13` | [admitted-13-another-sets-field](bugs/rules/admitted-13-another-sets-field.md), [anothers-field-hid-an-unrecorded-event](bugs/rules/anothers-field-hid-an-unrecorded-event.md) |
 | `admitted-14` | [admitted-14-jars-inside-a-jar](bugs/rules/admitted-14-jars-inside-a-jar.md) |
 | `admitted-15` | [admitted-15-latest-lambda](bugs/rules/admitted-15-latest-lambda.md) |
-| `admitted-16` | [a-librarys-worker](bugs/futures/a-librarys-worker.md) |
+| `admitted-16` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [a-librarys-worker](bugs/futures/a-librarys-worker.md) |
 | `admitted-17` | [the-frameworks-dead-letters](bugs/actors/the-frameworks-dead-letters.md) |
 | `admitted-18` | [a-callback-that-is-not-given-the-reply](bugs/futures/a-callback-that-is-not-given-the-reply.md) |
 | `admitted-19` | [a-stash-cut-off-by-the-exit](bugs/agent/a-stash-cut-off-by-the-exit.md) |
@@ -687,7 +696,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-16` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-17` | [agent-17-child-wait](bugs/agent/agent-17-child-wait.md) |
 | `agent-18` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
-| `agent-19` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
+| `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
@@ -801,6 +810,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md) |
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
+| `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
@@ -821,14 +831,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gone-9` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `gone-10` | [finding-an-actor-gone](decisions/finding-an-actor-gone.md) |
 | `guest-1` | [loop-on-one-key](bugs/overload/loop-on-one-key.md) |
-| `guest-2` | [guest-2-router-in-a-set-up](bugs/actors/guest-2-router-in-a-set-up.md) |
+| `guest-2` | [guest-2-router-in-a-set-up](bugs/actors/guest-2-router-in-a-set-up.md), [unstashing-into-a-router](bugs/actors/unstashing-into-a-router.md) |
 | `guest-3` | [guest-3-stop-for-a-stashed-message](bugs/actors/guest-3-stop-for-a-stashed-message.md) |
-| `guest-4` | [guest-4-entities-of-a-region-that-shuts-down](bugs/actors/guest-4-entities-of-a-region-that-shuts-down.md) |
+| `guest-4` | [an-ignored-stop-message](bugs/actors/an-ignored-stop-message.md), [guest-4-entities-of-a-region-that-shuts-down](bugs/actors/guest-4-entities-of-a-region-that-shuts-down.md) |
 | `guest-5` | [guest-5-remote-child-found-gone](bugs/actors/guest-5-remote-child-found-gone.md) |
 | `guest-6` | [guest-6-stash-then-unstash](bugs/actors/guest-6-stash-then-unstash.md) |
 | `guest-7` | [guest-7-answer-of-a-snapshot-store](bugs/actors/guest-7-answer-of-a-snapshot-store.md) |
 | `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
-| `guest-9` | [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
+| `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
 | `history-1` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
@@ -933,6 +943,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
 | `load-4` | [load-4-start-on-a-full-disk](bugs/ledger/load-4-start-on-a-full-disk.md) |
+| `loop-completes` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
@@ -961,6 +972,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `ops-4` | [ops-4-webhook-repeats-history](bugs/alerts/ops-4-webhook-repeats-history.md) |
 | `ops-5` | [ops-5-advice-on-cluster-time](bugs/clocks/ops-5-advice-on-cluster-time.md) |
 | `ops-6` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
+| `ordeal-1` | [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
+| `ordeal-2` | [ordeal-2-reopened-match-gets-no-gap](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md) |
 | `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
 | `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
 | `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |

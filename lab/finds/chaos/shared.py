@@ -55,11 +55,9 @@ class Run(FaultyCluster):
         return f"desk:shop@{self.place(number)}"
 
     def member(self, name, number, agent="", bare=True, inside=(), seed=0):
-        command = [
-            *inside,
-            "java",
-            agent_flag(self.home, self.addresses(separator="+"), name) + agent,
-        ]
+        """With agent=None it has no agent."""
+        flag = agent_flag(self.home, self.addresses(separator="+"), name)
+        command = [*inside, "java", *([] if agent is None else [flag + agent])]
         command += ["-Xmx200m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
         command += [f"-Dbare={str(bare).lower()}", f"-Djournal={self.work}", "-cp", self.class_path]
         command += ["Fleet", name, "shop", self.place(number), self.place(seed)]
