@@ -598,6 +598,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [wire-2: a gRPC call that the channel retries does not follow its first attempt](bugs/services/wire-2-grpc-retry.md)
 - [wire-3: a listener on a gRPC server's `Context` does not follow the caller's cancellation](bugs/services/wire-3-grpc-context-cancelled.md)
 - [wire-5: a later chunk of an upload by the JDK's `BodyPublishers.ofInputStream` does not follow the read that gave it](bugs/services/wire-5-upload-read-ahead.md)
+- [wire-7: the failure of a streamed response is no entrance in the JDK's clients, or for Play's `get`](bugs/services/wire-7-body-that-fails.md)
 
 ### Stores
 
@@ -1205,3 +1206,4 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `wire-4` | [wire-4-code-around-a-router](bugs/actors/wire-4-code-around-a-router.md) |
 | `wire-5` | [wire-5-upload-read-ahead](bugs/services/wire-5-upload-read-ahead.md) |
 | `wire-6` | [wire-6-enum-namesake](bugs/rules/wire-6-enum-namesake.md) |
+| `wire-7` | [wire-7-body-that-fails](bugs/services/wire-7-body-that-fails.md) |
