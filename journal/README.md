@@ -381,6 +381,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
 - [A silent node's peer with no agent gets no gap (ordeal-1)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
 - [An outage's gap leaves out matches that late checking has opened again (ordeal-2)](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md)
+- [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
+- [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
@@ -975,6 +977,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `ops-6` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
 | `ordeal-1` | [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
 | `ordeal-2` | [ordeal-2-reopened-match-gets-no-gap](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md) |
+| `ordeal-3` | [ordeal-3-short-silence-expires-with-a-long-one](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md) |
+| `ordeal-4` | [ordeal-4-open-match-is-cleared](bugs/gaps/ordeal-4-open-match-is-cleared.md) |
 | `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
 | `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
 | `order-3` | [leads-1-removal-is-no-end](bugs/order/leads-1-removal-is-no-end.md) |
