@@ -33,10 +33,4 @@ The test's first ceiling, 4 GB, was a guess, which two other cases exceeded at 4
 | Replace the limit of 60,000 events in `Beginnings` | That one keeps the values that it has found, and a hot key could take 250 times as long before its gap |
 | A time-out | A replay would give other verdicts, and a pause would make gaps |
 
-**What is open.** An input that misses every budget is still handed from one monitor to the next, and could stop three. No such input is known. Nothing was built, and these were weighed:
-
-| Option | Why not yet |
-|---|---|
-| A note on disk of the slice at hand | It helps only after that monitor's restart, when the majority has already gone |
-| Skip whenever two monitors die close together | Two that are merely killed must cost no gap |
-| Name the slice at hand in each heartbeat, and give it up in the ledger once two have fallen silent at it | This looks right. It needs a new entry in the ledger, and a loss that late checking and searches leave alone |
+An input that misses every budget is [given up after two monitors](runaway-work.md).

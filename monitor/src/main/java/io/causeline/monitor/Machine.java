@@ -3,6 +3,8 @@ package io.causeline.monitor;
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.runaway.Lookout;
+import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.SegmentFiles;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -36,11 +38,13 @@ public interface Machine {
 
   ChainFiles chainFiles();
 
+  WarningStore warningStore();
+
   /** Call it once the cluster is known. */
   ArchiveFiles archiveFiles(long cluster);
 
   /** The settings for a new half of the engine. The last key owner's state memory is taken back. */
-  EngineConfig engineConfig(boolean forKeys);
+  EngineConfig engineConfig(boolean forKeys, Lookout lookout);
 
   /** The time that linking has taken so far, divided by the threads that it may use. */
   long linkingMicros();

@@ -7,6 +7,9 @@ import io.causeline.monitor.check.SpillingState;
 import io.causeline.monitor.checkpoint.ChainFiles;
 import io.causeline.monitor.checkpoint.DiskChains;
 import io.causeline.monitor.peer.Counters;
+import io.causeline.monitor.runaway.Lookout;
+import io.causeline.monitor.runaway.WarningFile;
+import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.DiskArchive;
 import io.causeline.monitor.store.DiskSegments;
 import io.causeline.monitor.store.SegmentFiles;
@@ -32,6 +35,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Figures figures;
   private final DiskSegments segments;
   private final DiskChains chains;
+  private final WarningFile warnings;
   private final SpillingState state;
   private final SpillingState indexes;
   private final BusyTime linking = new BusyTime();
@@ -58,6 +62,9 @@ final class RealMachine implements Machine, AutoCloseable {
     linkers = workers.growingPool("linking");
     segments = new DiskSegments(config.dir().resolve("log"));
     chains = new DiskChains(config.dir().resolve("checkpoints"));
+    warnings =
+        new WarningFile(
+            config.dir().resolve("runaways"), workers.droppingWhenBehind("runaways", 1), counters);
     state =
         new SpillingState(
             config.dir().resolve("state"), memory.stateBytes(), config.stateBytes(), counters);
@@ -119,14 +126,20 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   @Override
+  public WarningStore warningStore() {
+    return warnings;
+  }
+
+  @Override
   public synchronized ArchiveFiles archiveFiles(long cluster) {
     archive = archive != null ? archive : new DiskArchive(config.dir().resolve("archive"), cluster);
     return archive;
   }
 
   @Override
-  public EngineConfig engineConfig(boolean forKeys) {
+  public EngineConfig engineConfig(boolean forKeys, Lookout lookout) {
     var settings = new EngineConfig(memory.sliceBytes());
+    settings.guard = lookout;
     settings.skipsWhenLate = true;
     settings.slicesMove = true;
     settings.archiveCopies = config.archiveCopies();

@@ -13,6 +13,7 @@ import io.causeline.monitor.peer.PeerLinks;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.runaway.Gauges;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.story.Stories;
 import io.causeline.report.Story;
@@ -92,6 +93,8 @@ final class RunningStages implements AutoCloseable {
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
+      Gauges gauges = Gauges.ofThisProcess();
+      workers.loop("lookout").start(() -> stages.lookout.look(gauges));
       stages.start();
       reserveForBursts(stages, machine);
 
@@ -191,7 +194,7 @@ final class RunningStages implements AutoCloseable {
 
   private static SendTiming timing(Topic topic) {
     return switch (topic) {
-      case HEARTBEAT, PIECES_HELD -> SendTiming.AHEAD;
+      case HEARTBEAT, PIECES_HELD, WARNINGS -> SendTiming.AHEAD;
       case PIECE, FETCHED_PIECE -> SendTiming.GATHERED;
       case FETCH_ANSWERED, CHAIN_PART -> SendTiming.AT_ONCE;
       case FETCH, CHAIN_PART_WANTED, FOR_SLICE_OWNER, FOR_KEY_OWNER, STORY -> SendTiming.PROMPT;

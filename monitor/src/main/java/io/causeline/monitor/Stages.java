@@ -25,6 +25,8 @@ import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
+import io.causeline.monitor.runaway.Lookout;
+import io.causeline.monitor.runaway.Runaways;
 import io.causeline.monitor.store.Fetch;
 import io.causeline.monitor.store.FetchServer;
 import io.causeline.monitor.store.Fetcher;
@@ -73,6 +75,8 @@ public final class Stages {
   final OldSlices old;
   final KeyStage keys;
   final Keeper keeper;
+  final Lookout lookout;
+  private final Runaways runaways;
 
   private final Machine machine;
   private final Exchange exchange;
@@ -121,8 +125,10 @@ public final class Stages {
     keeperLoop = machine.loop("checkpoints");
     storeLoop = machine.loop("store");
     archiveLoop = machine.loop("archive");
-    searchMicros = machine.engineConfig(false).searchMicros;
-    recentStates = new RecentStates(machine.engineConfig(false));
+    runaways = new Runaways(around, machine.warningStore());
+    lookout = new Lookout(around, runaways);
+    searchMicros = engineConfig(false).searchMicros;
+    recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
     relay = new Relay(around, assigned, marks, this::hold, bytes);
@@ -134,7 +140,7 @@ public final class Stages {
     Post post = new EnginePost();
     old =
         new OldSlices(
-            machine.engineConfig(false),
+            engineConfig(false),
             store.index(),
             () -> machine.archiveFiles(around.peers().lineage()),
             post,
@@ -169,6 +175,7 @@ public final class Stages {
   /** Call it every {@link Exchange#TICK_MICROS}, on the exchange thread. */
   public void tick() {
     exchange.tick();
+    runaways.tick();
     List<MonitorState> live = new ArrayList<>(List.of(standing()));
     around.peers().live().forEach(peer -> live.add(peer.standing()));
     calm = Calm.holds(around.ledger().view(), live, around.clock().now());
@@ -260,12 +267,15 @@ public final class Stages {
       case CHAIN_PART_WANTED -> keeper.partWanted(peer, body);
       case CHAIN_PART -> keeper.partReceived(body);
       case STORY -> storyMail.accept(peer, body);
+      case WARNINGS -> runaways.received(peer, body);
     }
   }
 
   /** Stories wait for other threads, so they need threads of their own that take no turns. */
   Stories tellStories(Executor tellers, Executor answering) {
-    var parts = new Stories.Parts(rulebook, () -> assignment, fetcher, old, keys, keyLoop::wake);
+    var parts =
+        new Stories.Parts(
+            rulebook, () -> assignment, fetcher, old, keys, keyLoop::wake, runaways, lookout);
     var stories = new Stories(around, parts, tellers, answering);
     storyMail = stories::received;
     return stories;
@@ -322,14 +332,18 @@ public final class Stages {
     }
   }
 
+  private EngineConfig engineConfig(boolean forKeys) {
+    return machine.engineConfig(forKeys, lookout);
+  }
+
   private SliceOwner newSliceOwner(Post post) {
-    SliceOwner owner = new SliceOwner(machine.engineConfig(false), fetcher, old, post);
+    SliceOwner owner = new SliceOwner(engineConfig(false), fetcher, old, post);
     owner.onLinked(sliceLoop::wake);
     return owner;
   }
 
   private KeyOwner newKeyOwner(Post post) {
-    EngineConfig config = machine.engineConfig(true);
+    EngineConfig config = engineConfig(true);
     config.lostThrough = around.ledger().view().lineage().lostThrough();
     config.checkedThrough = () -> around.ledger().view().promisedThrough();
     config.logKeeps = slice -> !store.hasExpired(slice);

@@ -73,6 +73,8 @@ public final class EngineConfig {
   /** Whether the log still has a slice that is older than it usually keeps them. */
   public LongPredicate logKeeps = slice -> false;
 
+  public WorkGuard guard = WorkGuard.NONE;
+
   public StateMemory stateMemory = LongBuffer::allocate;
 
   /**

@@ -1,6 +1,7 @@
 package io.causeline.engine.judge;
 
 import io.causeline.engine.gap.Unjudged;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.loss.Doubt;
 import io.causeline.engine.order.Graph;
 import io.causeline.engine.order.Moment;
@@ -297,6 +298,16 @@ public final class Visit {
   /** The addresses of the actors that the last visit began to watch. */
   public LongList watched() {
     return key.watched;
+  }
+
+  /** In place of {@link #run}: empties the row that has been loaded, under a gap. */
+  public void giveUp(JudgedPartition scope, Moment moment) {
+    key.begin(scope, moment, null);
+    forgetRow(scope, "a key was given up, since it " + WorkGuard.REASON);
+    row.length = 0;
+    hasTrigger = false;
+    expires = false;
+    due = Rows.NEVER;
   }
 
   /** Makes a loss of each event of a row that could not be stored. */

@@ -40,7 +40,7 @@ final class Jobs {
 
   private final Team team;
   private final Worker[] workers;
-  private final Supplier<Visit> visits;
+  private final Supplier<Worker> newWorker;
   private long judgedQuicklyBefore;
   private final LongSupplier stopwatch;
   private final LongAdder busyMicros;
@@ -50,15 +50,15 @@ final class Jobs {
     this.busyMicros = busyMicros;
     stopwatch = config.stopwatch;
     team = new Team(config.threads, config.executor);
-    this.visits = visits;
+    newWorker = () -> new Worker(visits.get(), config.guard);
     workers = new Worker[config.threads];
-    Arrays.setAll(workers, unused -> new Worker(visits.get()));
+    Arrays.setAll(workers, unused -> newWorker.get());
   }
 
   /** Drops all that the workers have cached. */
   void renewWorkers() {
     judgedQuicklyBefore = judgedQuickly();
-    Arrays.setAll(workers, unused -> new Worker(visits.get()));
+    Arrays.setAll(workers, unused -> newWorker.get());
   }
 
   List<SlotShares> eventSamples() {
@@ -92,6 +92,7 @@ final class Jobs {
           long begunAt = stopwatch.getAsLong();
           Job job = jobs.get(item);
           job.pass.hasNews = true;
+          workers[thread].beginJob();
           job.pass.resume(workers[thread], () -> stopwatch.getAsLong() >= lateUntil);
           if (job.delivery != null) {
             job.pass.take(job.delivery, workers[thread]);

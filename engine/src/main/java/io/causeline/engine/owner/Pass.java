@@ -285,7 +285,8 @@ final class Pass {
       Waiting key = ready.get(at);
       key.graph.answered(key.allAnswered);
       rows.load(key.key, worker.visit.row);
-      boolean waits = worker.visit.run(scope, key.moment, key.reasons, key.graph) != null;
+      boolean waits =
+          worker.judge(scope, key.moment, key.reasons, key.graph, moment.lastSlice()) != null;
       boolean hasMovedOn = key.moment.lastSlice() != moment.lastSlice();
       // An actor that is watched only now may have stepped in the slices that were taken meanwhile.
       if (key.watched.addAll(worker.visit.watched()) && hasMovedOn) {
@@ -457,7 +458,7 @@ final class Pass {
       store(visit, Rows.AS_BEFORE);
       return;
     }
-    Graph asked = visit.run(scope, at, reasons, null);
+    Graph asked = worker.judge(scope, at, reasons, null, moment.lastSlice());
     if (asked != null) {
       visit.row.parse();
       long since = visit.row.cellCount == 0 ? at.frontier() : visit.row.clock(visit.row.cellAt(0));

@@ -1,11 +1,20 @@
 package io.causeline.engine.owner;
 
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.host.WorkGuard;
+import io.causeline.engine.judge.JudgedPartition;
 import io.causeline.engine.judge.Visit;
+import io.causeline.engine.order.Graph;
+import io.causeline.engine.order.Moment;
 import io.causeline.engine.protocol.Cell;
 import io.causeline.engine.protocol.Renumbering;
+import io.causeline.engine.state.Row;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's tools for a partition's turn. */
 final class Worker {
@@ -16,7 +25,15 @@ final class Worker {
   /** A busy key's cells are not worth sorting. */
   private static final int CELLS_PASSED_MAX = 12;
 
+  /** A replay may come to the same work a little sooner than the monitor that it stopped. */
+  private static final long SLICES_GIVEN_UP_BEFORE = Timing.PROMISE / Slices.MICROS;
+
+  /** Time for the stopped monitors to return, before the key's new events are tried. */
+  private static final long SLICES_GIVEN_UP_AFTER = 6 * SLICES_GIVEN_UP_BEFORE;
+
   final Visit visit;
+  private final WorkGuard guard;
+  private WorkGuard.Hand hand = WorkGuard.Hand.NONE;
 
   /** An estimate of the events that it has taken, for {@link CostMeter}. */
   final SlotShares events = new SlotShares();
@@ -38,8 +55,47 @@ final class Worker {
 
   private int[] table = new int[512];
 
-  Worker(Visit visit) {
+  Worker(Visit visit, WorkGuard guard) {
     this.visit = visit;
+    this.guard = guard;
+  }
+
+  /** Call it before each job, on the thread that does the job. */
+  void beginJob() {
+    hand = guard.hand();
+  }
+
+  /** As {@link Visit#run}, unless the key is given up. {@code slice} is the last one taken. */
+  @Nullable Graph judge(
+      JudgedPartition scope, Moment at, int reasons, @Nullable Graph fetched, long slice) {
+    if (guard.suspects(visit.row.key) && isGivenUp(visit.row, slice)) {
+      visit.giveUp(scope, at);
+      return null;
+    }
+    boolean failed = true;
+    hand.begin(WorkGuard.Kind.KEY, visit.row.key, slice);
+    try {
+      Graph asked = visit.run(scope, at, reasons, fetched);
+      failed = false;
+      return asked;
+    } finally {
+      hand.end(failed);
+    }
+  }
+
+  /** Whether the row may be one that has stopped other monitors. A key's later life is judged. */
+  private boolean isGivenUp(Row row, long slice) {
+    row.parse();
+    long oldest =
+        IntStream.range(0, row.cellCount)
+            .mapToLong(at -> Slices.of(row.clock(row.cellAt(at))))
+            .min()
+            .orElse(slice);
+    return guard.isGivenUp(
+        WorkGuard.Kind.KEY,
+        row.key,
+        oldest - SLICES_GIVEN_UP_AFTER,
+        slice + SLICES_GIVEN_UP_BEFORE);
   }
 
   /** Reads a counted array of words, and returns how many there are. */

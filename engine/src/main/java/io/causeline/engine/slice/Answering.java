@@ -2,6 +2,7 @@ package io.causeline.engine.slice;
 
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Team;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.plan.RecordTypes;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
@@ -45,6 +46,7 @@ final class Answering {
 
   private final KeptSlices kept;
   private final Team team;
+  private final WorkGuard guard;
   private final List<Answerer> answerers;
   private final AtomicLong decodedBytes = new AtomicLong();
 
@@ -53,6 +55,7 @@ final class Answering {
 
   Answering(EngineConfig config, RecordTypes types, KeptSlices kept) {
     this.kept = kept;
+    guard = config.guard;
     team = new Team(Math.min(THREADS_MAX, config.threads), config.executor);
     answerers =
         Stream.generate(() -> new Answerer(types, decodedBytes::addAndGet))
@@ -80,10 +83,17 @@ final class Answering {
 
   private void advance(Task task, int thread, long bytesMax) {
     for (; !task.isDone() && decodedBytes.get() <= bytesMax; task.searched++) {
-      int at = task.searched;
-      answerers
-          .get(thread)
-          .answer(task.question, task.slices.get(at), task.indexes.get(at), task.reply);
+      KeptSlice slice = task.slices.get(task.searched);
+      RecordFinder index = task.indexes.get(task.searched);
+      if (guard.isGivenUp(WorkGuard.Kind.SLICE, slice.number())) {
+        task.reply.partial = true;
+        continue;
+      }
+      guard.run(
+          WorkGuard.Kind.SLICE,
+          slice.number(),
+          slice.number(),
+          () -> answerers.get(thread).answer(task.question, slice, index, task.reply));
     }
   }
 }

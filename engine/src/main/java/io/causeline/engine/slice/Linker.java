@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
@@ -82,6 +83,28 @@ final class Linker {
       Plan plan,
       PieceSource source,
       boolean withCells) {
+    return assemble(sealed, table, records, plan, source, withCells, false);
+  }
+
+  /** The same, but no record is read, and all count as lost. */
+  @Nullable Linked giveUp(
+      Sealed sealed,
+      PieceTable table,
+      Records records,
+      Plan plan,
+      PieceSource source,
+      boolean withCells) {
+    return assemble(sealed, table, records, plan, source, withCells, true);
+  }
+
+  private @Nullable Linked assemble(
+      Sealed sealed,
+      PieceTable table,
+      Records records,
+      Plan plan,
+      PieceSource source,
+      boolean withCells,
+      boolean givesUp) {
     this.withCells = withCells;
     begin(table, records, plan, Slices.lastMicro(sealed.extent().slice()));
     boolean archives =
@@ -105,11 +128,15 @@ final class Linker {
         return null;
       }
       int firstActor = records.actorCount();
-      String problem = decoder.decode(records, piece, batch);
+      String problem =
+          givesUp && header.records() > 0
+              ? "their slice " + WorkGuard.REASON
+              : decoder.decode(records, piece, batch);
       if (problem == null) {
         read(records, piece, firstActor);
         continue;
       }
+      records.putMissing(table.starts[piece], table.starts[piece + 1]);
       records.hops.putMissing(table.starts[piece], table.starts[piece + 1]);
       lacking.add(header.node());
       // A misdated piece has the announcement of its header.

@@ -6,6 +6,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Holdings;
@@ -13,6 +14,7 @@ import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
 import io.causeline.wire.ByteReader;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -340,13 +343,18 @@ public final class OldSlices {
 
   private void answer(@Nullable Opened open, Ticket ticket, Asked asked) {
     Reply reply = new Reply();
+    long subject = LongStream.of(asked.question.subjects()).reduce(0, Keys::combine);
+    WorkGuard.Hand hand = config.guard.hand();
+    hand.begin(WorkGuard.Kind.ARCHIVE_SEARCH, subject, Slices.of(now));
     try {
-      if (open != null) {
+      if (open != null && !config.guard.isGivenUp(WorkGuard.Kind.ARCHIVE_SEARCH, subject)) {
         open.answerer.answer(asked.question, asked.searched, reply);
       }
     } catch (IOException failure) {
       warn.accept("cannot read old slices: " + failure);
     } finally {
+      // A search that throws costs only its own answer.
+      hand.end(false);
       synchronized (this) {
         questions.remove(ticket);
       }

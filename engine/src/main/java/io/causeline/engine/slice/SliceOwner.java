@@ -4,6 +4,7 @@ import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.pieces.Sealer;
@@ -394,16 +395,25 @@ public final class SliceOwner {
     }
     slice.beingLinked = true;
     linker.hints = hints.at(now);
+
     Records records = slice.table.size() == 0 ? new Records(types) : kept.takeRecords(types);
     Plan rules = plan;
     RecordTypes numbering = types;
+    boolean withCells = product != Product.INDEX;
     boolean onHeap = kept.hasHeapForIndex();
     Runnable task =
         () -> {
           try {
             Linked linked =
-                linker.link(
-                    slice.sealed, slice.table, records, rules, source, product != Product.INDEX);
+                config.guard.isGivenUp(WorkGuard.Kind.SLICE, slice.number())
+                    ? linker.giveUp(slice.sealed, slice.table, records, rules, source, withCells)
+                    : config.guard.<@Nullable Linked>get(
+                        WorkGuard.Kind.SLICE,
+                        slice.number(),
+                        slice.number(),
+                        () ->
+                            linker.link(
+                                slice.sealed, slice.table, records, rules, source, withCells));
             RecordFinder index =
                 linked == null
                     ? null

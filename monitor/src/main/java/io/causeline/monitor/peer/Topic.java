@@ -19,9 +19,11 @@ public enum Topic {
   CHAIN_PART_WANTED,
   CHAIN_PART,
   /** What one monitor asks the others for the story of a key, or their answer. */
-  STORY;
+  STORY,
+  /** The work that has run away on any monitor, as far as the sender knows. */
+  WARNINGS;
 
-  public static final int PROTOCOL_VERSION = 7;
+  public static final int PROTOCOL_VERSION = 8;
 
   private static final Topic[] ALL = values();
 

@@ -22,6 +22,7 @@ final class ClusterSources implements Sources {
 
   private final Surroundings around;
   private final StoryPost post;
+  private final long subject;
   private final GapTimes gaps;
   private final StoryThrottle throttle;
   private @Nullable StoredFindings proven;
@@ -30,9 +31,11 @@ final class ClusterSources implements Sources {
   /** Any thread may read it. */
   volatile long searchedBackTo = Long.MAX_VALUE;
 
-  ClusterSources(Surroundings around, StoryPost post, GapTimes gaps, StoryThrottle throttle) {
+  ClusterSources(
+      Surroundings around, StoryPost post, long subject, GapTimes gaps, StoryThrottle throttle) {
     this.around = around;
     this.post = post;
+    this.subject = subject;
     this.gaps = gaps;
     this.throttle = throttle;
   }
@@ -40,7 +43,7 @@ final class ClusterSources implements Sources {
   @Override
   public List<byte[]> askAll(byte[] message) {
     try {
-      List<byte[]> answers = post.askAll(message, throttle::requireWanted);
+      List<byte[]> answers = post.askAll(subject, message, throttle::requireWanted);
       if (answers.isEmpty()) {
         throw Refusal.unavailable("no monitor can read its records now");
       }

@@ -3,6 +3,7 @@ package io.causeline.monitor.story;
 import io.causeline.api.Refusal;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.PieceSource;
 import io.causeline.engine.slice.HeldRecords;
 import io.causeline.engine.slice.OldSlices;
@@ -15,11 +16,14 @@ import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.check.Situations;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.placement.Assignment;
+import io.causeline.monitor.runaway.Runaways;
 import io.causeline.report.Report;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Keys;
+import io.causeline.wire.Slices;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +59,15 @@ public final class Stories implements AutoCloseable {
       PieceSource log,
       OldSlices archive,
       KeyStage keys,
-      Runnable wakeKeys) {}
+      Runnable wakeKeys,
+      Runaways runaways,
+      WorkGuard guard) {}
 
   private final class Job {
     final String id = UUID.randomUUID().toString();
     final StoryQuery query;
     final Telling telling;
+    final long subject;
     final ClusterSources sources;
     final CompletableFuture<Story> story;
     volatile long askedAt = now();
@@ -68,8 +75,34 @@ public final class Stories implements AutoCloseable {
     Job(StoryQuery query, Telling telling) {
       this.query = query;
       this.telling = telling;
-      sources = new ClusterSources(around, post, gaps, throttle(this::isWanted));
-      story = CompletableFuture.supplyAsync(() -> telling.tell(sources), tellers);
+      subject = Keys.code(query.key() != null ? query.key() : query.actor());
+      sources =
+          new ClusterSources(
+              around,
+              post,
+              subject,
+              gaps,
+              new StoryThrottle(Stories.this::checkingIsLate, this::mayGoOn));
+      story = CompletableFuture.supplyAsync(this::tell, tellers);
+    }
+
+    private Story tell() {
+      // A client comes here as soon as its last monitor has died, which shows only a little later.
+      long deathsShowAt = now() + 2 * Timing.MONITOR_SILENT;
+      new StoryThrottle(
+              () -> parts.runaways.isStoryInDoubt(subject) && now() < deathsShowAt, this::mayGoOn)
+          .awaitTurn();
+      return watched(WorkGuard.Kind.TELLING, subject, () -> telling.tell(sources));
+    }
+
+    private boolean mayGoOn() {
+      if (parts.runaways.monitorsToRisk(subject) == 0) {
+        throw Refusal.unavailable(
+            "two monitors stopped while this trace filled their heaps, so it is refused for "
+                + Runaways.STORY_REFUSED_MINUTES
+                + " minutes");
+      }
+      return !closed && isWanted();
     }
 
     boolean isWanted() {
@@ -90,7 +123,7 @@ public final class Stories implements AutoCloseable {
     this.around = around;
     this.parts = parts;
     this.tellers = tellers;
-    post = new StoryPost(around, answering, this::answer);
+    post = new StoryPost(around, parts.runaways, answering, this::answer);
     situations = new Situations(around, parts.rulebook, parts.assignment);
   }
 
@@ -158,9 +191,15 @@ public final class Stories implements AutoCloseable {
     }
   }
 
-  private byte @Nullable [] answer(byte[] message, BooleanSupplier isWanted) {
-    StoryThrottle throttle = throttle(isWanted);
+  private byte @Nullable [] answer(long subject, byte[] message, BooleanSupplier isWanted) {
+    var throttle =
+        new StoryThrottle(this::checkingIsLate, () -> !closed && isWanted.getAsBoolean());
     throttle.awaitTurn();
+    return this.<byte @Nullable []>watched(
+        WorkGuard.Kind.READING, subject, () -> read(message, throttle));
+  }
+
+  private byte @Nullable [] read(byte[] message, StoryThrottle throttle) {
     Situation situation = situation();
     if (situation == null) {
       return null;
@@ -179,8 +218,16 @@ public final class Stories implements AutoCloseable {
     return situations.now();
   }
 
-  private StoryThrottle throttle(BooleanSupplier isWanted) {
-    return new StoryThrottle(this::checkingIsLate, () -> !closed && isWanted.getAsBoolean());
+  private <T extends @Nullable Object> T watched(
+      WorkGuard.Kind kind, long subject, Supplier<T> work) {
+    WorkGuard.Hand hand = parts.guard.hand();
+    hand.begin(kind, subject, Slices.of(around.clock().now()));
+    try {
+      return work.get();
+    } finally {
+      // A story that throws costs only its own answer.
+      hand.end(false);
+    }
   }
 
   /** A story pauses before any rule gives way. Waiting for a silent node takes no processor. */

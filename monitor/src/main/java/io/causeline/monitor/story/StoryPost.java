@@ -5,10 +5,12 @@ import io.causeline.monitor.net.PeerNetwork;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.runaway.Runaways;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,35 +45,42 @@ final class StoryPost {
 
   /** Works out an answer, or gives null if it cannot. It is told whether one is still wanted. */
   interface Answerer {
-    byte @Nullable [] answer(byte[] message, BooleanSupplier isWanted);
+    byte @Nullable [] answer(long subject, byte[] message, BooleanSupplier isWanted);
   }
 
   private final Surroundings around;
+  private final Runaways runaways;
   private final Executor answering;
   private final Answerer answerer;
   private final Map<Long, BlockingQueue<Answer>> awaited = new ConcurrentHashMap<>();
   private final Map<Ticket, Long> lastAskedAt = new ConcurrentHashMap<>();
 
-  StoryPost(Surroundings around, Executor answering, Answerer answerer) {
+  StoryPost(Surroundings around, Runaways runaways, Executor answering, Answerer answerer) {
     this.around = around;
+    this.runaways = runaways;
     this.answering = answering;
     this.answerer = answerer;
   }
 
-  /** {@code whileWaiting} is run often, and may throw. */
-  List<byte[]> askAll(byte[] message, Runnable whileWaiting) throws InterruptedException {
+  /** {@code subject} names the story. {@code whileWaiting} is run often, and may throw. */
+  List<byte[]> askAll(long subject, byte[] question, Runnable whileWaiting)
+      throws InterruptedException {
+    byte[] message = new ByteWriter().int64(subject).blob(question).toArray();
     long number = ThreadLocalRandom.current().nextLong();
     BlockingQueue<Answer> inbox = new LinkedBlockingQueue<>();
     Peers peers = around.peers();
-    Set<String> left = new HashSet<>(List.of(peers.self()));
+    Set<String> left = new LinkedHashSet<>(List.of(peers.self()));
+    Map<String, Long> dueAt = new HashMap<>();
     peers.live().forEach(peer -> left.add(peer.name()));
     List<byte[]> answers = new ArrayList<>();
     awaited.put(number, inbox);
     try {
-      for (long due = now(); !left.isEmpty(); whileWaiting.run()) {
-        if (now() >= due) {
-          due = now() + Timing.RETRY;
-          left.forEach(monitor -> send(monitor, Kind.ASKS, number, message));
+      for (; !left.isEmpty(); whileWaiting.run()) {
+        for (String monitor : nextToRead(left, subject)) {
+          if (now() >= dueAt.getOrDefault(monitor, Long.MIN_VALUE)) {
+            dueAt.put(monitor, now() + Timing.RETRY);
+            send(monitor, Kind.ASKS, number, message);
+          }
         }
         Answer answer = inbox.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
         if (answer != null && left.remove(answer.from) && answer.kind == Kind.ANSWERS) {
@@ -86,6 +95,15 @@ final class StoryPost {
     }
   }
 
+  /** One message must not kill a majority at once, so the voters take turns, before the rest. */
+  private List<String> nextToRead(Set<String> left, long subject) {
+    List<String> voters =
+        left.stream().filter(around.ledger().view().health().voters()::contains).toList();
+    return voters.isEmpty()
+        ? List.copyOf(left)
+        : voters.stream().limit(runaways.monitorsToRisk(subject)).toList();
+  }
+
   /** Any thread may call it. It never waits. */
   void received(String from, byte[] letter) {
     ByteReader in = new ByteReader(letter);
@@ -94,21 +112,23 @@ final class StoryPost {
     BlockingQueue<Answer> inbox = awaited.get(number);
     if (kind == Kind.ASKS) {
       Ticket ticket = new Ticket(from, number);
-      byte[] message = in.blob();
+      ByteReader asked = new ByteReader(in.blob());
+      long subject = asked.int64();
+      byte[] message = asked.blob();
       if (lastAskedAt.put(ticket, now()) == null) {
-        answering.execute(() -> answer(ticket, message));
+        answering.execute(() -> answer(ticket, subject, message));
       }
     } else if (inbox != null) {
       inbox.add(new Answer(from, kind, in));
     }
   }
 
-  private void answer(Ticket ticket, byte[] message) {
+  private void answer(Ticket ticket, long subject, byte[] message) {
     byte[] answer = null;
     try {
       answer =
           answerer.answer(
-              message, () -> now() - lastAskedAt.getOrDefault(ticket, 0L) < WANTED_MICROS);
+              subject, message, () -> now() - lastAskedAt.getOrDefault(ticket, 0L) < WANTED_MICROS);
     } catch (CancellationException givenUp) {
       // If the asker has only paused, it hears that this monitor declines.
     } catch (RuntimeException bug) {

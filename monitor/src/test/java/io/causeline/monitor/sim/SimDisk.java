@@ -2,6 +2,7 @@ package io.causeline.monitor.sim;
 
 import io.causeline.engine.archive.MemoryFiles;
 import io.causeline.monitor.checkpoint.ChainFiles;
+import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.wire.Pages;
 import java.io.IOException;
@@ -12,12 +13,23 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A monitor's disk, in memory. It can fill up, and lose what was not synced. */
-public final class SimDisk implements SegmentFiles, ChainFiles {
+public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   private final Map<Long, byte[]> segments = new TreeMap<>();
   private final Map<Integer, byte[]> chains = new TreeMap<>();
   private final Map<Integer, Integer> syncedLengths = new TreeMap<>();
   private boolean full;
+  private byte[] warnings = new byte[0];
   final MemoryFiles archive = new MemoryFiles();
+
+  @Override
+  public byte[] load() {
+    return warnings;
+  }
+
+  @Override
+  public void save(byte[] bytes) {
+    warnings = full ? warnings : bytes;
+  }
 
   public void setFull(boolean isFull) {
     full = isFull;

@@ -2,6 +2,7 @@ package io.causeline.monitor.sim;
 
 import io.causeline.engine.host.ArchiveFiles;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.host.WorkGuard;
 import io.causeline.monitor.Exchange;
 import io.causeline.monitor.Machine;
 import io.causeline.monitor.Stages;
@@ -11,6 +12,8 @@ import io.causeline.monitor.peer.Counters;
 import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
+import io.causeline.monitor.runaway.Lookout;
+import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.PieceStore;
 import io.causeline.monitor.store.SegmentFiles;
 import java.nio.LongBuffer;
@@ -19,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +69,9 @@ final class SimMonitor {
 
   /** The engine's state cannot grow. */
   boolean outOfRoom;
+
+  /** Stands between the engine and its guard. */
+  Function<Lookout, WorkGuard> guard = lookout -> lookout;
 
   private final World world;
   private final Timeline timeline;
@@ -192,13 +199,19 @@ final class SimMonitor {
     }
 
     @Override
+    public WarningStore warningStore() {
+      return disk;
+    }
+
+    @Override
     public ArchiveFiles archiveFiles(long cluster) {
       return disk.archive;
     }
 
     @Override
-    public EngineConfig engineConfig(boolean forKeys) {
+    public EngineConfig engineConfig(boolean forKeys, Lookout lookout) {
       var config = new EngineConfig(64 << 20);
+      config.guard = guard.apply(lookout);
       config.skipsWhenLate = true;
       config.slicesMove = true;
       config.recordsWorthAThread = 0;
@@ -253,6 +266,7 @@ final class SimMonitor {
     private void send(String to, Topic topic, byte[] body) {
       Jvm receiver = world.monitor(to).process;
       if (receiver == null
+          || !isAlive()
           || !world.reaches(name, to)
           || world.monitor(to).deafToPeers
           || world.lostTopics.contains(topic)

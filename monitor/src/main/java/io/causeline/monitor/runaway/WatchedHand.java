@@ -1,0 +1,131 @@
+package io.causeline.monitor.runaway;
+
+import io.causeline.engine.host.Timing;
+import io.causeline.engine.host.WorkGuard;
+import io.causeline.engine.host.WorkGuard.Kind;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What one thread works on, and what that has taken. The thread writes it for each key, so that
+ * costs a few plain stores. All measuring is left to the {@link Lookout}'s thread.
+ */
+final class WatchedHand implements WorkGuard.Hand {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchedHand.class);
+
+  /** Processor time, so that a pause, a busy machine or a slow disk counts for nothing. */
+  private static final long RUNAWAY_CPU_MICROS = Timing.RETRY;
+
+  /** Several times as much as the budgets allow. */
+  private static final long STALLED_CPU_MICROS = 2 * Timing.PROMISE;
+
+  /** Work that has allocated less than this share of the heap is not what fills it. */
+  private static final double RUNAWAY_SHARE_OF_HEAP = 1.0 / 32;
+
+  private static final double RUNAWAY_SHARE_OF_FREE = 1.0 / 4;
+
+  final Thread thread = Thread.currentThread();
+  private final Runaways runaways;
+
+  /** Rises when work begins and when it ends, so it is odd while there is any. */
+  private final AtomicLong serial = new AtomicLong();
+
+  private Kind kind = Kind.SLICE;
+  private long subject;
+  private long slice;
+
+  /** Only the lookout's thread uses it. */
+  private @Nullable Sighting seen;
+
+  /** A piece of work, with the gauges' readings from when the lookout first saw it. */
+  private static final class Sighting {
+    final long serial;
+    final Work work;
+    final long allocatedBytes;
+    final long cpuMicros;
+    long mostFreeBytes;
+    boolean hasRunAway;
+    boolean hasStalled;
+
+    Sighting(long serial, Work work, long allocatedBytes, long cpuMicros) {
+      this.serial = serial;
+      this.work = work;
+      this.allocatedBytes = allocatedBytes;
+      this.cpuMicros = cpuMicros;
+    }
+  }
+
+  WatchedHand(Runaways runaways) {
+    this.runaways = runaways;
+  }
+
+  @Override
+  public void begin(Kind kind, long subject, long slice) {
+    VarHandle.storeStoreFence();
+    this.kind = kind;
+    this.subject = subject;
+    this.slice = slice;
+    serial.setRelease(serial.getPlain() + 1);
+  }
+
+  @Override
+  public void end(boolean failed) {
+    serial.setRelease(serial.getPlain() + 1);
+    if (failed) {
+      runaways.failed(new Work(kind, subject, slice), 1);
+    }
+  }
+
+  boolean isBusy() {
+    return seen != null;
+  }
+
+  /** The work from which the thread is not expected to return, if any. */
+  @Nullable Work stalledOn() {
+    return seen != null && seen.hasStalled ? seen.work : null;
+  }
+
+  /** Warns of the work at hand if it runs away, and takes that back once it has ended. */
+  void look(Gauges gauges) {
+    long now = serial.get();
+    if (seen != null && seen.serial != now) {
+      if (seen.hasRunAway) {
+        runaways.takeBack(seen.work);
+      }
+      seen = null;
+    }
+    if (now % 2 == 0) {
+      return;
+    }
+    var work = new Work(kind, subject, slice);
+    long allocated = gauges.allocatedBytes().applyAsLong(thread);
+    long cpu = gauges.cpuMicros().applyAsLong(thread);
+    long free = gauges.freeBytes().getAsLong();
+    VarHandle.acquireFence();
+    if (serial.get() == now) {
+      seen = seen != null ? seen : new Sighting(now, work, allocated, cpu);
+      judge(seen, allocated - seen.allocatedBytes, cpu - seen.cpuMicros, free, gauges.heapBytes());
+    }
+  }
+
+  private void judge(Sighting it, long allocated, long cpu, long free, long heap) {
+    it.mostFreeBytes = Math.max(it.mostFreeBytes, free);
+    boolean fillsHeap =
+        allocated >= heap * RUNAWAY_SHARE_OF_HEAP
+            && it.mostFreeBytes - free >= it.mostFreeBytes * RUNAWAY_SHARE_OF_FREE;
+    // A story may take long, and holds up no checking.
+    long stall = it.work.isForStory() ? 0 : cpu;
+    if (!it.hasRunAway && (fillsHeap || stall >= RUNAWAY_CPU_MICROS)) {
+      it.hasRunAway = true;
+      runaways.warnOf(it.work);
+    }
+    if (!it.hasStalled && stall >= STALLED_CPU_MICROS) {
+      it.hasStalled = true;
+      runaways.failed(it.work, Runaways.STOPS_MAX);
+      LOG.error("{} has stalled this monitor, and is given up", it.work);
+    }
+  }
+}
