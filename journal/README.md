@@ -251,6 +251,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [api-14: a posted suspect got no end if its report was quiet](bugs/alerts/api-14-posted-suspect-never-ends.md)
 - [api-4: a rule that moved to another set lost its waiting alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md)
 - [api-9, libs-5: one cluster silenced another's alerts](bugs/alerts/api-9-two-clusters-in-one-prometheus.md)
+- [`groups reopen` leaves a mute that no group shows (chore-5)](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md)
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
 - [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
@@ -361,6 +362,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
+- [The witness ends a node as soon as the monitors are back (chore-6)](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
 - [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
@@ -512,6 +514,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
+- [A run that outlasts a rollback leaves no gap (chore-1)](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
+- [`causeline spool` removes the only trace of a run that outlasts a restore (chore-2)](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
+- [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
@@ -624,6 +629,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Upgrades
 
+- [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
@@ -757,6 +763,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chaos-4` | [chaos-4-rules-of-a-past-loss](bugs/gaps/chaos-4-rules-of-a-past-loss.md) |
 | `chaos-5` | [chaos-5-late-check-drops-counts](bugs/gaps/chaos-5-late-check-drops-counts.md) |
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
+| `chore-1` | [chore-1-run-past-a-rollback-is-missed](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md) |
+| `chore-2` | [chore-2-spool-removes-a-run-past-a-restore](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md) |
+| `chore-3` | [chore-3-exit-removes-a-run-past-a-restore](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md) |
+| `chore-4` | [chore-4-old-mute-outlasts-its-clause](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md) |
+| `chore-5` | [chore-5-reopen-leaves-a-hidden-mute](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md) |
+| `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
 | `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
 | `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
