@@ -14,7 +14,8 @@ class UnknownLibraryIT {
   @Test
   void aLibraryOfCallsThatLacksAHookedMethodIsALoss(@TempDir Path patches) throws Exception {
     String type = "io.grpc.internal.ServerCallImpl";
-    Patches.renameMethod(patches, type.replace('.', '/'), "sendHeaders");
+    // Its hook has another method in that class, which stays.
+    Patches.renameMethod(patches, type.replace('.', '/'), "sendMessage");
     String classPath = patches + File.pathSeparator + App.classPath();
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);
         App app = new App(List.of(App.agent(monitor, "calls")), classPath, "LoadingApp", type)) {

@@ -205,7 +205,7 @@ public final class ElementHooks {
   /** A stage takes up the callbacks that came before it started, and queues each anew. */
   @Hook(
       in = {"stream.stage.ConcurrentAsyncCallbackState$Event", "stream.scaladsl.MergeHub$Element"},
-      method = {"e", "elem"})
+      method = "e|elem")
   public static final class TakeGiven {
     @OnMethodExit
     public static void exit(@This Carrier note) {

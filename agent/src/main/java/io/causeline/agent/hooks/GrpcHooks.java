@@ -98,7 +98,12 @@ public final class GrpcHooks {
 
   @Hook(
       in = {CLIENT, SERVER},
-      method = {"sendMessage", "halfClose", "close", "cancel"},
+      method = {
+        "sendMessage",
+        "ClientCallImpl#halfClose",
+        "ClientCallImpl#cancel",
+        "ServerCallImpl#close"
+      },
       library = Library.GRPC)
   public static final class WriteCall {
     @OnMethodEnter

@@ -39,7 +39,11 @@ public final class HttpHooks {
   /** Every way to serve a function comes to one of these. */
   @Hook(
       in = {"http.scaladsl.HttpExt", "http.scaladsl.Http$IncomingConnection"},
-      method = {"bindAndHandleAsync", "handleWithSyncHandler", "handleWithAsyncHandler"})
+      method = {
+        "HttpExt#bindAndHandleAsync",
+        "IncomingConnection#handleWithSyncHandler",
+        "IncomingConnection#handleWithAsyncHandler"
+      })
   public static final class Serve {
     @OnMethodEnter(replacesArgument = 0)
     public static Object enter(@Argument(0) Object handler) throws ReflectiveOperationException {
@@ -243,10 +247,7 @@ public final class HttpHooks {
   }
 
   /** The body of the function that takes an inlet's elements and its end. It is static. */
-  @Hook(
-      in = INLET,
-      method = {"$anonfun$_sink$1", "$anonfun$2"},
-      library = Library.FRAMEWORK_HTTP)
+  @Hook(in = INLET, method = "$anonfun$_sink$1|$anonfun$2", library = Library.FRAMEWORK_HTTP)
   public static final class WriteBody {
     @OnMethodEnter
     public static void enter(@Argument(0) Object first) {

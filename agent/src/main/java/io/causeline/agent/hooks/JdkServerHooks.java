@@ -98,7 +98,7 @@ public final class JdkServerHooks {
 
   @Hook(
       in = {EXCHANGE, SERVER + "PlaceholderOutputStream"},
-      method = {"write", "flush", "close"},
+      method = {"write", "OutputStream#flush", "close"},
       library = Library.JDK_HTTP)
   public static final class Respond {
     @OnMethodEnter

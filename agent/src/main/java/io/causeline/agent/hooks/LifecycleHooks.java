@@ -187,7 +187,7 @@ public final class LifecycleHooks {
   /** What the new instance throws is a failure of its own. */
   @Hook(
       in = {"actor.typed.internal.RestartSupervisor", "actor.dungeon.FaultHandling"},
-      method = {"restartCompleted", "finishRecreate"})
+      method = "restartCompleted|finishRecreate")
   public static final class SetUpAgain {
     @OnMethodEnter
     public static void enter() {

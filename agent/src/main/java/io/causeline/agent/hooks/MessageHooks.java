@@ -85,7 +85,7 @@ public final class MessageHooks {
         "actor.FSM",
         "persistence.fsm.PersistentFSMBase"
       },
-      method = {"handleMessage", "processMsg"},
+      method = "handleMessage|processMsg",
       probed = Probed.TYPED)
   public static final class Deliver {
     @OnMethodEnter
@@ -127,7 +127,7 @@ public final class MessageHooks {
   /** Targets with no mailbox: a message adapter, a stream's stage, a selection of any size. */
   @Hook(
       in = {"actor.FunctionRef", "actor.IgnoreActorRef", "actor.ActorSelection"},
-      method = {"$bang", "tell"},
+      method = "$bang|tell",
       probed = Probed.CLASSIC)
   public static final class Tell extends Leaves {
     @OnMethodEnter
@@ -168,7 +168,7 @@ public final class MessageHooks {
         "dispatch.BoundedDequeBasedMessageQueue",
         "dispatch.BoundedControlAwareMailbox$MessageQueue"
       },
-      method = {"enqueue", "enqueueFirst"},
+      method = {"enqueue", "DequeBasedMessageQueue#enqueueFirst"},
       probed = Probed.CLASSIC)
   public static final class Overflow extends Leaves {
     @OnMethodEnter
@@ -210,10 +210,7 @@ public final class MessageHooks {
    * No case of a classic actor fits. Its {@code unhandled} may be overridden, and publish nothing.
    * The second name is Scala 3's.
    */
-  @Hook(
-      in = "actor.Actor$",
-      method = {"$anonfun$notHandledFun$1", "anonfun$1"},
-      arity = 1)
+  @Hook(in = "actor.Actor$", method = "$anonfun$notHandledFun$1|anonfun$1", arity = 1)
   public static final class NoCaseFits {
     @OnMethodEnter
     public static void enter(@Argument(0) @Nullable Object message) {

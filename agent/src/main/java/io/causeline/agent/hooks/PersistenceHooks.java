@@ -201,7 +201,7 @@ public final class PersistenceHooks {
   /** The effect has the event as the application made it, before any adapter. */
   @Hook(
       in = {EVENTS + "Persist", STATE + "Persist"},
-      method = {"event", "newState"})
+      method = "event|newState")
   public static final class Writing {
     @OnMethodExit
     public static void exit(@Return @Nullable Object value) {

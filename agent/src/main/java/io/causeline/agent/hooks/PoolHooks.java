@@ -63,7 +63,7 @@ public final class PoolHooks {
   /** Each of these may end its pool, while the task's frame is still there. */
   @Hook(
       in = {POOL, SCOPE},
-      method = {"processWorkerExit", "onComplete"})
+      method = "processWorkerExit|onComplete")
   public static final class LastTask {
     @OnMethodEnter
     public static void enter() {

@@ -110,7 +110,12 @@ public final class QueueHooks {
 
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY, DEQUE},
-      method = {"clear", "bulkRemove"})
+      method = {
+        "clear",
+        "BlockingQueue#bulkRemove",
+        "TransferQueue#bulkRemove",
+        "Deque#bulkRemove"
+      })
   public static final class RemoveSeveral {
     @OnMethodEnter
     public static Object @Nullable [] enter(@This Collection<?> queue) {

@@ -108,7 +108,7 @@ public final class ScalaFutureHooks {
   /** A promise takes the result of a future that is complete already without any callback. */
   @Hook(
       in = {PROMISE, "scala.jdk.javaapi.FutureConverters$"},
-      method = {"completeWith", "asScala"},
+      method = {"DefaultPromise#completeWith", "FutureConverters$#asScala"},
       arity = 1,
       probed = Probed.CLASSIC)
   public static final class CompleteWith {

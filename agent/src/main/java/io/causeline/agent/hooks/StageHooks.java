@@ -216,7 +216,11 @@ public final class StageHooks {
 
   @Hook(
       in = {FUTURE, FUTURE + "$MinimalStage"},
-      method = {"copy", "minimalCompletionStage", "toCompletableFuture"})
+      method = {
+        "CompletableFuture#copy",
+        "CompletableFuture#minimalCompletionStage",
+        "toCompletableFuture"
+      })
   public static final class Copied {
     @OnMethodExit
     public static void exit(@This Object source, @Return Object copy) {

@@ -62,7 +62,12 @@ public final class StreamHooks {
 
   @Hook(
       in = {RESULT, PARTITIONED_RESULT, CONCATENATED_RESULT},
-      method = {"elem", "out", "next", "isClosed", "failure"})
+      method = {
+        "Holder#elem|out",
+        "FutureSource#next",
+        "FutureSource#isClosed",
+        "FutureSource#failure"
+      })
   public static final class FindResult {
     @OnMethodExit
     public static void exit(@This Carrier result) {
@@ -84,14 +89,14 @@ public final class StreamHooks {
   @Hook(
       in = {SUB_SOURCE, SUB_SINK, SWITCH, PROCESSOR, PUBLISHER, OUTPUT, BROADCAST},
       method = {
-        "completeSubstream",
-        "failSubstream",
-        "cancelSubstream",
-        "tryComplete",
-        "onComplete",
-        "onError",
-        "shutdown",
-        "complete"
+        "SubSource#completeSubstream",
+        "SubSource#failSubstream",
+        "SubSink#cancelSubstream",
+        "TerminationSignal#tryComplete",
+        "VirtualProcessor#onComplete",
+        "VirtualProcessor#onError",
+        "Publisher#shutdown",
+        "BroadcastSinkLogic#complete"
       })
   public static final class End {
     @OnMethodEnter
@@ -112,7 +117,7 @@ public final class StreamHooks {
         SUB_SINK,
         SWITCH
       },
-      method = {"e", "id", "result", "failure", "status", "createListener"})
+      method = "e|id|result|failure|status|createListener")
   public static final class ReadNote {
     @OnMethodExit
     public static void exit(@This Carrier note) {
@@ -122,7 +127,7 @@ public final class StreamHooks {
 
   @Hook(
       in = {PROCESSOR, PUBLISHER, OUTPUT},
-      method = {"subscribe", "reportSubscribeFailure"})
+      method = {"subscribe", "Publisher#reportSubscribeFailure"})
   public static final class SubscribeLate {
     @OnMethodEnter
     public static void enter(@This Carrier shared) {
@@ -133,7 +138,7 @@ public final class StreamHooks {
   /** From here on a stage refuses callbacks, and a hub turns producers away. */
   @Hook(
       in = {STAGE, MERGE},
-      method = {"afterPostStop", "postStop"})
+      method = {"GraphStageLogic#afterPostStop", "postStop"})
   public static final class StopStage {
     @OnMethodEnter
     public static void enter(@This Carrier stage) {

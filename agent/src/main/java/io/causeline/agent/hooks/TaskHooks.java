@@ -148,7 +148,7 @@ public final class TaskHooks {
 
   @Hook(
       in = FORK_POOL,
-      method = {"externalSubmit", "scheduleDelayedTask"},
+      method = {"externalSubmit", "scheduleDelayedTask?"},
       arity = 1)
   public static final class Submit {
     @OnMethodEnter

@@ -114,7 +114,7 @@ public final class WaitHooks {
 
   @Hook(
       in = {STAGE, TASK},
-      method = {"get", "join", "resultNow", "exceptionNow"})
+      method = {"get", "CompletableFuture#join", "resultNow?", "exceptionNow?"})
   public static final class Get {
     @OnMethodExit(onThrow = true)
     public static void exit(@This Object future, @Thrown @Nullable Throwable thrown) {
@@ -155,12 +155,13 @@ public final class WaitHooks {
         "join",
         "invoke",
         "quietlyJoin",
-        "quietlyJoinUninterruptibly",
+        "quietlyJoinUninterruptibly?",
         "quietlyInvoke",
-        "joinForPoolInvoke",
-        "getForPoolInvoke",
-        "resultNow",
-        "exceptionNow"
+        "joinForPoolInvoke?",
+        "getForPoolInvoke?",
+        "getException",
+        "resultNow?",
+        "exceptionNow?"
       })
   public static final class JoinForked {
     @OnMethodExit(onThrow = true)
@@ -182,7 +183,7 @@ public final class WaitHooks {
         "java.util.concurrent.ForkJoinPool",
         "java.util.concurrent.ThreadPerTaskExecutor"
       },
-      method = {"invokeAll", "invokeAllUninterruptibly"})
+      method = {"invokeAll", "invokeAllUninterruptibly?"})
   public static final class InvokeAll {
     @OnMethodExit
     public static void exit(@Return List<?> futures) {
@@ -221,7 +222,7 @@ public final class WaitHooks {
 
   @Hook(
       in = {ANY_ROOT, ANY_RESULT},
-      method = {"tryComplete", "completeExceptionally"})
+      method = "tryComplete|completeExceptionally")
   public static final class EndOneOfAny {
     @OnMethodEnter
     public static void enter(@This Object root) {

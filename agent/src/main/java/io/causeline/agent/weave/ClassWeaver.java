@@ -2,9 +2,12 @@ package io.causeline.agent.weave;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -20,8 +23,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** Gives one class its grafts and its hooks. Its other methods are copied without being parsed. */
 final class ClassWeaver extends ClassVisitor {
-  /** The sites that matched no method, once the class is woven. */
-  final Set<Site> unmatched;
+  /** The methods that each site has been woven into. */
+  final Map<Site, Set<String>> hooked = new LinkedHashMap<>();
 
   private final ClassReader reader;
   private final List<Graft> grafts;
@@ -33,7 +36,9 @@ final class ClassWeaver extends ClassVisitor {
     reader = new ClassReader(classFile);
     this.grafts = grafts;
     this.sites = sites;
-    unmatched = new LinkedHashSet<>(sites);
+    for (Site site : sites) {
+      hooked.put(site, new HashSet<>());
+    }
   }
 
   byte[] weave() {
@@ -92,7 +97,7 @@ final class ClassWeaver extends ClassVisitor {
         if (!onlyCallsItsNamesake(this)) {
           for (Site site : matching) {
             HookedMethod.weave(reader.getClassName(), fields, this, site);
-            unmatched.remove(site);
+            Objects.requireNonNull(hooked.get(site)).add(Site.plainName(name));
           }
         }
         accept(out);

@@ -15,7 +15,16 @@ public @interface Hook {
   /** Classes, named below the framework's root package if they are the framework's. */
   String[] in();
 
-  /** Methods, named without the prefix that Scala gives to a private one. */
+  /**
+   * Methods, named without the prefix that Scala gives to a private one. Each class must have each
+   * of them, but for these forms:
+   *
+   * <ul>
+   *   <li>{@code one|other} needs either;
+   *   <li>{@code Ending#name} is needed only in the classes whose names end so;
+   *   <li>{@code name?} exists only in some supported releases.
+   * </ul>
+   */
   String[] method();
 
   /** The number of parameters, where that is needed to choose among overloads. */

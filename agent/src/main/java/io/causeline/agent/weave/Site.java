@@ -4,8 +4,10 @@ import io.causeline.recorder.jit.ForceInline;
 import io.causeline.recorder.jit.Stable;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -18,13 +20,18 @@ public final class Site {
   private final int number;
   private final Class<?> code;
   private final Hook hook;
-  private final List<String> methods;
+  private final List<MethodEntry> entries = new ArrayList<>();
+  private final List<String> methods = new ArrayList<>();
 
   public Site(int number, Class<?> code) {
     this.number = Objects.checkIndex(number, FIRED.length);
     this.code = code;
     hook = Objects.requireNonNull(code.getAnnotation(Hook.class));
-    methods = List.of(hook.method());
+    for (String written : hook.method()) {
+      MethodEntry entry = MethodEntry.parse(written);
+      entries.add(entry);
+      methods.addAll(entry.names());
+    }
   }
 
   public Hook hook() {
@@ -39,10 +46,24 @@ public final class Site {
     return FIRED[number];
   }
 
+  /** What it needs of a class, besides these methods that it was woven into. */
+  List<String> missing(String className, Set<String> hooked) {
+    List<String> missing = new ArrayList<>();
+    for (MethodEntry entry : entries) {
+      if (!hook.optional() && entry.isMissing(className, hooked)) {
+        missing.addAll(entry.names());
+      }
+    }
+    return missing;
+  }
+
+  static String plainName(String method) {
+    int prefix = method.lastIndexOf("$$");
+    return prefix < 0 ? method : method.substring(prefix + 2);
+  }
+
   boolean matches(int access, String name, String descriptor) {
-    int prefix = name.lastIndexOf("$$");
-    if ((access & NO_CODE) != 0
-        || !methods.contains(prefix < 0 ? name : name.substring(prefix + 2))) {
+    if ((access & NO_CODE) != 0 || !methods.contains(plainName(name))) {
       return false;
     }
     Type[] parameters = Type.getArgumentTypes(descriptor);

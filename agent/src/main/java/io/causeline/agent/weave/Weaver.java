@@ -159,9 +159,11 @@ public final class Weaver implements ClassFileTransformer {
       }
       ClassWeaver weaver = new ClassWeaver(bytes, grafts, sites);
       byte[] woven = weaver.weave();
-      for (Site site : weaver.unmatched) {
-        if (!site.hook().optional()) {
-          miss(site, name + " has no method " + String.join(" or ", site.hook().method()));
+      for (Map.Entry<Site, Set<String>> hooked : weaver.hooked.entrySet()) {
+        Site site = hooked.getKey();
+        List<String> missing = site.missing(name, hooked.getValue());
+        if (!missing.isEmpty()) {
+          miss(site, name + " has no method " + String.join(" or ", missing));
         }
       }
       return woven;

@@ -1,0 +1,20 @@
+package io.causeline.agent.weave;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** One entry of {@link Hook#method}. */
+record MethodEntry(String classEnding, List<String> names, boolean optional) {
+  static MethodEntry parse(String entry) {
+    int hash = entry.indexOf('#');
+    boolean optional = entry.endsWith("?");
+    String names = entry.substring(hash + 1, entry.length() - (optional ? 1 : 0));
+    return new MethodEntry(
+        entry.substring(0, Math.max(hash, 0)), List.of(names.split("\\|", -1)), optional);
+  }
+
+  boolean isMissing(String className, Set<String> hooked) {
+    return !optional && className.endsWith(classEnding) && Collections.disjoint(names, hooked);
+  }
+}
