@@ -24,9 +24,22 @@ object HeapApp {
       println(s"$name ${heapInUse() - before}")
     }
 
+    /** Prints how many bytes a program allocates at one size, and at ten times that. */
+    def scales(name: String)(program: Int => Any): Unit = {
+      val threads = ManagementFactory.getThreadMXBean.asInstanceOf[com.sun.management.ThreadMXBean]
+      def allocated(size: Int) = step {
+        val before = threads.getCurrentThreadAllocatedBytes
+        program(size)
+        threads.getCurrentThreadAllocatedBytes - before
+      }
+      // The first run loads the classes.
+      allocated(100)
+      println(s"ALLOCATED $name ${allocated(500)} ${allocated(5000)}")
+    }
+
     /** Each round makes the next future of the last one, and of one that is completed before or after. */
-    def chain(name: String, rounds: Int = 1000, value: => AnyRef = bulk())(next: (Stage, Stage) => CompletableFuture[_]): Unit =
-      measure(name) {
+    def chain(name: String, rounds: Int = 1000, value: => AnyRef = bulk())(next: (Stage, Stage) => CompletableFuture[_]): Unit = {
+      def run(rounds: Int, value: => AnyRef) =
         (1 to rounds).foldLeft(CompletableFuture.completedFuture[AnyRef]("first")) { (last, round) =>
           val fresh = new Stage
           if (round % 2 == 0) fresh.complete(value)
@@ -34,7 +47,9 @@ object HeapApp {
           fresh.complete(value)
           made.asInstanceOf[Stage]
         }
-      }
+      measure(name)(run(rounds, value))
+      scales(name)(run(_, "small"))
+    }
 
     step(mark())
     chain("lastValue")((last, fresh) => fresh.exceptionallyCompose(_ => last))
@@ -96,6 +111,25 @@ object HeapApp {
         gate.success(())
         next
       }
+    }
+    // Each part has a send of its own before it, so that no two have the same past.
+    for (fails <- List(false, true); early <- List(false, true)) {
+      def wide[T](name: String, make: => T)(complete: T => Any)(gather: Seq[T] => Any): Unit = scales(s"${name}_${fails}_$early") { size =>
+        val parts = Vector.fill(size)(make)
+        def completeAll() = parts.foreach { part => mark(); complete(part) }
+        if (early) { completeAll(); gather(parts) } else { gather(parts); completeAll() }
+      }
+      def jdk(name: String) = wide(name, new Stage)(it => if (fails) it.completeExceptionally(Planned) else it.complete("")) _
+      def scala(name: String)(gather: Seq[Future[String]] => Any) =
+        wide(name, Promise[String]())(it => if (fails) it.failure(Planned) else it.success(""))(parts => gather(parts.map(_.future)))
+      jdk("allOf")(CompletableFuture.allOf(_: _*))
+      jdk("anyOf")(CompletableFuture.anyOf(_: _*))
+      jdk("thenCombine")(_.reduce((a, b) => a.thenCombine[AnyRef, AnyRef](b, (value, _) => value)))
+      jdk("thenCompose")(_.reduce((a, b) => a.thenCompose[AnyRef](_ => b)))
+      scala("sequence")(Future.sequence(_))
+      scala("firstCompletedOf")(Future.firstCompletedOf(_))
+      scala("flatMap")(_.reduce((a, b) => a.flatMap(_ => b)))
+      scala("fallbackTo")(_.reduce(_.fallbackTo(_)))
     }
   }
 

@@ -34,6 +34,8 @@ final class World(val system: ActorSystem, val without: Set[String]) {
   val single: ExecutorService = Executors.newSingleThreadExecutor()
   val forkJoin: ForkJoinPool = new ForkJoinPool(2)
   val scheduled: ScheduledExecutorService = Executors.newScheduledThreadPool(2)
+  val pools: Vector[ExecutorService] = Vector(cached, forkJoin, scheduled) ++
+    classOf[Executors].getMethods.filter(_.getName == "newVirtualThreadPerTaskExecutor").map(_.invoke(null).asInstanceOf[ExecutorService])
 }
 
 /** One seed's program: its actors, its listing, and what it claims of each note that it sends. */
@@ -51,7 +53,7 @@ final class Program(val world: World, seed: Int) {
     new Worker("typed", keep(world.system.spawnAnonymous(TypedWorker()).toClassic)))
 
   def start(): Unit = {
-    val main = new Strand(this, "main", Past.none, seed, Vector.empty, depth = 0, mayBlock = true)
+    val main = new Strand(this, "main", Past.none, seed, Vector.empty, depth = 0, mayBlock = true, isThread = Some(seed % 3 == 0))
     val begin = expect(main.running(main.play(3 + seed % 5)))
     if (seed % 3 == 0) Scene.startOutside(new Thread(() => begin())) else actor(_ => begin()) ! "go"
   }

@@ -1,5 +1,6 @@
 package testapp
 
+import java.lang.reflect.Method
 import java.time.Duration
 import java.util.concurrent.{Callable, CompletableFuture, CompletionException, CompletionStage, ExecutionException, Executor}
 import java.util.concurrent.TimeUnit.MILLISECONDS
@@ -18,17 +19,24 @@ import scala.util.{Random, Success, Try}
  *
  * @param known the futures in its scope. All were made before it was set up, so no wait for one is circular
  * @param mayBlock whether it has a thread to itself
+ * @param isThread whether it is a bare thread, or the task of a giver with no past. None if the program cannot tell
  */
-final class Strand(program: Program, name: String, private var past: Past, seed: Long, private var known: Vector[Pending], depth: Int, mayBlock: Boolean) {
+final class Strand(program: Program, name: String, private var past: Past, seed: Long, private var known: Vector[Pending], depth: Int, mayBlock: Boolean,
+    isThread: Option[Boolean]) {
   import Strand._
   import program.world
   import world.system
 
   private val random = new Random(new java.util.SplittableRandom(seed).nextLong())
 
+  /** Chooses among the JDK's public ways. Their number depends on the JDK, which must not change the other moves. */
+  private val wayChooser = new Random(new java.util.SplittableRandom(~seed).nextLong())
+
   /** A strand that has been set up, and has yet to run. */
-  private final class Later(mayBlock: Boolean) {
-    private val (setUp, scope, itsSeed) = (past, known, random.nextLong())
+  private final class Later(mayBlock: Boolean, isTask: Boolean = false, seeds: Random = random) {
+    private val willBeThread =
+      if (!isTask || past.before.must.nonEmpty || isThread.contains(false)) Some(false) else isThread.filter(_ => past.before.may.isEmpty)
+    private val (setUp, scope, itsSeed) = (past, known, seeds.nextLong())
     val name: String = program.name("s")
     @volatile var ending: Option[Ending] = None
     private val done = program.expect(())
@@ -37,7 +45,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
     def inStep[T](begins: => Past)(body: Strand => T): T = {
       val run = program.expect {
-        val strand = new Strand(program, name, begins, itsSeed, scope, depth + 1, mayBlock)
+        val strand = new Strand(program, name, begins, itsSeed, scope, depth + 1, mayBlock, willBeThread)
         try strand.running(body(strand))
         finally Running.get.foreach(_.goOnAfter(strand.past, setUpBy = Strand.this))
       }
@@ -69,11 +77,14 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
   /** Runs code of this strand's, inside which a callback may run. */
   def running[T](code: => T): T = as(Some(this))(code)
 
-  private var isReading = false
+  /** Whether it is handing a promise an incomplete future. If that ends just then, the promise's callbacks may run inside one of its own. */
+  private var isRelaying = false
 
-  /** A thread need not follow another's callback, nor a reader the tasks that it helps with. */
-  private def goOnAfter(callback: Past, setUpBy: Strand): Unit =
-    past ++= (if ((setUpBy eq this) && !isReading) callback else callback.optional).withoutCauses
+  /** A thread follows only the callbacks that it has set up, and nobody the tasks that they help a pool with. */
+  private def goOnAfter(callback: Past, setUpBy: Strand): Unit = {
+    val follows = if (isHelping) Some(false) else if (setUpBy eq this) Some(true) else isThread.map(!_).filter(_ || !isRelaying)
+    past ++= follows.fold(callback.optional)(if (_) callback else Past.none).withoutCauses
+  }
 
   private def leaves: List[(String, () => Unit)] = List(
     "mark" -> (() => mark()),
@@ -113,6 +124,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
       if (random.nextInt(3) == 0) mark()
     }
     if (depth == 0) known.foreach(observe)
+    if (depth < DepthMax && moves > 0 && !world.without("anyWay")) giveInAnyWay()
   }
 
   private def choose[T](ways: (String, () => T)*): T = {
@@ -122,6 +134,12 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
   }
 
   private def pick[T](all: Seq[T]): T = all(random.nextInt(all.size))
+
+  private def anyWay(ways: Vector[Method]): Method = {
+    val way = ways(wayChooser.nextInt(ways.size))
+    say(way.toString)
+    way
+  }
 
   private def say(what: String): Unit = program.list(s"$name: $what")
 
@@ -160,7 +178,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
   private def stash(): Unit = {
     val worker = pick(program.workers)
     val job = tell(worker, held = true, None)
-    val release = new Later(mayBlock = false)
+    val release = new Later(mayBlock = false, isTask = true)
     say(s"${release.name} will release it")
     world.cached.execute(() => release(Past.none)(_.tell(worker, held = false, Some(job))))
   }
@@ -226,7 +244,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
   /** Has a new actor take a step and stop. Another strand then finds it gone. */
   private def gone(): Unit = {
-    val (step, finder) = (new Later(mayBlock = false), new Later(mayBlock = true))
+    val (step, finder) = (new Later(mayBlock = false), new Later(mayBlock = true, isTask = true))
     say(s"${finder.name} will find the actor gone that runs ${step.name}")
     val (message, sent) = note("")
     val end = new Cell
@@ -325,6 +343,8 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
     val source = pick(known)
     val first = random.nextBoolean()
     val (done, take) = source.real match {
+      case task: java.util.concurrent.Future[_] if task.isDone && !task.isInstanceOf[Future[_]] && wayChooser.nextBoolean() =>
+        (true, () => PublicWays.call(task, anyWay(PublicWays.toRead(task, source.fails))))
       case future: Future[_] if mayBlock => (true, () => if (first) Await.result(future, Patience) else Await.ready(future, Patience))
       case future: Future[_]             => (future.isCompleted, () => future.value)
       case stage: CompletableFuture[_]   => (mayBlock || stage.isDone, () => if (first) stage.join() else stage.get())
@@ -334,10 +354,8 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
         (mayBlock || !thread.isAlive, () => thread.join())
     }
     if (done) {
-      isReading = true
       try take()
       catch { case _: Planned | _: CompletionException | _: ExecutionException if source.fails => }
-      finally isReading = false
       say(s"has read $source")
       val asState = source.past.withoutCauses
       past ++= (if (!source.makers(name)) asState else if (source.makers.size == 1) source.past else source.past.or(asState))
@@ -364,8 +382,8 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
   private def task(): Unit = {
     val fails = random.nextInt(4) == 0
-    def start(mayBlock: Boolean)(give: (() => AnyRef) => AnyRef): Unit = {
-      val body = new Later(mayBlock)
+    def start(mayBlock: Boolean, isTask: Boolean = false)(give: (() => AnyRef) => AnyRef): Unit = {
+      val body = new Later(mayBlock, isTask)
       made(give(() => body.value(Past.none, fails)), body.name, Result.failureIf(fails))(body.ending)
     }
     def callable(run: () => AnyRef): Callable[AnyRef] = () => run()
@@ -373,15 +391,39 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
       "Future" -> { () => val (on, mayBlock) = context(); start(mayBlock)(run => Future(run())(on)) },
       "supplyAsync" -> { () => val (on, mayBlock) = executor(); start(mayBlock)(run => CompletableFuture.supplyAsync(() => run(), on)) },
       "completeAsync" -> { () => val (on, mayBlock) = executor(); start(mayBlock)(run => new CompletableFuture[AnyRef].completeAsync(() => run(), on)) },
-      "submit" -> (() => start(mayBlock = true)(run => world.cached.submit(callable(run)))),
-      "submitForked" -> (() => start(mayBlock = false)(run => world.forkJoin.submit(callable(run)))),
-      "schedule" -> (() => start(mayBlock = false)(run => world.scheduled.schedule(callable(run), 1, MILLISECONDS))),
+      "submit" -> (() => start(mayBlock = true, isTask = true)(run => world.cached.submit(callable(run)))),
+      "submitForked" -> (() => start(mayBlock = false, isTask = true)(run => world.forkJoin.submit(callable(run)))),
+      "schedule" -> (() => start(mayBlock = false, isTask = true)(run => world.scheduled.schedule(callable(run), 1, MILLISECONDS))),
       "delayedExecutor" -> (() => start(mayBlock = true)(run =>
         CompletableFuture.supplyAsync(() => run(), CompletableFuture.delayedExecutor(1, MILLISECONDS, world.cached)))))
   }
 
+  private def giveInAnyWay(): Unit = {
+    val pool = world.pools(wayChooser.nextInt(world.pools.size))
+    val way = anyWay(PublicWays.toGive(pool).filter(mayBlock || !PublicWays.blocks(_)))
+    val fails = wayChooser.nextInt(3) == 0
+    val body = new Later(mayBlock = false, isTask = true, wayChooser)
+    val work: Callable[AnyRef] = () => body(Past.none) { strand =>
+      strand.mark()
+      body.ending = Some(Ending(strand.past, Unseen))
+      if (fails) throw new Planned else Unseen
+    }
+    def allowingFailure[T](call: => T): Option[T] =
+      try Some(call)
+      catch { case _: Planned | _: ExecutionException if fails => None }
+    val future = allowingFailure(PublicWays.give(pool, way, work)).flatten.map(_.asInstanceOf[java.util.concurrent.Future[_]])
+    if (mayBlock) {
+      for (task <- future) {
+        while (!task.isDone) LockSupport.parkNanos(100000)
+        allowingFailure(PublicWays.call(task, anyWay(PublicWays.toRead(task, fails))))
+      }
+      past ++= body.ending.get.past
+      mark()
+    }
+  }
+
   private def thread(): Unit = {
-    val body = new Later(mayBlock = true)
+    val body = new Later(mayBlock = true, isTask = true)
     val thread = choose(
       "ofRunnable" -> (() => new Thread(() => body.value(Past.none))),
       "subclass" -> (() => new Thread { override def run(): Unit = body.value(Past.none) }))
@@ -391,7 +433,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
   private def timer(): Unit = {
     val (on, mayBlock) = context()
-    val body = new Later(mayBlock)
+    val body = new Later(mayBlock, isTask = true)
     val task: Runnable = () => body.value(Past.none)
     say(body.name)
     choose(
@@ -404,7 +446,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
 
   /** A periodic task, which cancels itself after a few runs. */
   private def periodic(): Unit = {
-    val runs = Vector.fill(2 + random.nextInt(3))(new Later(mayBlock = false))
+    val runs = Vector.fill(2 + random.nextInt(3))(new Later(mayBlock = false, isTask = true))
     val left = runs.iterator
     var earlier = Past.none
     @volatile var cancel = () => false
@@ -423,7 +465,7 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
   /** A promise that a task completes in the middle of its moves. */
   private def promise(): Unit = {
     val (on, mayBlock) = executor()
-    val body = new Later(mayBlock)
+    val body = new Later(mayBlock, isTask = true)
     val cell = new Cell
     def completing(real: AnyRef)(complete: (Strand, AnyRef) => Unit): Unit = {
       on.execute(() => body(Past.none) { strand =>
@@ -444,7 +486,9 @@ final class Strand(program: Program, name: String, private var past: Past, seed:
         val call = by.past
         by.say(s"with $source")
         cell.follows = () => source.ending().map(end => end.copy(past = end.past ++ call))
+        by.isRelaying = !future(source).isCompleted
         promise.completeWith(future(source))
+        by.isRelaying = false
       }))
   }
 
@@ -637,6 +681,11 @@ private object Strand {
     Running.set(strand)
     try code
     finally Running.set(outer)
+  }
+
+  /** Whether a fork-join pool has begun a task on this thread, inside the strand that is running. */
+  def isHelping: Boolean = StackWalker.getInstance.walk { calls =>
+    calls.map[String](_.getMethodName).takeWhile(_ != "running").anyMatch(_ == "doExec")
   }
 
   /** In place of a value that a library makes. */

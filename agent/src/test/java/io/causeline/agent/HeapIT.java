@@ -15,12 +15,23 @@ class HeapIT {
   /** Without it, a full collection leaves some garbage where it lies. */
   private static final String COMPACT = "-XX:MarkSweepAlwaysCompactCount=1";
 
+  /** Ten times the size may allocate twenty times as much, since a tree also gets deeper. */
+  private static boolean outgrowsItsSize(String line) {
+    String[] words = line.split(" ", -1);
+    return Long.parseLong(words[3]) > 20 * Long.parseLong(words[2]);
+  }
+
   @TestFactory
   Stream<DynamicTest> theHeapLeftIsTheSameWithAndWithoutTheAgent() throws Exception {
     App.Result alone = App.run(List.of(COMPACT), "HeapApp");
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.DISCARDS)) {
       App.Result watched = App.run(List.of(COMPACT, App.agent(monitor, "heap")), "HeapApp");
       assertThat(watched.errors()).doesNotContain("causeline");
+      assertThat(watched.output())
+          .filteredOn(line -> line.startsWith("ALLOCATED "))
+          .isNotEmpty()
+          .filteredOn(HeapIT::outgrowsItsSize)
+          .isEmpty();
       List<String> programs =
           alone.output().stream()
               .filter(line -> line.matches("\\w+ -?\\d+"))

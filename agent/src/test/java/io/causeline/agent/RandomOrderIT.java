@@ -10,7 +10,6 @@ import io.causeline.wire.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,8 +49,13 @@ class RandomOrderIT {
     static final Found NOTHING = new Found(Set.of(), false, false);
 
     Found and(Found other) {
-      Set<String> all = new HashSet<>(notes);
-      all.addAll(other.notes);
+      // Most records add no note, and share their set.
+      Set<String> all = notes.size() < other.notes.size() ? other.notes : notes;
+      if (!all.containsAll(notes) || !all.containsAll(other.notes)) {
+        all =
+            Stream.concat(notes.stream(), other.notes.stream())
+                .collect(Collectors.toUnmodifiableSet());
+      }
       return new Found(all, unknown || other.unknown, overrun || other.overrun);
     }
   }
