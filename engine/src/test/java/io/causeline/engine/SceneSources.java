@@ -7,6 +7,7 @@ import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
 import io.causeline.wire.CapturePlan;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -47,7 +48,8 @@ record SceneSources(
                     key == null
                         || it.bindings().values().stream()
                             .map(String::valueOf)
-                            .anyMatch(key::equals));
+                            .anyMatch(key::equals))
+            .sorted(Comparator.comparing(Report::settledAt).reversed());
   }
 
   @Override

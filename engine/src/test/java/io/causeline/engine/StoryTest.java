@@ -1,6 +1,8 @@
 package io.causeline.engine;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.Freight.Ack;
@@ -15,9 +17,12 @@ import io.causeline.report.StoryQuery;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.CapturePlan;
+import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +100,80 @@ class StoryTest {
           .containsExactly(scene.reports().get(0).id());
       assertThat(story.notes()).anyMatch(note -> note.endsWith(": paid."));
     }
+  }
+
+  @Test
+  void aRemovedRuleShowsItsReportHoweverManyCameLater() throws RuleException {
+    send(new Release(7));
+    Entity other = scene.east.start("Dock", 2);
+    LongStream.rangeClosed(100, 1_100).forEach(it -> other.wakes().sends(new Release(it)));
+    scene.pass(ofSeconds(8));
+    scene.apply("rule other { never Dock fails }");
+
+    assertThat(scene.reports()).hasSize(1_002);
+    assertThat(tell(StoryQuery.ofActor("Dock/1", "5m")).verdicts())
+        .extracting(Verdict::outcome)
+        .containsExactly(Outcome.VIOLATED);
+  }
+
+  @Test
+  void aStoryWithEventsSaysThatOlderRecordsWereNotSearched() {
+    send(new Release(7));
+    send(new Release(7));
+
+    Story story = tell(StoryQuery.ofKey("7", "5s"));
+    assertThat(story.matches()).hasSize(1);
+    assertThat(story.notes()).contains("Older records were not searched.");
+  }
+
+  @Test
+  void anOlderPageEndsWhereTheNewerBegins() {
+    send(new Release(7));
+    send(new Release(7));
+
+    Story newer = tell(SEVEN.inPagesOf(1, null));
+    assertThat(tell(SEVEN.inPagesOf(1, newer.next())).to()).isEqualTo(newer.from());
+  }
+
+  @Test
+  void effectsAreSoughtPastTheStorysEnd() {
+    Scene.Sent release = dock.sends(new Release(7));
+    scene.pass(ofSeconds(4));
+    scene.west.start("Truck", 3).receives(release);
+    scene.pass(ofSeconds(8));
+
+    Instant end = start.plusSeconds(1);
+    Story story = tell(new StoryQuery("7", null, null, null, null, end, null, "Release", 9, null));
+    assertThat(story.events()).anyMatch(event -> "Truck/3".equals(event.actor()));
+  }
+
+  @Test
+  void anArchivedSilenceIsOneLossUnlessItsRecordsCameAfterAll() throws RuleException {
+    scene.apply(RULE.replace("1m", "1h"));
+    scene.pass(ofSeconds(8));
+    Instant paused = scene.now();
+    send(new Release(7));
+    Gap pause =
+        new Gap(
+            "loss-silence-1",
+            List.of("paid"),
+            paused,
+            scene.now(),
+            "why",
+            List.of("east"),
+            null,
+            null,
+            List.of());
+    Map<Integer, Long> everyRange =
+        IntStream.range(0, Keys.PARTITIONS).boxed().collect(toMap(it -> it, it -> 0L));
+    scene.learn(pause.causedBy(Cause.NODE_SILENT).withCheckedLate(everyRange));
+    scene.west.fallsSilent();
+    scene.pass(ofMinutes(20));
+
+    assertThat(tell(StoryQuery.ofKey("7", "1h")).losses())
+        .filteredOn(loss -> loss.to().isAfter(paused))
+        .extracting(Story.Loss::nodes)
+        .containsExactly(List.of("west"));
   }
 
   @Test

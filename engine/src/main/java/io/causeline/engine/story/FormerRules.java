@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * so only what the ledger has stored can tell which events were their triggers.
  */
 final class FormerRules {
-  /** So many of a rule's reports are read, beside all that have the story's key. */
-  private static final int READ_WITH_NO_KEY = 1_000;
-
   private final List<Vertex> matches;
   private final Sources sources;
   private final Map<String, Long> endedAt = new TreeMap<>();
@@ -54,7 +51,7 @@ final class FormerRules {
   }
 
   /** The verdicts of the present clauses, followed by the reports and suspects that those lack. */
-  List<Verdict> addTo(List<Verdict> present, @Nullable String key) {
+  List<Verdict> addTo(List<Verdict> present) {
     Set<String> events =
         matches.stream().map(it -> ChainBuilder.idOf(it.id, 0)).collect(Collectors.toSet());
     List<Verdict> all = new ArrayList<>(present);
@@ -63,7 +60,7 @@ final class FormerRules {
     for (Outcome outcome : List.of(Outcome.SUSPECT, Outcome.VIOLATED)) {
       endedAt.forEach(
           (rule, end) ->
-              stored(outcome == Outcome.SUSPECT, rule, key, end)
+              stored(outcome == Outcome.SUSPECT, rule, end)
                   .filter(
                       report ->
                           triggersOf(report).anyMatch(events::contains) && shown.add(report.id()))
@@ -77,12 +74,9 @@ final class FormerRules {
     return all;
   }
 
-  private Stream<Report> stored(boolean suspects, String rule, @Nullable String key, long end) {
+  private Stream<Report> stored(boolean suspects, String rule, long end) {
     long from = matches.get(0).clock - Verdicts.EARLY_MICROS;
-    long to = end + Timing.WRITE_AWAITED;
-    return Stream.concat(
-        key == null ? Stream.empty() : sources.stored(suspects, rule, key, from, to),
-        sources.stored(suspects, rule, null, from, to).limit(READ_WITH_NO_KEY));
+    return sources.stored(suspects, rule, null, from, end + Timing.WRITE_AWAITED);
   }
 
   private static Stream<String> triggersOf(Report report) {

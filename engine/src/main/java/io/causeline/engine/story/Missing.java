@@ -8,6 +8,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Story;
 import io.causeline.report.Times;
+import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Gathers the times of which a story may lack events. */
@@ -78,7 +80,7 @@ final class Missing {
     Set<String> reasons = all.stream().map(Lost::reason).collect(Collectors.toSet());
     sources
         .gaps(from, to)
-        .filter(Gap::isOfMissingRecords)
+        .filter(gap -> gap.isOfMissingRecords() && !cameAfterAll(gap))
         .forEach(
             gap ->
                 addPart(
@@ -109,7 +111,12 @@ final class Missing {
     }
   }
 
-  /** A gap's reason is its node's name and the notice's text, and both make one line. */
+  /** A silence is checked late only once all its records are there. */
+  private static boolean cameAfterAll(Gap gap) {
+    return gap.cause() == Cause.NODE_SILENT
+        && gap.checkedLate().values().stream().filter(left -> left == 0).count() == Keys.PARTITIONS;
+  }
+
   private Lost lostIn(Gap gap, Set<String> reasonsOfNotices) {
     long end = gap.to() == null ? Long.MAX_VALUE : Times.micros(gap.to());
     return new Lost(
@@ -117,7 +124,21 @@ final class Missing {
         Times.micros(gap.from()),
         // A silent node's records may have come after all, and the log knows which have not.
         gap.cause() == Cause.NODE_SILENT ? Math.min(archivedThrough, end) : end,
-        reasonsOfNotices.stream().filter(gap.reason()::endsWith).findAny().orElse(gap.reason()));
+        reasonOf(gap, end, reasonsOfNotices));
+  }
+
+  /** A gap takes the words in which the slices tell of its loss, so that both make one line. */
+  private String reasonOf(Gap gap, long end, Set<String> reasonsOfNotices) {
+    Predicate<Lost> isItsHole =
+        lost ->
+            lost.reason().equals(NOT_HELD)
+                && lost.from() <= end
+                && lost.to() >= Times.micros(gap.from())
+                && lost.node() != ANY_NODE
+                && List.of(roster.nameOf(lost.node())).equals(gap.nodes());
+    return gap.cause() == Cause.NODE_SILENT && all.stream().anyMatch(isItsHole)
+        ? NOT_HELD
+        : reasonsOfNotices.stream().filter(gap.reason()::endsWith).findAny().orElse(gap.reason());
   }
 
   private static void merge(List<Story.Loss> byStart, List<Story.Loss> into) {

@@ -33,7 +33,7 @@ final class StoryCaveats {
     captured.captures().forEach(capture -> fields.addAll(capture.fields()));
   }
 
-  List<String> onNoMatch(boolean hasOlderRecords) {
+  List<String> onNoMatch() {
     List<String> notes = new ArrayList<>();
     String field = query.field();
     if (field != null && !fields.contains(field)) {
@@ -51,9 +51,6 @@ final class StoryCaveats {
                   + ".");
     }
     noteHashed(notes);
-    if (hasOlderRecords) {
-      notes.add("Older records were not searched.");
-    }
     return notes;
   }
 

@@ -35,6 +35,9 @@ public final class Telling {
   /** By then a node has sent its records, or counts as silent. */
   private static final long ARRIVED_AFTER = Timing.NODE_SILENT + Timing.RETRY;
 
+  /** An event's effects are sought for this long after the story's end. */
+  private static final long EFFECTS_PAST_THE_END = 60_000_000;
+
   /** The time that is searched, in microseconds of cluster time. */
   public final long from;
 
@@ -125,8 +128,12 @@ public final class Telling {
     var former = new FormerRules(rules, matches, sources);
     notes.addAll(
         matches.isEmpty()
-            ? caveats.onNoMatch(found.recordsFrom() < from)
+            ? caveats.onNoMatch()
             : caveats.onMatches(matches, scan, plan, former.names()));
+    StoryQuery.Page next = found.next();
+    if (next == null && found.recordsFrom() < from) {
+      notes.add("Older records were not searched.");
+    }
 
     verdicts.expect(matches);
     ChainBuilder chain = linking.around(matches, query.key() == null ? 1 : CAUSES_OF_A_KEYS_EVENT);
@@ -143,20 +150,20 @@ public final class Telling {
     List<Event> events = focus == null ? chain.events() : focus.events();
     Set<String> shown = events.stream().map(Event::id).collect(Collectors.toSet());
 
-    StoryQuery.Page next = found.next();
     long begins = next == null ? from : Math.max(from, next.clock());
+    long ends = endOfPage(matches, begins);
     return new Story(
         Times.instant(begins),
-        Times.instant(to),
+        Times.instant(ends),
         found.recordsFrom() == Long.MAX_VALUE ? null : Times.instant(found.recordsFrom()),
         events,
         focus == null ? chain.links() : focus.links(),
         matches.stream().map(it -> ChainBuilder.idOf(it.id, 0)).filter(shown::contains).toList(),
         focus == null ? null : focus.event(),
-        former.addTo(verdicts.of(matches), query.key()).stream()
+        former.addTo(verdicts.of(matches)).stream()
             .filter(it -> shown.contains(it.trigger()))
             .toList(),
-        missing.between(begins, to, sources),
+        missing.between(begins, ends, sources),
         notes,
         caveats.hashed(),
         matches.isEmpty() && !caveats.hashed().isEmpty(),
@@ -164,18 +171,29 @@ public final class Telling {
         null);
   }
 
+  /** Matches go by slice before clock, so one may be a little later than the newer page's first. */
+  private long endOfPage(List<Vertex> matches, long begins) {
+    StoryQuery.Page page = query.page();
+    long latest = matches.stream().mapToLong(it -> it.clock).reduce(begins, Math::max);
+    return page == null ? to : Math.min(to, Math.max(page.clock(), latest));
+  }
+
   private @Nullable Focus focus(ChainBuilder chain, Linking linking, List<String> notes) {
     String why = query.why();
     String after = query.after();
+    long latest = Slices.lastMicro(lastSlice);
+    long until = Math.min(latest, to + EFFECTS_PAST_THE_END);
     Focus focus =
         why != null
             ? Focus.onCauses(why, chain, linking)
-            : after != null ? Focus.onEffects(after, chain, linking, to) : null;
+            : after != null ? Focus.onEffects(after, chain, linking, until) : null;
     if (focus != null && !focus.complete()) {
       notes.add(
           why != null
               ? "The earliest causes are not known."
               : "There may be more effects than these.");
+    } else if (after != null && until < latest) {
+      notes.add("Effects after " + Times.instant(until) + " were not sought.");
     }
     return focus;
   }
