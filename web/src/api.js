@@ -58,8 +58,8 @@ export async function learnMonitors(status) {
   }
 }
 
-/** Opens the same screen on another monitor, if any is current. */
-export async function moveOn() {
+/** Opens the same screen on another monitor, if any is current. @param {() => string} address */
+export async function moveOn(address) {
   const attempts = probes.map(async (probe) => {
     const image = new Image();
     image.src = `${probe}&at=${Date.now()}`;
@@ -70,7 +70,7 @@ export async function moveOn() {
   const timeUp = new Promise((resolve) => setTimeout(resolve, PROBE_TIMEOUT_MS));
   const origin = await Promise.race([Promise.any(attempts).catch(() => undefined), timeUp]);
   if (origin) {
-    location.replace(`${origin}/${location.hash}`);
+    location.replace(`${origin}/${address()}`);
   }
 }
 

@@ -1,5 +1,7 @@
 // All of the page is built here from nodes and text, never from markup, so users' text stays text.
 
+import { safe } from "./format.js";
+
 /** @typedef {Record<string, string | number | ((event: Event) => void) | undefined>} Attributes */
 
 /** @template {Element} E @param {E} element @param {Attributes} attributes @param {Child[]} children */
@@ -8,7 +10,7 @@ function fill(element, attributes, children) {
     if (typeof value === "function") {
       element.addEventListener(name, value);
     } else if (value !== undefined) {
-      element.setAttribute(name, String(value));
+      element.setAttribute(name, name === "title" ? safe(String(value)) : String(value));
     }
   }
   show(element, children);
@@ -20,7 +22,7 @@ export function show(element, children) {
   const content = document.createDocumentFragment();
   for (const child of children) {
     if (child) {
-      content.append(child);
+      content.append(typeof child === "string" ? safe(child) : child);
     }
   }
   element.replaceChildren(content);
@@ -67,7 +69,7 @@ export function facts(named) {
   );
 }
 
-/** @param {string} text @param {"good" | "bad" | "doubt" | "plain"} tone */
+/** @param {string} text @param {"good" | "bad" | "doubt" | "late" | "plain"} tone */
 export function badge(text, tone) {
   return html("span", { class: `badge ${tone}` }, text);
 }

@@ -37,6 +37,19 @@ export function value(field) {
   return typeof field === "string" ? JSON.stringify(field) : String(field);
 }
 
+/** Control characters, line separators, and the invisible ones that reorder a line. */
+const UNSAFE = /(?![\n\r\t])[\p{Cc}\p{Zl}\p{Zp}\u202A-\u202E\u2066-\u2069]/gu;
+
+/** With each unsafe character written as its escape, as the command does. @param {string} text */
+export function safe(text) {
+  return text.replace(UNSAFE, (it) => `\\u${it.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
+/** In quotes, if it would otherwise hide a space at either end. @param {string} text */
+export function showingSpaces(text) {
+  return text === text.trim() ? text : value(text);
+}
+
 /** @param {Values} named */
 export function values(named) {
   return Object.entries(named)
@@ -98,14 +111,17 @@ export function lines(event) {
   return event.source ?? (event.usualSources && `usually ${event.usualSources.join(" or ")}`);
 }
 
+/** @param {Status["off"]} off @param {"rule" | "node"} scope @param {string} name */
+export function isOff(off, scope, name) {
+  return off.some((it) => it.scope === "fleet" || (it.scope === scope && it.name === name));
+}
+
 /** Why no rule is being checked, or "" if some is. @param {Status} status */
 export function idleness({ rules, off, nodes }) {
-  const isOff = (/** @type {RuleStatus} */ rule) =>
-    off.some((it) => it.scope === "fleet" || (it.scope === "rule" && it.name === rule.name));
   if (rules.length === 0) {
     return "No rules";
   }
-  if (rules.every(isOff)) {
+  if (rules.every((rule) => isOff(off, "rule", rule.name))) {
     return "Switched off";
   }
   return nodes.some(({ state }) => state === "live" || state === "silent") ? "" : "No application";
@@ -125,4 +141,9 @@ export function storyAddress(query) {
 /** The address of a search. @param {Record<string, string>} search */
 export function reportsAddress(search) {
   return `#/reports?${new URLSearchParams(search)}`;
+}
+
+/** @param {Record<string, string>} search */
+export function suspectsAddress(search) {
+  return `#/suspects?${new URLSearchParams(search)}`;
 }

@@ -1,5 +1,9 @@
 import { get } from "./api.js";
-import { millis } from "./format.js";
+import { badge, html } from "./dom.js";
+import { plural } from "./format.js";
+import { spanOf } from "./spans.js";
+
+export const KEY_RANGES = 60;
 
 /** What has been read of one lineage's feed. */
 const unread = () => ({
@@ -60,20 +64,50 @@ function feedAfter(position) {
   return { after: String(position), limit: "500", chains: "false", keys: "false" };
 }
 
-/** One fault's gaps as one, under the id and reason of the first. @param {Gap[]} gaps @returns {Gap[]} */
+/** One fault's gaps as one, under the id and reason of the first. @param {Gap[]} gaps @returns {Incident[]} */
 export function incidents(gaps) {
-  /** @type {Map<string, Gap>} */
-  const merged = new Map();
-  for (const gap of gaps) {
-    const id = gap.incident ?? gap.id;
-    const known = merged.get(id) ?? { ...gap, suspects: [] };
-    merged.set(id, {
-      ...(gap.id === id ? gap : known),
-      rules: [...new Set([...known.rules, ...gap.rules])],
-      from: millis(gap.from) < millis(known.from) ? gap.from : known.from,
-      to: gap.to && known.to && (millis(gap.to) > millis(known.to) ? gap.to : known.to),
-      suspects: [...(known.suspects ?? []), ...(gap.suspects ?? [])],
-    });
-  }
-  return [...merged.values()];
+  return [...Map.groupBy(gaps, (gap) => gap.incident ?? gap.id)].map(([id, parts]) => {
+    const head = /** @type {Gap} */ (parts.find((gap) => gap.id === id) ?? parts[0]);
+    const first = parts.reduce((one, other) => (spanOf(other)[0] < spanOf(one)[0] ? other : one));
+    const last = parts.reduce((one, other) => (spanOf(other)[1] > spanOf(one)[1] ? other : one));
+    return {
+      ...head,
+      rules: [...new Set(parts.flatMap((gap) => gap.rules))],
+      from: first.from,
+      to: last.to,
+      suspects: parts.flatMap((gap) => gap.suspects ?? []),
+      head,
+      parts,
+    };
+  });
+}
+
+/** Whether nothing under the gap is still unchecked. @param {Gap} gap */
+export function isCheckedLate({ checkedLate = {}, keyRanges, suspects }) {
+  const done = Object.values(checkedLate).filter((left) => left === 0);
+  return !suspects?.length && done.length >= (keyRanges?.length ?? KEY_RANGES);
+}
+
+/**
+ * What late checking has made of some gaps. One that lists keys does not say which ranges they are
+ * in, so it cannot be known to be done.
+ * @param {Gap[]} gaps
+ */
+export function lateMark(gaps) {
+  const ranges = gaps.flatMap((gap) => Object.entries(gap.checkedLate ?? {}));
+  const left = ranges.reduce((sum, [, triggers]) => sum + triggers, 0);
+  const where = plural(new Set(ranges.map(([range]) => range)).size, "key range");
+  const partly = gaps.every((gap) => gap.checkedLate)
+    ? `Checked late in ${where}`
+    : "Partly checked late";
+  const words = gaps.every(isCheckedLate) ? "Checked late" : partly;
+  return (
+    ranges.length > 0 &&
+    html(
+      "span",
+      {},
+      badge(words, "late"),
+      left > 0 && badge(`${plural(left, "trigger")} left`, "doubt"),
+    )
+  );
 }

@@ -1,6 +1,7 @@
+import { addressToCarry, inputs, unpackAddress } from "./address.js";
 import { get, learnMonitors, logIn, moveOn, STATUS_TIMEOUT_MS } from "./api.js";
-import { badge, patch, show } from "./dom.js";
-import { duration, idleness, millis, plural } from "./format.js";
+import { badge, note, patch, show } from "./dom.js";
+import { duration, idleness, millis, plural, safe } from "./format.js";
 import { catalogView } from "./views/catalog.js";
 import { clusterView } from "./views/cluster.js";
 import { coverageView } from "./views/coverage.js";
@@ -81,7 +82,7 @@ function showHealth(status) {
 
 /**
  * The open screen. Its requests may hang, so the cluster's health is polled without waiting for them.
- * @type {{view: View, busy: boolean, trouble: string, left: {place: number, link?: string} | null}}
+ * @type {{view: View, busy: boolean, trouble: string, loading: Element, left: import("./address.js").Left | null}}
  */
 let shown;
 let trouble = "";
@@ -106,10 +107,11 @@ async function refresh(status) {
     (failure) => failure.message,
   );
   own.busy = false;
+  own.loading.remove();
   if (own === shown) {
     showTrouble();
-    document.title = `${own.view.title} · Causeline`;
-    if (own.left) {
+    document.title = `${safe(own.view.title)} · Causeline`;
+    if (own.left && !own.trouble) {
       scrollTo(0, own.left.place);
       links()
         .find((link) => nameOf(link) === own.left?.link)
@@ -146,20 +148,24 @@ async function poll() {
   clearTimeout(slow);
   showTrouble();
   if (trouble) {
-    await moveOn();
+    await moveOn(() => addressToCarry(shown.left?.place ?? scrollY));
   }
   setTimeout(() => own === polls && poll(), REFRESH_MS);
 }
 
 function open() {
   logIn();
+  unpackAddress();
   const [tab, view] = route();
-  shown = { view, busy: false, trouble: "", left: history.state };
+  shown = { view, busy: false, trouble: "", loading: note("Loading…"), left: history.state };
   for (const link of document.querySelectorAll("nav a")) {
     link.setAttribute("aria-current", String(link.getAttribute("href") === `#/${tab}`));
   }
   const choosing = document.activeElement?.matches("main select");
-  show(find("main"), [view.element]);
+  show(find("main"), [view.element, shown.loading]);
+  for (const [at, input] of inputs().entries()) {
+    input.value = shown.left?.typed?.[at] ?? input.value;
+  }
   if (choosing) {
     view.element.querySelector("select")?.focus();
   }

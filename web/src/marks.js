@@ -1,5 +1,5 @@
-import { badge, html } from "./dom.js";
-import { utc } from "./format.js";
+import { badge, html, note } from "./dom.js";
+import { isOff, utc } from "./format.js";
 
 /** @type {Record<string, [word: string, tone: "good" | "bad" | "plain", meaning: string]>} */
 const STATES = {
@@ -20,6 +20,24 @@ export function groupMark({ id, mark }) {
     state && badge(state[0], state[1]),
     mark?.until && html("span", {}, `until ${utc(mark.until)}`),
     mark?.note && html("span", {}, mark.note),
+  );
+}
+
+/** The same as {@link triage} in a word, for a list. @param {Violation} report */
+export function triageBadge(report) {
+  const state = report.triage && STATES[report.triage];
+  return state && html("span", { title: state[2] }, badge(state[0], state[1]));
+}
+
+/** @param {Status["off"]} off @param {"rule" | "node"} scope @param {string} name */
+export function offBadge(off, scope, name) {
+  return isOff(off, scope, name) && badge("switched off", "doubt");
+}
+
+/** For a table with counts of violated triggers. */
+export function countsNote() {
+  return note(
+    "These count triggers, not reports. Two triggers that are concurrent with each other share one report, and deleting a report changes no count.",
   );
 }
 

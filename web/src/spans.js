@@ -1,7 +1,7 @@
 import { millis } from "./format.js";
 
 /** @typedef {[from: number, to: number]} Span in milliseconds */
-/** @typedef {{from: string, to?: string}} Times */
+/** @typedef {{from: string, to?: string | null}} Times */
 /** @typedef {{running: Times[], removed: Record<string, Times[]>}} CheckedTimes of GET /coverage */
 
 /** @param {Times} times @returns {Span} */

@@ -105,6 +105,12 @@ interface Gap {
   incident?: string;
 }
 
+/** The extent of all of one fault's gaps. Its head names the fault. */
+interface Incident extends Gap {
+  head: Gap;
+  parts: Gap[];
+}
+
 interface GapPage {
   changes: { gap: Gap }[];
   next: number;

@@ -50,13 +50,11 @@ export async function staged(first, origin, screen, answers) {
     const url = new URL(route.request().url());
     const path = url.pathname.replace("/api/v1/", "");
     const given = answers[path];
-    const answer = typeof given === "function" ? given(url.searchParams) : given;
+    const answer = typeof given === "function" ? await given(url.searchParams) : given;
     if (path === "status") {
-      // A poll can still be on its way when a test closes its page.
-      const status = await route
-        .fetch()
-        .then((response) => response.json())
-        .catch(() => ({}));
+      // This request is not the page's, so it outlasts a test that closes its page meanwhile.
+      const { authorization = "" } = route.request().headers();
+      const status = await (await fetch(url, { headers: { authorization } })).json();
       await route.fulfill({ json: { ...status, reports: polls++, gaps: 1, ...answer } });
     } else if (typeof answer === "number") {
       await route.fulfill({ status: answer, json: { error: `refused with ${answer}` } });

@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Cluster } from "./cluster.js";
+import { listTests } from "./lists.js";
 import { liveTests } from "./live.js";
 import { storyTests } from "./story.js";
 import { truthTests } from "./truth.js";
@@ -191,6 +192,18 @@ test("the timeline leads to a gap", async () => {
   await picture("gap");
 });
 
+test("a key's story keeps its violation while the rule is off, and Rules marks that rule", async () => {
+  const report = await latestReport();
+  await page.goto(`${origin}/#/trace?key=${report.bindings.s}`);
+  await page.locator(`.verdicts a[href="#/reports/${report.id}"]`).waitFor();
+  await page.getByText(/Rules were switched off.*paid-release/).waitFor();
+
+  await tab("Rules");
+  await page.getByRole("row", { name: "paid-release switched off" }).waitFor();
+  assert.equal(await page.locator("main").getByText("switched off").count(), 1);
+  await page.getByText("concurrent with each other share one report").waitFor();
+});
+
 test("a rule that was off and is on again keeps its past", async () => {
   await cluster.run("on", "rule", "paid-release");
   await tab("Coverage");
@@ -318,6 +331,7 @@ test("a report shows what it assumes, and its rule as it was", async () => {
 
 liveTests(() => ({ page, origin, picture }));
 truthTests(() => ({ page, origin }));
+listTests(() => ({ page, origin }));
 
 test("an election brings no advice to recover", async () => {
   /** @returns {Promise<number>} */
@@ -354,13 +368,18 @@ test("a page that a monitor serves moves on when that monitor freezes", async ()
   );
   const direct = await cluster.openDirectly(origins);
   const learnt = direct.waitForResponse(/api\/v1\/pages/);
-  await direct.goto(`${origins[0]}/#/cluster`);
+  await direct.goto(`${origins[0]}/#/reports`);
   await (await learnt).finished();
+  await direct.getByRole("heading", { name: "Latest reports" }).waitFor();
+  await direct.getByLabel("Key").fill("half typ");
+  await direct.evaluate(() => scrollTo(0, 300));
 
   cluster.signal(0, "SIGSTOP");
   try {
-    await direct.waitForURL((url) => url.origin !== origins[0] && url.hash === "#/cluster");
+    await direct.waitForURL((url) => url.origin !== origins[0] && url.hash === "#/reports");
     await direct.getByText("1 monitor down").waitFor();
+    await direct.waitForFunction(() => scrollY > 200);
+    assert.equal(await direct.getByLabel("Key").inputValue(), "half typ");
 
     // Back loads the page from the browser's cache, with no monitor to ask for the others.
     await direct.route(`${origins[0]}/**`, (route) => {

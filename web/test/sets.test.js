@@ -81,3 +81,11 @@ test("a group shows its mark, and a report why it was quiet", async () => {
   await page.getByRole("row", { name: "Resolved" }).getByText("Latest chain").click();
   await page.getByText("Its rule was a shadow rule").waitFor();
 });
+
+test("a cleared set still leads to its history", async () => {
+  await cluster.run("rules", "clear", "--set=docks");
+  await page.getByRole("navigation").getByRole("link", { name: "Rules" }).click();
+  await page.locator("section", { hasText: "Cleared sets" }).getByText("docks").click();
+
+  await page.getByRole("heading", { name: "Version 4 of docks" }).waitFor();
+});

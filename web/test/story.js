@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { event, staged } from "./live.js";
+import { event, report, staged } from "./live.js";
 
 /** @param {Partial<Story>} more @returns {Story} */
 function story(more) {
@@ -47,8 +47,13 @@ export function storyTests(given) {
     await page.getByRole("button", { name: "Trace" }).click();
     await page.locator(".row").first().waitFor();
     const first = await page.locator(".row").first().getAttribute("data-event");
+    const times = page.getByText(/^From .* UTC/);
+    const begins = (await times.innerText()).slice(5, 24);
     await page.getByRole("link", { name: "Older events" }).click();
     await page.locator(`.row:not([data-event="${first}"]):not(.row ~ .row)`).waitFor();
+    // Matches go by slice before clock, so the two pages can overlap by a moment.
+    const ends = (await times.innerText()).slice(28, 47);
+    assert.ok(Date.parse(`${ends}Z`) - Date.parse(`${begins}Z`) <= 1_000);
 
     await page.getByLabel("Since").fill("2 fortnights");
     await page.getByRole("button", { name: "Trace", exact: true }).click();
@@ -63,6 +68,118 @@ export function storyTests(given) {
 
     const query = Object.fromEntries(new URLSearchParams(link?.split("?")[1]));
     assert.deepEqual(query, { actor: "Dock/1", from: shown.from, to: shown.to, why: "e0" });
+    await page.close();
+  });
+
+  test("Back and a copied address show the same story", async () => {
+    let latest = 0;
+    const trace = (/** @type {URLSearchParams} */ query) =>
+      story({
+        events: [event(query.has("to") ? 0 : latest++, "Dock/1")],
+        focus: query.get("why") ?? undefined,
+      });
+    const { page } = await open("trace?actor=Dock/1", { trace });
+    await page.getByRole("link", { name: "Its causes" }).click();
+    await page.getByText("Only one event and its causes").waitFor();
+    await page.goBack();
+    await page.getByText("Only one event and its causes").waitFor({ state: "detached" });
+
+    assert.equal(await page.locator(".row").getAttribute("data-event"), "e0");
+    assert.equal(new URLSearchParams(page.url().split("?")[1]).get("to"), story({}).to);
+    await page.close();
+  });
+
+  test("a story's end is in its form, and stays for another Since but not another actor", async () => {
+    const { from, to } = story({});
+    const { page } = await open(`trace?actor=Dock/1&from=${from}&to=${to}`, { trace: story({}) });
+    assert.equal(await page.getByLabel("Until").inputValue(), to);
+    await page.getByLabel("Since").fill("3h");
+    await page.getByRole("button", { name: "Trace", exact: true }).click();
+    await page.waitForURL((url) =>
+      url.hash.endsWith(`?${new URLSearchParams({ actor: "Dock/1", since: "3h", to })}`),
+    );
+    await page.getByLabel("From").waitFor({ state: "detached" });
+
+    await page.getByLabel("Or actor").fill("Dock/2");
+    assert.equal(await page.getByLabel("Until").inputValue(), "");
+    await page.close();
+  });
+
+  test("effects on other actors are not said to be no trigger", async () => {
+    const events = [event(0, "Gate/1"), event(1, "Dock/1")];
+    const { page } = await open("trace?actor=Gate/1&after=e0", {
+      trace: story({ events, matches: ["e0"], focus: "e0" }),
+    });
+
+    await page.getByText("Only the events of Gate/1 have their verdicts here").waitFor();
+    await page.close();
+  });
+
+  test("a key's events reach back to its old report, and from there to all records", async () => {
+    const recordsFrom = "2027-01-01T00:00:00Z";
+    const trace = (/** @type {URLSearchParams} */ query) => {
+      const from = query.get("from") ?? new Date().toISOString();
+      const events = [event(-86_400_000, "Dock/1"), event(0, "Dock/1")];
+      return story({ from, recordsFrom, events: events.filter((it) => it.time > from) });
+    };
+    const reports = [report(7, { settledAt: event(5_000, "").time })];
+    const { page } = await open("reports?key=7", { groups: [], reports: { reports }, trace });
+    await page.getByRole("link", { name: "All events of 7" }).click();
+    await page.locator('[data-event="e0"]').waitFor();
+    await page.getByRole("link", { name: "Search the older records too" }).click();
+
+    await page.locator('[data-event="e-86400000"]').waitFor();
+    await page.close();
+  });
+
+  test("the same search again gives the present story", async () => {
+    /** @type {StoryVerdict} */
+    const verdict = { trigger: "e0", rule: "paid", clause: 1, outcome: "open" };
+    const trace = story({ events: [event(0, "Dock/1")], verdicts: [verdict] });
+    const { page } = await open("reports?key=none", { trace });
+    await page.getByRole("listitem").getByText("open").waitFor();
+    verdict.outcome = "held";
+    await page.getByRole("button", { name: "Search" }).click();
+
+    await page.getByRole("listitem").getByText("held").waitFor();
+    await page.close();
+  });
+
+  test("a key keeps its spaces, and cannot reorder the text around it", async () => {
+    const trace = (/** @type {URLSearchParams} */ query) =>
+      story({ events: query.get("key") === " \u202Eevil " ? [event(0, "Dock/\u202E1")] : [] });
+    const { page } = await open("trace", { trace });
+    await page.getByLabel("Key").fill(" \u202Eevil ");
+    await page.getByRole("button", { name: "Trace" }).click();
+
+    await page
+      .getByRole("heading", { name: 'Events of key " \\u202eevil "', exact: true })
+      .waitFor();
+    await page.locator(".row").waitFor();
+    assert.doesNotMatch(await page.locator(".report").innerHTML(), /\u202E/);
+    await page.close();
+  });
+
+  test("violations head the verdicts, and each leads to its event", async () => {
+    const events = Array.from({ length: 150 }, (_, at) => ({
+      ...event(at, "Dock/1"),
+      fields: { s: at },
+    }));
+    /** @type {StoryVerdict[]} */
+    const verdicts = events.map(({ id }) => ({
+      trigger: id,
+      rule: "paid",
+      clause: 2,
+      outcome: id === "e99" ? "violated" : "held",
+    }));
+    const { page } = await open("trace?actor=Dock/1", { trace: story({ events, verdicts }) });
+    await page
+      .getByRole("listitem")
+      .first()
+      .getByRole("button", { name: "10:00:00.099 sends Go s: 99" })
+      .click();
+
+    await page.locator('.selected[data-event="e99"]').getByText("paid clause 2 violated").waitFor();
     await page.close();
   });
 

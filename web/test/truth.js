@@ -3,15 +3,15 @@ import { test } from "node:test";
 import { event, report, staged } from "./live.js";
 
 /** @param {number} seconds */
-const ago = (seconds) => new Date(Date.now() - seconds * 1000).toISOString();
+export const ago = (seconds) => new Date(Date.now() - seconds * 1000).toISOString();
 
 /** @param {string} id @param {Partial<Gap>} more @returns {Gap} */
-function gap(id, more = {}) {
+export function gap(id, more = {}) {
   return { id, rules: ["paid-release"], from: ago(60), to: ago(50), reason: `gap ${id}`, ...more };
 }
 
 /** A feed that holds these gaps at the positions from 1. @param {string} lineage @param {Gap[]} gaps */
-function feed(lineage, ...gaps) {
+export function feed(lineage, ...gaps) {
   return (/** @type {URLSearchParams} */ query) => {
     const changes = gaps.slice(Number(query.get("after"))).map((gap) => ({ gap }));
     return { changes, next: gaps.length, more: changes.length > 0, lineage };
@@ -56,6 +56,11 @@ export function truthTests(given) {
     const coverage = { running: [{ from: ago(90), to: ago(50) }], removed: {} };
     const off = await greenBars(100, coverage, { off: [{ scope: "fleet", name: "" }] });
     assert.equal(off.bars, 1);
+    const [life, green] = await off.page
+      .locator("rect.pending, rect.checked")
+      .evaluateAll((all) => all.map((it) => it.getBoundingClientRect().toJSON()));
+    assert.equal(Math.round((40 * (green.left - life.left)) / green.width), 10);
+    assert.ok(life.right - green.right > green.width, "the last 50 s are not green");
     await off.page.close();
   });
 

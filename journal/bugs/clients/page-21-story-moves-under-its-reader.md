@@ -6,6 +6,6 @@
 
 **Cause.** The link repeated the query, which meant the latest events, and those were others by then.
 
-**Fix.** A story's links carry the times of its answer. Its own address still means the latest events, so Back shows newer ones.
+**Fix.** A story's links carry the times of its answer. That first fix left the story's own address, so Back and a copied link still showed newer events. The page now adds the answer's `to` to its address. The form keeps what was typed, so searching again gives the present.
 
-**Test.** "an event's causes are sought in the time of the story that showed it" in `web/test/story.js`, seen failing.
+**Test.** "an event's causes are sought in the time of the story that showed it" and "Back and a copied address show the same story" in `web/test/story.js`, both seen failing.

@@ -23,6 +23,7 @@ const LANE_LEAST = 104;
 const LANE_MOST = 240;
 const CHAR_WIDTH = 7.2;
 const UNFOLD_STEP = 25;
+const VIOLATIONS_NAMED = 3;
 const ORDERS = {
   before: "before the trigger",
   after: "after the trigger",
@@ -89,6 +90,19 @@ export function diagram(onSelect) {
     }
   }
 
+  /** Selects an event's row, and brings it into view. @param {string} id */
+  function select(id) {
+    if (layout) {
+      selectedId = id;
+      unfolded.add(id);
+      layout = new Layout(layout.report, new Set(unfolded));
+      redraw(layout);
+      scroller
+        .querySelector(".selected circle")
+        ?.scrollIntoView({ block: "center", inline: "center" });
+    }
+  }
+
   new ResizeObserver(() => {
     if (layout && scroller.offsetWidth !== drawnWidth) {
       drawnWidth = scroller.offsetWidth;
@@ -96,7 +110,7 @@ export function diagram(onSelect) {
       showTrigger(scroller, layout.report);
     }
   }).observe(scroller);
-  return { element: html("section", { class: "chain" }, scroller, key), update };
+  return { element: html("section", { class: "chain" }, scroller, key), update, select };
 }
 
 /** Scrolls to the trigger, with room for what it awaited. @param {HTMLElement} scroller @param {Drawn} report */
@@ -128,6 +142,8 @@ function legend({ report, triggerPast, forks }) {
     report.matches.length > 0 && key("match", "Matches the clause"),
     forks.size > 0 && key("fork", "Fork"),
     triggerPast.size < report.events.length && key("other", "Other events"),
+    report.links.some((link) => link.kind === "found-gone") &&
+      html("i", {}, "A dotted line leads from an actor's end to whoever found it gone."),
     html("i", {}, "Only lines are evidence of order. Click a row for details."),
   );
 }
@@ -248,7 +264,11 @@ class Drawing {
     const inPast = this.layout.triggerPast.has(link.to) ? "past" : "other";
     if (link.kind !== "message") {
       const d = `M${from.x} ${from.y}L${to.x} ${to.y}`;
-      return svg("path", { class: `order ${link.kind} ${inPast}`, d });
+      const path = svg("path", { class: `order ${link.kind} ${inPast}`, d });
+      const middle = { class: "remark other", x: (from.x + to.x) / 2, y: (from.y + to.y) / 2 - 4 };
+      return link.kind === "found-gone"
+        ? svg("g", {}, path, svg("text", middle, "found gone"))
+        : path;
     }
     // A message that was overtaken, or sent to self, runs down beside its lane before it arrives.
     const side = to.x > from.x ? -1 : 1;
@@ -390,12 +410,14 @@ class Drawing {
   }
 }
 
-/** Such as "paid violated, 2 held". @param {StoryVerdict[]} verdicts */
+/** Such as "paid clause 2 violated, 2 held". @param {StoryVerdict[]} verdicts */
 function outcomes(verdicts) {
   return [...new Set(verdicts.map((it) => it.outcome))]
     .map((outcome) => {
       const alike = verdicts.filter((it) => it.outcome === outcome);
-      return `${alike.length > 1 ? alike.length : alike[0]?.rule} ${outcome.replace("-", " ")}`;
+      const clauses = new Set(alike.map((it) => `${it.rule} clause ${it.clause}`));
+      const named = clauses.size <= (outcome === "violated" ? VIOLATIONS_NAMED : 1);
+      return `${named ? [...clauses].join(" and ") : clauses.size} ${outcome.replace("-", " ")}`;
     })
     .join(", ");
 }

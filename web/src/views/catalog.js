@@ -42,6 +42,18 @@ export function catalogView() {
   };
 }
 
+/**
+ * The pattern as a rule may write it, with each ending of the message's name.
+ * @param {{actor: string, verb: string, name: string, fields: string[]}} row
+ */
+function spellings({ actor, verb, name, fields }) {
+  return name.split(".").flatMap((_, at, parts) => {
+    const message = parts.slice(at).join(".") + (fields.length > 0 ? `(${fields.join(", ")})` : "");
+    const listed = `${actor} ${verb} ${message}`;
+    return verb === VERBS.UNHANDLED ? [listed, `${actor} leaves ${message} unhandled`] : [listed];
+  });
+}
+
 /** @param {{all: Sighting[], word: string}} catalog */
 function draw({ all, word }) {
   if (all.length === 0) {
@@ -60,7 +72,7 @@ function draw({ all, word }) {
       fields: fields.map((field) => `${field.path}: ${field.type}`),
     }))
     .filter((row) =>
-      Object.values(row).join(" ").toLowerCase().includes(word.trim().toLowerCase()),
+      spellings(row).some((it) => it.toLowerCase().includes(word.trim().toLowerCase())),
     );
   const cells = rows
     .slice(0, ROWS_LISTED)

@@ -1,6 +1,7 @@
 import { get } from "../api.js";
 import { badge, html, note, part, section, table } from "../dom.js";
 import { count, plural, reportsAddress, utc } from "../format.js";
+import { countsNote, offBadge } from "../marks.js";
 
 const NODES_LISTED = 1000;
 const NODE_TONES = /** @type {const} */ ({
@@ -45,12 +46,6 @@ export function clusterView() {
   };
 }
 
-/** @param {Status["off"]} off @param {string} scope @param {string} name */
-function offBadge(off, scope, name) {
-  const isOff = off.some((it) => it.scope === "fleet" || (it.scope === scope && it.name === name));
-  return isOff && badge("switched off", "doubt");
-}
-
 /** @param {Pick<Status, "rules" | "off" | "neverRules">} status */
 function drawRules({ rules, off, neverRules }) {
   const rows = rules.map(({ name, counts, neverMatched }) => [
@@ -72,10 +67,7 @@ function drawRules({ rules, off, neverRules }) {
       rules.length > 0
         ? table(["Rule", "#Triggers", "#Held", "#Violated", "#Unchecked", ""], rows)
         : note("Install some with ", html("code", {}, "causeline rules apply FILE"), "."),
-      rules.some(({ counts }) => counts.violated > 0) &&
-        note(
-          "These count triggers, not reports. Two triggers that are concurrent with each other share one report, and deleting a report changes no count.",
-        ),
+      rules.some(({ counts }) => counts.violated > 0) && countsNote(),
     ),
   ];
 }

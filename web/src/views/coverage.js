@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { badge, holder, html, note, part, patch, section, show, svg, table } from "../dom.js";
 import { clipped, count, duration, idleness, millis, plural, utc } from "../format.js";
-import { allGaps, incidents } from "../gaps.js";
+import { allGaps, incidents, isCheckedLate, lateMark } from "../gaps.js";
 import { between, common, installed, spanOf } from "../spans.js";
 
 /** @typedef {import("../spans.js").CheckedTimes} CheckedTimes */
@@ -13,6 +13,7 @@ const SPANS = {
   "24 h": 86_400_000,
   "30 days": 2_592_000_000,
 };
+const TONES = ["late", "late-in-part", "gap", "suspected"];
 const GAPS_LISTED = 200;
 const NAME_WIDTH_MOST = 190;
 const TICK_WIDTH = 130;
@@ -131,11 +132,26 @@ function age(status, times, gaps) {
   return starts.reduce((most, start) => Math.max(most, millis(status.now) - start), 10_000);
 }
 
+/** @param {Gap} gap */
+function toneOf(gap) {
+  if (gap.suspects) {
+    return "suspected";
+  }
+  const left = Object.values(gap.checkedLate ?? {});
+  return isCheckedLate(gap)
+    ? "late"
+    : left.length > 0 && !left.some(Boolean)
+      ? "late-in-part"
+      : "gap";
+}
+
 function legend() {
   const keys = {
     checked: "Checked",
     gap: "Gap: some triggers unchecked",
     suspected: "Gap with suspects",
+    late: "Gap that was checked late",
+    "late-in-part": "The same, in some or all of its key ranges",
     pending: "Not checked: no application, no rule, not yet, or deleted",
   };
   return html(
@@ -178,20 +194,20 @@ function timeline(status, times, gaps, span, width) {
     const distinct = new Map();
     for (const gap of gaps.filter((it) => it.rules.includes(name))) {
       distinct.set(
-        `${Math.round(x(millis(gap.from)))} ${Math.round(x(gap.to ? millis(gap.to) : now))} ${!gap.suspects}`,
+        `${Math.round(x(millis(gap.from)))} ${Math.round(x(gap.to ? millis(gap.to) : now))} ${toneOf(gap)}`,
         gap,
       );
     }
-    const suspectedLast = [...distinct.values()].sort(
-      (a, b) => Number(!b.suspects) - Number(!a.suspects),
+    const worstLast = [...distinct.values()].sort(
+      (a, b) => TONES.indexOf(toneOf(a)) - TONES.indexOf(toneOf(b)),
     );
     // The table has the same links for the keyboard.
-    const gapBars = suspectedLast.map((gap) =>
+    const gapBars = worstLast.map((gap) =>
       svg(
         "a",
         { href: `#/gaps/${gap.id}`, tabindex: -1 },
         svg("title", {}, gap.reason),
-        bar(gap.suspects ? "suspected" : "gap", millis(gap.from), gap.to ? millis(gap.to) : now, y),
+        bar(toneOf(gap), millis(gap.from), gap.to ? millis(gap.to) : now, y),
       ),
     );
     // A node that is switched off has a gap, which is drawn over this.
@@ -230,7 +246,21 @@ function timeline(status, times, gaps, span, width) {
   return svg("svg", { width, height: bottom + 20 }, ...rows, ...ticks, ...(marker || []));
 }
 
-/** @param {{shown: Gap[], earlier: number, none: string}} list */
+/** The rules whose triggers the fault left unchecked outside its own time. @param {Incident} incident */
+function widerReach({ head, parts, from, to }) {
+  const [first, last] = spanOf(head);
+  const wider = parts.filter((gap) => spanOf(gap)[0] < first || spanOf(gap)[1] > last);
+  const rules = rulesText([...new Set(wider.flatMap((gap) => gap.rules))]);
+  const length = to ? `for ${duration(millis(to) - millis(from))} ` : "";
+  return wider.length > 0 && note(`Also some triggers of ${rules}, ${length}from ${utc(from)}.`);
+}
+
+/** @param {string[]} names */
+function rulesText(names) {
+  return names.length > 3 ? plural(names.length, "rule") : names.join(", ");
+}
+
+/** @param {{shown: Incident[], earlier: number, none: string}} list */
 function drawGaps({ shown: gaps, earlier, none }) {
   const others = earlier > 0 && note(`${plural(earlier, "gap")} ended before this time.`);
   if (gaps.length === 0) {
@@ -239,10 +269,18 @@ function drawGaps({ shown: gaps, earlier, none }) {
   const rows = gaps
     .slice(0, GAPS_LISTED)
     .map((gap) => [
-      html("time", {}, utc(gap.from)),
-      gap.to ? duration(millis(gap.to) - millis(gap.from)) : badge("open", "doubt"),
-      html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
-      gap.rules.length > 3 ? plural(gap.rules.length, "rule") : gap.rules.join(", "),
+      html("time", {}, utc(gap.head.from)),
+      gap.to && gap.head.to
+        ? duration(millis(gap.head.to) - millis(gap.head.from))
+        : badge("open", "doubt"),
+      html(
+        "div",
+        {},
+        lateMark(gap.parts),
+        html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+        widerReach(gap),
+      ),
+      rulesText(gap.rules),
       count(gap.suspects?.length ?? 0),
     ]);
   return [

@@ -1,7 +1,7 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section, table } from "../dom.js";
 import { count, duration, millis, plural, utc, values } from "../format.js";
-import { allGaps, incidents } from "../gaps.js";
+import { allGaps, incidents, KEY_RANGES, lateMark } from "../gaps.js";
 import { reportTable } from "./reports.js";
 
 const KEYS_LISTED = 100;
@@ -56,11 +56,13 @@ function drawOthers(others) {
       html("time", {}, utc(gap.from)),
       length(gap),
       gap.rules.join(", "),
-      html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+      html("div", {}, lateMark([gap]), html("a", { href: `#/gaps/${gap.id}` }, gap.reason)),
     ]);
   return section(
     `${plural(others.length, "more part")} of the same incident`,
     table(["From (UTC)", "Length", "Rules", "Why"], rows),
+    others.length > rows.length &&
+      note(`The first ${rows.length} are shown; "causeline gaps --json" lists all.`),
   );
 }
 
@@ -80,7 +82,7 @@ function draw({ gap, others }) {
         "Key ranges": gap.keyRanges?.join(", "),
         "Checked late":
           gap.checkedLate &&
-          checkedLate(gap.checkedLate, gap.keys ? 0 : (gap.keyRanges?.length ?? 60)),
+          checkedLate(gap.checkedLate, gap.keys ? 0 : (gap.keyRanges?.length ?? KEY_RANGES)),
         Id: html("code", {}, gap.id),
       }),
     ),

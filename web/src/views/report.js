@@ -115,9 +115,11 @@ function drawHeading({ report, gapId }, exportTrouble) {
     gapId &&
       note(
         "Not a report: what was lost in ",
-        html("a", { href: `#/gaps/${gapId}` }, "its gap"),
+        html("a", { href: `#/gaps/${report.hangsOn?.gap ?? gapId}` }, "its gap"),
         " could clear it.",
         report.hangsOn && ` Reason: ${report.hangsOn.reason}.`,
+        report.hangsOn?.lostFrom &&
+          ` The loss${report.hangsOn.node ? ` on ${report.hangsOn.node}` : ""} began at ${utc(report.hangsOn.lostFrom)} UTC.`,
       ),
     !report.complete && note("The chain is incomplete: its earliest causes are not known."),
     report.neverMatched === true &&

@@ -1,8 +1,18 @@
+import { go, typedInto } from "../address.js";
 import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
-import { count, plural, reportsAddress, storyAddress, utc, values } from "../format.js";
-import { gapsListing } from "../gaps.js";
-import { groupMark } from "../marks.js";
+import {
+  count,
+  millis,
+  plural,
+  reportsAddress,
+  storyAddress,
+  suspectsAddress,
+  utc,
+  values,
+} from "../format.js";
+import { gapsListing, lateMark } from "../gaps.js";
+import { groupMark, triageBadge } from "../marks.js";
 import { storyPart } from "./story.js";
 
 export const PAGE_SIZE = "25";
@@ -12,6 +22,9 @@ const GAPS_SHOWN = 25;
 /** For this long after it is stored, a report may grow and move to another group. */
 const GROWS_MS = 15_000;
 
+/** A story reaches back so far by default. */
+const STORY_MS = 600_000;
+
 /** @type {Listing} */
 const REPORTS = {
   noun: "report",
@@ -20,7 +33,7 @@ const REPORTS = {
   chain: (id) => `#/reports/${id}`,
 };
 
-/** @typedef {{groups: Group[], page: ReportPage, suspects: Violation[], gaps: Gap[], mistake: string}} Results */
+/** @typedef {{groups: Group[], page: ReportPage, suspects: ReportPage, gaps: Gap[], mistake: string}} Results */
 
 /**
  * The reports that fit a search, their groups, and the suspects that fit it.
@@ -34,7 +47,7 @@ export function reportsView(search) {
     search.group && oneGroup(search, REPORTS),
     html("div", {}, drawGroups(found.groups, search, REPORTS)),
     drawList(found, search),
-    found.suspects.length > 0 && drawSuspects(found.suspects),
+    found.suspects.reports.length > 0 && drawSuspects(found.suspects, search),
     found.gaps.length > 0 && drawGaps(found.gaps),
   ]);
   const listingKey = search.key ? gapsListing(search.key) : async () => [];
@@ -48,6 +61,8 @@ export function reportsView(search) {
   let storedBefore = "";
   let changedAt = 0;
   let loaded = false;
+  /** Nothing is stored when a mute ends. @type {string[]} */
+  let muteEnds = [];
   return {
     title: "Reports",
     element: html("div", {}, form.element, held.button, results.element, fallback),
@@ -65,7 +80,7 @@ export function reportsView(search) {
     // The totals show a deletion. They miss what is new if it pushes out something old.
     const totals = `${status.reports} ${status.gaps}`;
     const stored = `${status.position} ${totals} ${status.openGaps && status.now}`;
-    if (stored !== storedBefore) {
+    if (stored !== storedBefore || muteEnds.some((end) => millis(end) <= millis(status.now))) {
       [storedBefore, changedAt] = [stored, performance.now()];
     } else if (loaded && performance.now() - changedAt > GROWS_MS) {
       return;
@@ -73,6 +88,7 @@ export function reportsView(search) {
     loaded = false;
     const found = await load(search, status, listingKey);
     loaded = true;
+    muteEnds = found.groups.flatMap((group) => group.mark?.until ?? []);
     const latest = JSON.stringify(found);
     const added = status.reports - (shownAt?.reports ?? 0);
     const news = added > 0 && !searching ? plural(added, "new report") : "what has changed";
@@ -111,21 +127,22 @@ async function load(search, status, listingKey) {
     status.gaps > 0 ? listingKey() : [],
   ]);
   const mistake = page.reports.length === 0 ? await mistakeIn(search, status) : "";
-  return { groups, page, suspects: suspects.reports, gaps, mistake };
+  return { groups, page, suspects, gaps, mistake };
 }
 
 /** Why a search can find nothing, if that is so. @param {Record<string, string>} search @param {Status} status */
-async function mistakeIn({ rule, from, to, actor }, status) {
+export async function mistakeIn({ rule, from, to, actor }, status) {
   if (from && to && Date.parse(from) > Date.parse(to)) {
     return "From is later than To.";
   }
   if (actor && !actor.includes("/")) {
     return "An actor is a kind and an id, such as Dock/D-12.";
   }
-  const installed = !rule || status.rules.some(({ name }) => name === rule);
-  return installed || /** @type {Group[]} */ (await get("groups", { rule })).length > 0
-    ? ""
-    : `No rule is named "${rule}".`;
+  if (!rule || status.rules.some(({ name }) => name === rule)) {
+    return "";
+  }
+  const stored = await Promise.all([get("groups", { rule }), get("suspects/groups", { rule })]);
+  return stored.flat().length > 0 ? "" : `No rule is named "${rule}".`;
 }
 
 /** Puts the first result one Tab away. @param {HTMLElement} results */
@@ -161,7 +178,7 @@ export function searchForm(search, listing) {
     field("From (UTC)", "from", time),
     field("To (UTC)", "to", time),
     html("button", { class: "primary" }, "Search"),
-    Object.keys(search).length > 0 && html("a", { href: "#/reports" }, "Clear"),
+    Object.keys(search).length > 0 && html("a", { href: listing.address({}) }, "Clear"),
     rules,
   );
 
@@ -171,13 +188,13 @@ export function searchForm(search, listing) {
     /** @type {Record<string, string>} */
     const next = {};
     for (const input of element.querySelectorAll("input")) {
-      if (input.value.trim()) {
+      if (typedInto(input)) {
         const isTime = input.type === time.type;
         // To includes the whole of its own second.
         const fraction = input.name === "to" ? ".999999Z" : "Z";
         next[input.name] = isTime
           ? new Date(`${input.value}Z`).toISOString().slice(0, 19) + fraction
-          : input.value.trim();
+          : typedInto(input);
       }
     }
     // The form does not show the group, so only a change of time keeps it.
@@ -187,7 +204,7 @@ export function searchForm(search, listing) {
     ) {
       next.group = search.group;
     }
-    location.hash = listing.address(next);
+    go(listing.address(next));
   }
 
   /** @param {string[]} names */
@@ -274,39 +291,48 @@ function drawList({ page, mistake }, search) {
     {},
     html("h2", { tabindex: -1 }, searching ? "Matching reports" : "Latest reports"),
     reportTable(page.reports, (report) => `#/reports/${report.id}`),
-    subject &&
-      note(
-        html("a", { href: storyAddress(subject) }, `All events of ${subject.key ?? subject.actor}`),
-      ),
+    subject && note(storyLink(subject, page.reports)),
     page.next &&
       note(html("a", { href: reportsAddress({ ...search, page: page.next }) }, "Older reports →")),
   );
+}
+
+/** A story that reaches back to before these reports. @param {Record<string, string>} subject @param {Violation[]} reports */
+function storyLink(subject, reports) {
+  const earliest = Math.min(...reports.map((report) => millis(report.settledAt)));
+  const href = storyAddress({ from: new Date(earliest - STORY_MS).toISOString(), ...subject });
+  return html("a", { href }, `All events of ${subject.key ?? subject.actor}`);
 }
 
 /** @param {Gap[]} gaps */
 function drawGaps(gaps) {
   return section(
     `${plural(gaps.length, "gap")} with this key`,
-    note("Some of its triggers were left unchecked."),
+    note("Some of its triggers were left unchecked at the time."),
     table(
       ["From (UTC)", "Why", "Rules"],
       gaps
         .slice(-GAPS_SHOWN)
         .map((gap) => [
           html("time", {}, utc(gap.from)),
-          html("a", { href: `#/gaps/${gap.id}` }, gap.reason),
+          html("div", {}, lateMark([gap]), html("a", { href: `#/gaps/${gap.id}` }, gap.reason)),
           gap.rules.join(", "),
         ]),
     ),
   );
 }
 
-/** @param {Violation[]} suspects */
-function drawSuspects(suspects) {
+/** @param {ReportPage} page @param {Record<string, string>} search */
+function drawSuspects({ reports: suspects, next }, search) {
   return section(
     "Matching suspects",
     note("These lie in a gap. Each looks like a violation, but what was lost could clear it."),
     reportTable(suspects, (suspect) => `#/suspects/${suspect.id}`),
+    next &&
+      note(
+        `The latest ${suspects.length} are shown. `,
+        html("a", { href: suspectsAddress(search) }, "All matching suspects →"),
+      ),
   );
 }
 
@@ -317,7 +343,7 @@ export function reportTable(reports, address) {
     reports.map((report) => [
       html("time", {}, utc(report.settledAt)),
       html("span", { class: "nowrap" }, report.rule),
-      html("a", { href: address(report) }, report.summary),
+      html("div", {}, triageBadge(report), html("a", { href: address(report) }, report.summary)),
       html("code", {}, values(report.bindings)),
     ]),
   );

@@ -1,10 +1,11 @@
 import { get } from "../api.js";
 import { badge, facts, html, note, part, section, table } from "../dom.js";
 import { count, reportsAddress, utc } from "../format.js";
+import { countsNote, offBadge } from "../marks.js";
 
 /**
  * @typedef {{name: string, labels: Record<string, string>, shadow: boolean}} SetRule
- * @typedef {{name: string, version: number, appliedAt: string, rules: SetRule[]}} RuleSet
+ * @typedef {{name: string, version: number, appliedAt: string, rules: SetRule[], text: string}} RuleSet
  * @typedef {{version: number, appliedAt: string, rules: string[]}} SetVersion
  * @typedef {{id: string, host: string, set?: string}} Webhook
  */
@@ -20,51 +21,62 @@ export function setsView() {
     element: list.element,
     async refresh(status) {
       if (loaded !== status.rulesVersion) {
-        sets = await get("sets");
+        sets = await get("sets", { cleared: "true" });
         loaded = status.rulesVersion;
       }
       const violated = status.rules.map((rule) => [rule.name, rule.counts.violated]);
       list.update({
         sets,
         webhooks: await get("webhooks"),
+        off: status.off,
         violated: Object.fromEntries(violated),
       });
     },
   };
 }
 
-/** @param {{sets: RuleSet[], webhooks: Webhook[], violated: Record<string, number>}} all */
-function drawSets({ sets, webhooks, violated }) {
-  if (sets.length === 0) {
-    return [section("No rules are installed", note("Install some with: causeline rules apply"))];
-  }
-  return sets.map((set) => {
-    const hosts = webhooks
-      .filter((webhook) => (webhook.set ?? set.name) === set.name)
-      .map((webhook) => `${webhook.host} (${webhook.id})`);
-    const rows = set.rules.map((rule) => [
-      html(
-        "span",
-        { class: "list" },
-        html("a", { href: reportsAddress({ rule: rule.name }) }, rule.name),
-        rule.shadow && badge("Shadow", "plain"),
-      ),
-      html("span", { class: "list" }, ...Object.entries(rule.labels).map(label)),
-      count(violated[rule.name] ?? 0),
-    ]);
-    return section(
-      set.name,
-      facts({
-        Installed: html(
-          "a",
-          { href: `#/rules/${set.name}` },
-          `Version ${set.version}, of ${utc(set.appliedAt)}`,
+/** @param {{sets: RuleSet[], webhooks: Webhook[], off: Status["off"], violated: Record<string, number>}} all */
+function drawSets({ sets, webhooks, off, violated }) {
+  const cleared = sets
+    .filter((set) => !set.text)
+    .map((set) => html("a", { href: `#/rules/${set.name}` }, set.name));
+  const installed = sets
+    .filter((set) => set.text)
+    .map((set) => {
+      const hosts = webhooks
+        .filter((webhook) => (webhook.set ?? set.name) === set.name)
+        .map((webhook) => `${webhook.host} (${webhook.id})`);
+      const rows = set.rules.map((rule) => [
+        html(
+          "span",
+          { class: "list" },
+          html("a", { href: reportsAddress({ rule: rule.name }) }, rule.name),
+          rule.shadow && badge("Shadow", "plain"),
+          offBadge(off, "rule", rule.name),
         ),
-        "Added webhooks": hosts.join(", "),
-      }),
-      table(["Rule", "Labels", "#Violated"], rows),
-    );
-  });
+        html("span", { class: "list" }, ...Object.entries(rule.labels).map(label)),
+        count(violated[rule.name] ?? 0),
+      ]);
+      return section(
+        set.name,
+        facts({
+          Installed: html(
+            "a",
+            { href: `#/rules/${set.name}` },
+            `Version ${set.version}, of ${utc(set.appliedAt)}`,
+          ),
+          "Added webhooks": hosts.join(", "),
+        }),
+        table(["Rule", "Labels", "#Violated"], rows),
+        set.rules.some((rule) => violated[rule.name]) && countsNote(),
+      );
+    });
+  return [
+    installed.length === 0 &&
+      section("No rules are installed", note("Install some with: causeline rules apply")),
+    ...installed,
+    cleared.length > 0 && section("Cleared sets", html("div", { class: "list" }, ...cleared)),
+  ];
 }
 
 /** A runbook's address is a link. @param {[string, string]} entry */

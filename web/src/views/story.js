@@ -1,73 +1,94 @@
+import { go, typedInto } from "../address.js";
 import { get } from "../api.js";
 import { diagram } from "../diagram/diagram.js";
 import { badge, html, note, part, section, show } from "../dom.js";
-import { lossText, millis, storyAddress, utc, values, what } from "../format.js";
+import {
+  clipped,
+  lossText,
+  millis,
+  showingSpaces,
+  storyAddress,
+  utc,
+  values,
+  what,
+} from "../format.js";
 import { drawEvent } from "./report.js";
 
+const FIELDS_WIDTH = 80;
+
+/** The worst come first. */
 const TONES = /** @type {const} */ ({
-  held: "good",
-  "not-violated": "good",
   violated: "bad",
   suspect: "doubt",
   unchecked: "doubt",
   unknown: "doubt",
   open: "plain",
+  held: "good",
+  "not-violated": "good",
 });
 
 /** The story of any key or actor. @param {Record<string, string>} query of GET /trace @returns {View} */
 export function storyView(query) {
   const subject = query.actor ?? query.key;
-  const body = html(
-    "div",
-    {},
-    note("Give a key, such as a shipment's number, or an actor. It need not have broken a rule."),
-  );
-  let load = async () => {};
-  function begin() {
-    const story = storyPart(query);
-    show(body, [story.element]);
-    load = story.load;
-  }
-  if (subject) {
-    begin();
-  }
+  // A busy actor's latest events are soon others, so Back and a copied link need the story's end.
+  const pin = (/** @type {Story} */ { to }) =>
+    history.replaceState(history.state, "", storyAddress({ to, ...query }));
+  const story = subject ? storyPart(query, pin) : undefined;
+  const body =
+    story?.element ??
+    note("Give a key, such as a shipment's number, or an actor. It need not have broken a rule.");
   return {
     title: subject ? `Trace of ${subject}` : "Trace",
-    element: html("div", {}, form(query, begin), body),
-    refresh: () => load(),
+    element: html("div", {}, form(query), body),
+    refresh: async () => story?.load(),
   };
 }
 
-/** @param {Record<string, string>} query @param {() => void} again for a search that is the same */
-function form(query, again) {
-  /** @param {string} label @param {string} name @param {string} placeholder */
-  const field = (label, name, placeholder) =>
-    html("label", {}, label, html("input", { name, placeholder, value: query[name] }));
+/** @param {Record<string, string>} query */
+function form(query) {
+  /** @param {string} label @param {string} name @param {string} placeholder @param {string[]} outdated */
+  const field = (label, name, placeholder, ...outdated) =>
+    html(
+      "label",
+      {},
+      label,
+      html("input", { name, placeholder, value: query[name], input: () => forget(outdated) }),
+    );
   const element = html(
     "form",
     { class: "search", submit },
-    field("Key", "key", "such as 4711"),
+    field("Key", "key", "such as 4711", "from", "to"),
     field("Field", "field", "any"),
-    field("Or actor", "actor", "such as Dock/D-12"),
-    field("Since", "since", "10m"),
+    field("Or actor", "actor", "such as Dock/D-12", "from", "to"),
+    field("Since", "since", query.from ? "" : "10m", "from"),
+    query.from && field("From", "from", ""),
+    field("Until", "to", "now"),
     html("button", { class: "primary" }, "Trace"),
   );
+
+  /** Empties these fields, unless the reader has typed into them. @param {string[]} names */
+  function forget(names) {
+    for (const input of element.querySelectorAll("input")) {
+      if (names.includes(input.name) && input.value === query[input.name]) {
+        input.value = "";
+      }
+    }
+  }
 
   /** @param {Event} event */
   function submit(event) {
     event.preventDefault();
-    const given = [...element.querySelectorAll("input")].filter((input) => input.value.trim());
-    const address = storyAddress(Object.fromEntries(given.map((it) => [it.name, it.value.trim()])));
-    if (address === location.hash) {
-      again();
-    }
-    location.hash = address;
+    const given = [...element.querySelectorAll("input")].filter(typedInto);
+    go(storyAddress(Object.fromEntries(given.map((it) => [it.name, typedInto(it)]))));
   }
   return element;
 }
 
-/** One story. Call `load` until it has come. @param {Record<string, string>} query */
-export function storyPart(query) {
+/**
+ * One story. Call `load` until it has come.
+ * @param {Record<string, string>} query @param {(story: Story) => void} [onShown]
+ */
+export function storyPart(query, onShown) {
   const element = html("div", {}, note("Searching the records…"));
   let job = "";
   let done = false;
@@ -81,6 +102,9 @@ export function storyPart(query) {
       job = story.progress?.job ?? "";
       done = !story.progress;
       show(element, story.progress ? [progress(story, story.progress)] : draw(story, query));
+      if (done && element.isConnected) {
+        onShown?.(story);
+      }
     } catch (failure) {
       const { cause, message } = /** @type {Error} */ (failure);
       done = cause === 400;
@@ -110,7 +134,9 @@ function draw(story, query) {
   const { why, after, since, ...asked } = query;
   // A busy actor's latest events are soon others, so links keep this story's time.
   const whole = { ...asked, from: story.from, to: story.to };
-  const subject = query.actor ?? `${query.field ?? "key"} ${query.key}`;
+  const subject = query.actor
+    ? showingSpaces(query.actor)
+    : `${query.field ?? "key"} ${showingSpaces(query.key ?? "")}`;
   return [
     html("h1", {}, `${story.events.length > 0 ? "Events" : "No events"} of ${subject}`),
     note(
@@ -128,14 +154,24 @@ function draw(story, query) {
       html("p", { class: "finding" }, badge("Loss", "doubt"), `Missing: ${lossText(loss)}`),
     ),
     ...story.notes.map((text) => note(text)),
-    drawEvents(story, whole),
-    story.next &&
-      note(html("a", { href: storyAddress({ ...whole, page: story.next }) }, "Older events →")),
+    drawEvents(story, whole, subject),
+    older(story, whole),
   ];
 }
 
-/** @param {Story} story @param {Record<string, string>} whole its query, with no one event in focus */
-function drawEvents(story, whole) {
+/** The next page, or else the records before the story's time. @param {Story} story @param {Record<string, string>} query */
+function older({ next, from, recordsFrom }, { page: _page, ...query }) {
+  const link = (/** @type {Record<string, string>} */ more, /** @type {string} */ text) =>
+    note(html("a", { href: storyAddress({ ...query, ...more }) }, text));
+  if (next) {
+    return link({ page: next }, "Older events →");
+  }
+  const hasOlder = recordsFrom && millis(recordsFrom) < millis(from);
+  return hasOlder && link({ from: recordsFrom }, "Search the older records too →");
+}
+
+/** @param {Story} story @param {Record<string, string>} whole its query, with no one event in focus @param {string} subject */
+function drawEvents(story, whole, subject) {
   const { events, links } = story;
   if (!events[0]) {
     return undefined;
@@ -156,13 +192,17 @@ function drawEvents(story, whole) {
     "div",
     { class: "report" },
     chain.element,
-    html("aside", {}, drawVerdicts(story), details.element),
+    html("aside", {}, drawVerdicts(story, subject, chain.select), details.element),
   );
 }
 
-/** @param {Story} story */
-function drawVerdicts({ verdicts, events }) {
-  const rows = verdicts.map(({ trigger, rule, clause, outcome, id, bindings }) => {
+/** @param {Story} story @param {string} subject @param {(event: string) => void} select */
+function drawVerdicts({ verdicts, events, matches }, subject, select) {
+  const urgency = Object.keys(TONES);
+  const sorted = verdicts.toSorted(
+    (a, b) => urgency.indexOf(a.outcome) - urgency.indexOf(b.outcome),
+  );
+  const rows = sorted.map(({ trigger, rule, clause, outcome, id, bindings }) => {
     const event = events.find((it) => it.id === trigger);
     const screen = outcome === "violated" ? "reports" : outcome === "suspect" ? "suspects" : "gaps";
     const name = `${rule} clause ${clause}`;
@@ -172,13 +212,26 @@ function drawVerdicts({ verdicts, events }) {
       badge(outcome.replace("-", " "), TONES[outcome]),
       id ? html("a", { href: `#/${screen}/${id}` }, name) : name,
       bindings && Object.keys(bindings).length > 0 && ` with ${values(bindings)}`,
-      html("span", { class: "note" }, event && ` ${what(event)}`),
+      event &&
+        html(
+          "div",
+          {},
+          html(
+            "button",
+            { click: () => select(trigger), title: "Show it in the diagram" },
+            `${event.time.slice(11, 23).replace("Z", "")} ${what(event)} ${clipped(values(event.fields), FIELDS_WIDTH)}`,
+          ),
+        ),
     );
   });
   return section(
     "What the rules decided",
     rows.length > 0
       ? html("ul", { class: "verdicts scrolls" }, ...rows)
-      : note("None of these events is a trigger of a rule as it is now."),
+      : note(`No event of ${subject} that is shown here is a trigger of a rule as it is now.`),
+    matches.length < events.length &&
+      note(
+        `Only the events of ${subject} have their verdicts here. Another may have broken a rule.`,
+      ),
   );
 }

@@ -1,17 +1,17 @@
 import { get } from "../api.js";
 import { holder, html, note, part, section, table } from "../dom.js";
-import { utc, values } from "../format.js";
-import { drawGroups, oneGroup, PAGE_SIZE, searchForm } from "./reports.js";
+import { suspectsAddress, utc, values } from "../format.js";
+import { drawGroups, mistakeIn, oneGroup, PAGE_SIZE, searchForm } from "./reports.js";
 
 /** @type {Listing} */
 const SUSPECTS = {
   noun: "suspect",
   column: "#Suspects",
-  address: (search) => `#/suspects?${new URLSearchParams(search)}`,
+  address: suspectsAddress,
   chain: (id) => `#/suspects/${id}`,
 };
 
-/** @typedef {{groups: Group[], page: ReportPage}} Results */
+/** @typedef {{groups: Group[], page: ReportPage, mistake: string}} Results */
 
 /**
  * The suspects that fit a search, and their groups.
@@ -23,7 +23,7 @@ export function suspectsView(search) {
   const results = part((/** @type {Results} */ found) => [
     search.group && oneGroup(search, SUSPECTS),
     html("div", {}, drawGroups(found.groups, search, SUSPECTS)),
-    drawList(found.page, search),
+    drawList(found, search),
   ]);
   const held = holder(results.element);
   let loadedAt = "";
@@ -33,30 +33,35 @@ export function suspectsView(search) {
     element: html("div", {}, form.element, held.button, results.element),
     async refresh(status) {
       form.offerRules(status.rules.map((rule) => rule.name));
-      const stored = `${status.position} ${status.gaps}`;
+      const stored = `${status.position} ${status.gaps} ${status.rulesVersion}`;
       if (stored === loadedAt) {
         return;
       }
+      /** @type {[Group[], ReportPage]} */
       const [groups, page] = await Promise.all([
         get("suspects/groups", search),
         get("suspects", { ...search, limit: PAGE_SIZE, chains: "false" }),
       ]);
+      const mistake = page.reports.length === 0 ? await mistakeIn(search, status) : "";
       loadedAt = stored;
       const latest = JSON.stringify({ groups, page });
       held.offer(shown && latest !== shown ? "what has changed" : "", () => {
-        results.update({ groups, page });
+        results.update({ groups, page, mistake });
         shown = latest;
       });
     },
   };
 }
 
-/** @param {ReportPage} page @param {Record<string, string>} search */
-function drawList(page, search) {
+/** @param {Results} found @param {Record<string, string>} search */
+function drawList({ page, mistake }, search) {
   const searching = Object.keys(search).length > 0;
   const meaning = note("A suspect looks like a violation, but what is missing could clear it.");
   if (page.reports.length === 0) {
-    return section(searching ? "No suspect fits" : "No suspects", meaning);
+    return section(
+      searching ? "No suspect fits" : "No suspects",
+      mistake ? note(mistake) : meaning,
+    );
   }
   return section(
     searching ? "Matching suspects" : "Latest suspects",

@@ -42,6 +42,7 @@ final class KnownParameters {
           List.of(
               "key", "field", "actor", "since", "from", "to", "why", "after", "limit", "page",
               "job");
+      case "sets" -> List.of("cleared");
       case "sets/{set}" -> List.of("version", "restartOthers");
       case "rules", "rules/clear", "sets/{set}/clear", "sets/{set}/revert" ->
           List.of("restartOthers");

@@ -6,6 +6,7 @@ import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.SetVersion;
+import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredWebhook;
 import io.causeline.ledger.View;
@@ -13,6 +14,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -34,7 +36,7 @@ final class SetRoutes {
 
   void addTo(RoutesConfig routes, WriteRoutes writes) {
     routes.get("/api/v1/rules", http -> http.json(defaultFile(current().rules())));
-    routes.get("/api/v1/sets", http -> http.json(SetInfo.allOf(current().rules())));
+    routes.get("/api/v1/sets", this::list);
     routes.get("/api/v1/sets/{set}", this::show);
     routes.get("/api/v1/sets/{set}/history", http -> http.json(history(setOf(http), 0)));
     routes.get(
@@ -96,6 +98,22 @@ final class SetRoutes {
             () ->
                 new RuleFile(
                     history(set, 0).stream().mapToInt(SetVersion::version).max().orElse(0), ""));
+  }
+
+  private void list(Context http) {
+    StoredRules rules = current().rules();
+    List<SetInfo> sets = new ArrayList<>(SetInfo.allOf(rules));
+    if (Query.flag(http, "cleared", false)) {
+      StoredFindings archive = ledger.archive().proven();
+      for (String set : archive.setsWithHistory()) {
+        if (rules.set(set).isEmpty()) {
+          List<SetVersion> versions = archive.versionsOf(set, 0);
+          SetVersion last = versions.get(versions.size() - 1);
+          sets.add(new SetInfo(set, last.version(), last.appliedAt(), List.of(), ""));
+        }
+      }
+    }
+    http.json(sets);
   }
 
   private void show(Context http) {

@@ -25,7 +25,12 @@ final class ScratchCluster {
   /** At exit, {@code beforeEnd} runs, and then every process that this one started is killed. */
   static LocalCluster create(String name, LocalCluster.Layout layout, Runnable beforeEnd)
       throws IOException {
-    Path dir = Files.createTempDirectory("causeline-" + name);
+    // The JVM's own temporary folder takes no notice of TMPDIR.
+    String chosen = System.getenv().getOrDefault("TMPDIR", "");
+    Path parent = Path.of(chosen.isEmpty() ? System.getProperty("java.io.tmpdir") : chosen);
+    Path dir =
+        Files.createTempDirectory(
+            Files.createDirectories(parent).toRealPath(), "causeline-" + name);
     LocalCluster cluster = LocalCluster.save(dir, layout);
     Runtime.getRuntime()
         .addShutdownHook(

@@ -12,14 +12,12 @@ import org.junit.jupiter.api.io.TempDir;
 class DemoIT {
   @Test
   @Timeout(240)
-  void printsAChainAcrossJvmsFromAnyFolderAndLeavesNothing(@TempDir Path elsewhere)
-      throws Exception {
+  void printsAChainAcrossJvmsFromAnyFolderAndLeavesNothing(
+      @TempDir Path elsewhere, @TempDir Path temporary) throws Exception {
     int port = Ports.findFree(Ports.BLOCK);
-    String out =
-        Packaged.run(
-                Packaged.command("demo", "--seconds", 5, "--port", port)
-                    .directory(elsewhere.toFile()))
-            .succeeded();
+    ProcessBuilder demo = Packaged.command("demo", "--seconds", 5, "--port", port);
+    demo.environment().put("TMPDIR", temporary.toString());
+    String out = Packaged.run(demo.directory(elsewhere.toFile())).succeeded();
     Pattern node = Pattern.compile("dispatch-\\d");
 
     assertThat(out.split("\n\n"))
@@ -31,7 +29,7 @@ class DemoIT {
     assertThat(out).contains("127.0.0.1:" + port + " ");
     Matcher dir = Pattern.compile("--dir (\\S+)").matcher(out);
     assertThat(dir.find()).isTrue();
-    assertThat(Path.of(dir.group(1))).doesNotExist();
+    assertThat(Path.of(dir.group(1))).doesNotExist().hasParentRaw(temporary.toRealPath());
     assertThat(ProcessHandle.allProcesses())
         .noneMatch(it -> it.info().commandLine().orElse("").contains(dir.group(1)));
     assertThat(elsewhere).isEmptyDirectory();

@@ -92,6 +92,11 @@ public final class CurrentArchive implements StoredFindings {
   }
 
   @Override
+  public List<String> setsWithHistory() {
+    return query(StoredFindings::setsWithHistory);
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return query(StoredFindings::catalog);
   }

@@ -32,7 +32,8 @@ public final class RemoteArchive implements StoredFindings {
     GROUPS,
     SUSPECT_GROUPS,
     CATALOG,
-    VERSIONS
+    VERSIONS,
+    SETS
   }
 
   /** {@code text} is an id, or a search's page. */
@@ -67,9 +68,10 @@ public final class RemoteArchive implements StoredFindings {
       List<Group> groups,
       @Nullable String refusal,
       List<Sighting> catalog,
-      List<SetVersion> versions) {
+      List<SetVersion> versions,
+      List<String> sets) {
     Answer(List<Item> items, @Nullable Page page, List<Group> groups, @Nullable String refusal) {
-      this(items, page, groups, refusal, List.of(), List.of());
+      this(items, page, groups, refusal, List.of(), List.of(), List.of());
     }
   }
 
@@ -144,6 +146,11 @@ public final class RemoteArchive implements StoredFindings {
   }
 
   @Override
+  public List<String> setsWithHistory() {
+    return ask(Kind.SETS, null, 0, 0, null).sets();
+  }
+
+  @Override
   public List<Sighting> catalog() {
     return ask(Kind.CATALOG, null, 0, 0, null).catalog();
   }
@@ -179,7 +186,11 @@ public final class RemoteArchive implements StoredFindings {
                 : archive.suspects(search, asked.text(), asked.limit());
         yield new Answer(List.of(), page, List.of(), null);
       }
-      case CATALOG -> new Answer(List.of(), null, List.of(), null, archive.catalog(), List.of());
+      case CATALOG ->
+          new Answer(List.of(), null, List.of(), null, archive.catalog(), List.of(), List.of());
+      case SETS ->
+          new Answer(
+              List.of(), null, List.of(), null, List.of(), List.of(), archive.setsWithHistory());
       case VERSIONS ->
           new Answer(
               List.of(),
@@ -187,7 +198,8 @@ public final class RemoteArchive implements StoredFindings {
               List.of(),
               null,
               List.of(),
-              archive.versionsOf(id, (int) asked.sequence()));
+              archive.versionsOf(id, (int) asked.sequence()),
+              List.of());
       case SUSPECT_GROUPS ->
           new Answer(
               List.of(), null, archive.suspectGroups(Objects.requireNonNull(asked.search())), null);

@@ -86,6 +86,9 @@ public interface StoredFindings {
   /** A set's latest versions, oldest first. Only the version {@code textOf} has its text. */
   List<SetVersion> versionsOf(String set, int textOf);
 
+  /** The sets that have a history, by name. Those that were cleared are among them. */
+  List<String> setsWithHistory();
+
   /** A report or gap as it now stands, and the number of its latest change. */
   record Change<T>(long sequence, T value) {}
 

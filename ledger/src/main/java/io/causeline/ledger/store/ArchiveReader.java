@@ -238,6 +238,13 @@ final class ArchiveReader implements StoredFindings {
   }
 
   @Override
+  public List<String> setsWithHistory() {
+    List<String> names = new ArrayList<>();
+    reading.ascend(Layout.SET_VERSIONS, "", (name, versions) -> names.add(name));
+    return names;
+  }
+
+  @Override
   public List<SetVersion> versionsOf(String set, int textOf) {
     return SetHistory.read(reading, set, textOf);
   }

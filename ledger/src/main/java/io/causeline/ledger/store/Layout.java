@@ -3,7 +3,6 @@ package io.causeline.ledger.store;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.causeline.ledger.SetVersion;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.migration.OldHead;
 import io.causeline.report.Gap;
@@ -39,6 +38,7 @@ public final class Layout {
   static final String UNENDED = "unended/";
 
   static final String UNENDED_IS_WHOLE = "unended-is-whole";
+  static final String SET_VERSIONS = "set-versions/";
 
   /** By rule, its {@link GroupMarks}. */
   static final String MARKS = "marks/";
@@ -194,8 +194,13 @@ public final class Layout {
   private Layout() {}
 
   /** A set's {@link SetVersion}s, without their texts. */
+  /** By id, the open gaps of one incident. */
+  static String openPartsOf(String incident) {
+    return "open-parts/" + Codec.digest(Codec.write(incident)) + "/";
+  }
+
   static String setVersions(String set) {
-    return "set-versions/" + set;
+    return SET_VERSIONS + set;
   }
 
   static String setText(String set, int version) {
