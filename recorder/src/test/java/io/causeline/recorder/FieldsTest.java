@@ -190,6 +190,15 @@ class FieldsTest {
   }
 
   @Test
+  void eachPathThroughACollectionHasRoomOfItsOwn() {
+    String id = "x".repeat(36);
+    Box lines = new Box(Collections.nCopies(800, new Order(id, Optional.of(id), List.of())), 0);
+
+    assertThat(read(lines, "all[].customer all[].note"))
+        .containsOnly(new Elements(Collections.nCopies(800, id)));
+  }
+
+  @Test
   void aCollectionThatIsNotKnownToBePlainIsNeverIterated() {
     List<String> calls = new ArrayList<>();
     List<Integer> lazy =
@@ -290,7 +299,7 @@ class FieldsTest {
 
   private Entry record(CapturePlan plan, Object message) {
     int first = batches.size();
-    MemoryNode node = new MemoryNode(1, plan, 64, System::nanoTime, batches::add);
+    MemoryNode node = new MemoryNode(1, plan, 1 << 15, System::nanoTime, batches::add);
     ActorState actor = new ActorState("Account", "ann@example.com", null, () -> "");
     node.recorder().step(new Context(), actor, message, 0, 0);
     node.flush();

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rest of a path, after its {@link Elements#EACH}, from each element of a collection. */
 final class ElementPath {
-  /** A collection that would take its record past 64 KB is unreadable. */
+  /** Each path has 64 KB of its own, so that another rule's path does not use up its room. */
   private static final int WORDS_MAX = 8_000;
+
+  /** All of a record's together have 256 KB, which the smallest ring can hold. */
+  private static final int RECORD_WORDS_MAX = 4 * WORDS_MAX;
 
   private static final Pattern OF_ENTRY = Pattern.compile("\\.(key|value)((?:[.\\[].*)?)");
 
@@ -62,9 +65,10 @@ final class ElementPath {
     }
     FieldPath rest = elements.ofMap() ? ofSide : ofElement;
     int left = room - elements.size();
+    int end = Math.min(into.at + WORDS_MAX, RECORD_WORDS_MAX);
     for (int at = 0; at < elements.size() && left >= 0; at++) {
       left = rest.putWithin(elements.get(at, side), into, left, listed);
-      left = into.at > WORDS_MAX ? -1 : left;
+      left = into.at > end ? -1 : left;
     }
     return left;
   }
