@@ -54,9 +54,8 @@ public record Rule(
 
   /** Whether an error from {@link Selector#error} is still this rule's. Old ones name no place. */
   public boolean hasPlaceOf(String error) {
-    String unspaced = error.replace(" ", "");
     return !error.endsWith("`)")
-        || selectors().stream().anyMatch(it -> unspaced.endsWith(it.error("").replace(" ", "")));
+        || selectors().stream().anyMatch(it -> it.isPlaceOf(error, variables));
   }
 
   List<Selector> selectors() {

@@ -24,6 +24,15 @@ class PatternTest {
     assertThat(ruleOf("Pay(order: o)").hasPlaceOf(error)).isFalse();
   }
 
+  @Test
+  void anErrorOutlastsTheRenamingOfItsVariablesAlone() throws RuleException {
+    String error = ruleOf("Pay(ordre: o, done: true) where o > 1").trigger().error("no such field");
+
+    assertThat(ruleOf("Pay(ordre: order, done: true) where order > 1").hasPlaceOf(error)).isTrue();
+    assertThat(ruleOf("Pay(order: order, done: true) where order > 1").hasPlaceOf(error)).isFalse();
+    assertThat(ruleOf("Pay(ordre: o, done: d) where o > 1").hasPlaceOf(error)).isFalse();
+  }
+
   private static Rule ruleOf(String message) throws RuleException {
     return RuleCompiler.compile("", "rule r { never Till sends " + message + " }").rules().get(0);
   }
