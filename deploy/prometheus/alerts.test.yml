@@ -15,6 +15,49 @@ tests:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
 
+  - name: a monitor that catches up repeats no page
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x30"}
+      - {series: 'causeline_ready{instance="b"}', values: "1 0x18 1x10"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "0x2 1x27"}
+      - {series: 'causeline_reported_total{instance="b", rule="paid", assumes="nothing"}', values: "0x19 1x10"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="something"}', values: "0x2 1x27"}
+      - {series: 'causeline_reported_total{instance="b", rule="paid", assumes="something"}', values: "0x19 1x10"}
+      - {series: 'causeline_suspects_total{instance="a", rule="paid"}', values: "0x2 1x27"}
+      - {series: 'causeline_suspects_total{instance="b", rule="paid"}', values: "0x19 1x10"}
+    alert_rule_test:
+      - {eval_time: 22m, alertname: CauselineViolation, exp_alerts: []}
+      - {eval_time: 22m, alertname: CauselineAssumedViolation, exp_alerts: []}
+      - {eval_time: 22m, alertname: CauselineSuspect, exp_alerts: []}
+
+  - name: a violation pages after a restore, though each monitor has been out of touch
+    interval: 1m
+    input_series:
+      - {series: 'causeline_ready{instance="a"}', values: "1x9 0 1 1 1"}
+      - {series: 'causeline_ready{instance="b"}', values: "1x9 1 0 1 1"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "9x9 0 0 0 1"}
+    alert_rule_test:
+      - eval_time: 13m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: page}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+
+  - name: a promoted rule alerts only for the suspects that it has had since
+    interval: 1m
+    input_series:
+      - {series: 'causeline_rule_info{instance="a", rule="new", set="docks", shadow="true"}', values: "1x3 stale"}
+      - {series: 'causeline_rule_info{instance="a", rule="new", set="docks", shadow="false"}', values: "_x4 1x5"}
+      - {series: 'causeline_suspects_total{instance="a", rule="new"}', values: "0 0 1 1 1 1 2 2"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CauselineSuspect, exp_alerts: []}
+      - eval_time: 6m
+        alertname: CauselineSuspect
+        exp_alerts:
+          - exp_labels: {rule: new, set: docks, severity: warning}
+            exp_annotations: {summary: "Rule new looks broken, but records are missing. See: causeline suspects --rule new"}
+
   - name: a rule's labels reach its alert, and a shadow rule has no alert
     interval: 15s
     input_series:

@@ -8,6 +8,16 @@ groups:
       - record: causeline:out_of_touch
         expr: causeline_ready == 0 and on (job) causeline_ready == 1
 
+      # The counts of a monitor that catches up rise for old news. These have had no need to.
+      - record: causeline:long_in_touch
+        expr: |
+          causeline_ready == 1 and causeline_ready offset 5m == 1
+            unless on (job, instance) last_over_time(causeline:out_of_touch[5m])
+
+      - record: causeline:suspects_as_shadow
+        expr: |
+          max by (job, rule) (causeline_suspects_total and on (job, instance, rule) causeline_rule_info{shadow="true"})
+
       # The jobs that are clusters. One whose monitors are all dead shows none of their metrics, so
       # it is remembered for as long as it has targets, and at least for a day.
       - record: causeline:cluster
@@ -26,7 +36,8 @@ groups:
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
       - alert: CauselineViolation
         expr: |
-          (max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m])) > 0
+          ((max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]) and on (job, instance) causeline:long_in_touch)
+              or max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]))) > 0
             or max by (job, rule) (causeline_reported_total{assumes="nothing"})
               > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="nothing"})))
             * on (job, rule) group_right () causeline:alerting_rule
@@ -36,7 +47,8 @@ groups:
 
       - alert: CauselineAssumedViolation
         expr: |
-          (max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m])) > 0
+          ((max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m]) and on (job, instance) causeline:long_in_touch)
+              or max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m]))) > 0
             or max by (job, rule) (causeline_reported_total{assumes="something"})
               > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="something"})))
             * on (job, rule) group_right () causeline:alerting_rule
@@ -46,10 +58,12 @@ groups:
 
       - alert: CauselineSuspect
         expr: |
-          (max by (job, rule) (increase(causeline_suspects_total[5m])) > 0
+          ((max by (job, rule) (increase(causeline_suspects_total[5m]) and on (job, instance) causeline:long_in_touch)
+              or max by (job, rule) (increase(causeline_suspects_total[5m]))) > 0
             or max by (job, rule) (causeline_suspects_total)
               > (max by (job, rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (job, rule) (causeline_suspects_total)))
             * on (job, rule) group_right () causeline:alerting_rule
+            unless on (job, rule) max by (job, rule) (causeline_suspects_total) == last_over_time(causeline:suspects_as_shadow[6m])
         labels: {severity: warning}
         annotations:
           summary: "Rule {{ $labels.rule }} looks broken, but records are missing. See: causeline suspects --rule {{ $labels.rule }}"
