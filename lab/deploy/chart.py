@@ -187,6 +187,8 @@ def check_agent_and_witness(places: dict[str, str]) -> None:
     start(pods("causeline-witness")[0], places)
     (pod,), (till,) = pods("desk", "shop"), pods("till", "shop")
     expect("a patched pod stays Guaranteed", pod["status"]["qosClass"], "Guaranteed")
+    user = pod["spec"]["initContainers"][0]["securityContext"].get("runAsUser")
+    expect("the agent's container does not take a pod's root user", user, 10001)
     rights = [it["securityContext"]["capabilities"] for it in till["spec"]["containers"]]
     expect("sysNice adds that right", rights, [{"add": ["KILL", "SYS_NICE"]}])
     optional = [it["secret"].get("optional") for it in pod["spec"]["volumes"] if "secret" in it]

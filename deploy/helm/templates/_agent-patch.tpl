@@ -24,7 +24,8 @@ spec:
           resources:
             requests: {cpu: 100m, memory: 32Mi}
             limits: {cpu: 100m, memory: 32Mi}
-          securityContext: {{ include "causeline.restricted" . }}
+          # With no user of its own, it would be refused in a pod that runs as root.
+          securityContext: {{ include "causeline.restricted" . | fromYaml | merge (dict "runAsUser" 10001) | toJson }}
           volumeMounts:
             - {name: causeline, mountPath: /causeline}
       containers:

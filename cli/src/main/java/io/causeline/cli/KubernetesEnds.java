@@ -51,12 +51,17 @@ final class KubernetesEnds {
   /** The names of the nodes, by the boots that have ended. */
   private final Map<String, String> endedBoots = new LinkedHashMap<>();
 
+  /** By name, the boots of the nodes that are not shut down. Several nodes can share a kernel. */
+  private final Map<String, String> runningBoots = new LinkedHashMap<>();
+
   synchronized Fate of(Origin origin) {
     String container = origin.container();
     Instant end = lastEnds.get(container);
     // An earlier end is that of a predecessor. Its time is rounded down.
     boolean containerEnded = end != null && end.isAfter(origin.aliveAt());
-    if (!containerEnded && !endedBoots.containsKey(origin.boot())) {
+    boolean bootEnded =
+        endedBoots.containsKey(origin.boot()) && !runningBoots.containsValue(origin.boot());
+    if (!containerEnded && !bootEnded) {
       return Fate.MAY_RUN;
     }
     // Until a machine's kubelet is back, its containers still show as running.
@@ -137,6 +142,9 @@ final class KubernetesEnds {
     NodeSystemInfo is = machineOf(node);
     if (is != null && isShutDown(node)) {
       remember(endedBoots, is.getBootID(), node.getMetadata().getName());
+      runningBoots.remove(node.getMetadata().getName());
+    } else if (is != null) {
+      remember(runningBoots, node.getMetadata().getName(), is.getBootID());
     }
     // Another machine may have taken the name of one that runs on.
     if (was != null

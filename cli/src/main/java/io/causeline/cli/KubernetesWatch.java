@@ -56,9 +56,9 @@ final class KubernetesWatch implements AutoCloseable {
     for (String namespace : namespaces) {
       watches.add(
           new ResumedWatch<Pod>(
-              () -> client().pods().inNamespace(namespace).list(),
+              () -> BarePods.list(client().pods().inNamespace(namespace)::list),
               (options, watcher) -> client().pods().inNamespace(namespace).watch(options, watcher),
-              (before, pod, deleted) -> ends.note(pod, deleted)));
+              (before, pod, deleted) -> ends.note(BarePods.strip(pod), deleted)));
     }
     keepUp();
   }

@@ -60,6 +60,17 @@ class WitnessTest {
   }
 
   @Test
+  void aTaintEndsNothingWhileAnotherNodeHasTheSameKernel() {
+    Node sibling = node("machine-2", "boot-1", "True", "none");
+    sibling.getMetadata().setName("sibling");
+    ends.note(sibling, sibling);
+    Node node = node("machine-1", "boot-1", "Unknown", OUT_OF_SERVICE);
+    ends.note(node, node);
+
+    assertNeverDue();
+  }
+
+  @Test
   void oneThatIsOnlyUnreachableOrHasAnOldTaintDoesNot() {
     for (Node node :
         List.of(
@@ -115,7 +126,7 @@ class WitnessTest {
           - {name: app, state: {terminated: {exitCode: %d, finishedAt: '2027-01-01T11:00:00Z'}}}
         """
             .formatted(deletion, policy, ownPolicy, phase, exitCode);
-    ends.note(YAML.unmarshal(text, Pod.class), false);
+    ends.note(BarePods.strip(YAML.unmarshal(text, Pod.class)), false);
     assertDueAfter(seconds);
   }
 
@@ -137,7 +148,7 @@ class WitnessTest {
     String text =
         "metadata: {uid: %s}\nstatus: {phase: Running, containerStatuses: [{%s}]}"
             .formatted(uid, status);
-    ends.note(YAML.unmarshal(text, Pod.class), false);
+    ends.note(BarePods.strip(YAML.unmarshal(text, Pod.class)), false);
   }
 
   private static Node node(String machine, String boot, String ready, String taint) {
