@@ -16,8 +16,12 @@ public record ApiConfig(InetSocketAddress listen, @Nullable Path credentials, Li
 
   /** Returns the URL if it can be a webhook's. */
   public static URI webhook(URI url) {
-    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+    if (!String.valueOf(url.getScheme()).matches("https?")) {
       throw Refusal.badInput("a webhook must be an http or https URL");
+    }
+    if (url.getHost() == null) {
+      throw Refusal.badInput(
+          "a webhook's host must be an address, or a name of letters, digits, '-' and '.'");
     }
     if (url.getPort() == 0 || url.getPort() > 65_535) {
       throw Refusal.badInput("a webhook's port must be from 1 to 65535");

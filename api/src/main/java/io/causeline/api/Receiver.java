@@ -24,6 +24,10 @@ final class Receiver {
   /** Ends the URL of a receiver that may have the application's values. It is never sent. */
   private static final String WITH_VALUES = "#values";
 
+  /** The JDK's client tells of a 204 that announces a body only by this failure. */
+  private static final String NO_CONTENT_WITH_A_BODY =
+      "java.io.IOException: unexpected content length header with 204 response";
+
   private static final int TIMEOUT_SECONDS = 10;
   private static final long RETRY_AFTER_SECONDS_MOST = 3600;
 
@@ -109,13 +113,28 @@ final class Receiver {
             .POST(
                 HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(notification)))
             .build();
-    CompletableFuture<HttpResponse<Void>> exchange =
-        http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    var head = new CompletableFuture<HttpResponse.ResponseInfo>();
+    var exchange =
+        http.sendAsync(
+            request,
+            info -> {
+              head.complete(info);
+              return HttpResponse.BodySubscribers.discarding();
+            });
+    var end =
+        exchange.handle((whole, failure) -> failure != null && head.completeExceptionally(failure));
     try {
-      HttpResponse<Void> response = exchange.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      HttpResponse.ResponseInfo response = head.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      // Only the status counts. A body may never end, but most receivers expect theirs to be read.
+      end.completeOnTimeout(false, 1, TimeUnit.SECONDS).get();
       long seconds = response.headers().firstValue("Retry-After").map(Receiver::seconds).orElse(0L);
       return new Answer(
           response.statusCode(), Duration.ofSeconds(Math.min(seconds, RETRY_AFTER_SECONDS_MOST)));
+    } catch (ExecutionException e) {
+      if (!String.valueOf(e.getMessage()).equals(NO_CONTENT_WITH_A_BODY)) {
+        throw e;
+      }
+      return new Answer(204, Duration.ZERO);
     } finally {
       exchange.cancel(true);
     }
