@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.api.export.Export;
+import io.causeline.ledger.SoughtKey;
 import io.causeline.ledger.StoredFindings;
 import io.causeline.ledger.UnavailableException;
 import io.causeline.ledger.View;
@@ -186,8 +187,7 @@ final class ReadRoutes {
     return gap.keys() != null
         && gap.keys().stream()
             .flatMap(key -> key.values().stream())
-            .map(String::valueOf)
-            .anyMatch(value::equals);
+            .anyMatch(SoughtKey.of(value)::is);
   }
 
   private static Page withoutKeys(Page gaps) {

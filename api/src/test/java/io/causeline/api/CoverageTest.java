@@ -41,9 +41,14 @@ class CoverageTest {
       assertThat(
               Json.MAPPER.readValue(client.relay("/api/v1/coverage"), CheckedTimes.class).removed())
           .isEqualTo(Map.of("paid", List.of(Span.of(installed, removed))));
-      assertThat(Json.MAPPER.readValue(client.relay("/api/v1/gaps?key=7"), Page.class).changes())
-          .extracting(change -> Objects.requireNonNull(change.gap()).id())
-          .containsExactly("many");
+      for (String key : List.of("7", "7.00")) {
+        assertThat(
+                Json.MAPPER
+                    .readValue(client.relay("/api/v1/gaps?key=" + key), Page.class)
+                    .changes())
+            .extracting(change -> Objects.requireNonNull(change.gap()).id())
+            .containsExactly("many");
+      }
     }
   }
 }

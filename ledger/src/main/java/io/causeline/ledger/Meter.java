@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.RuleCounts;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has ever been counted under a rule's name. No number falls, since Prometheus would take that
@@ -12,14 +13,40 @@ import java.util.List;
  * @param assumingReports the others that have alerted
  * @param quietReports those that alerted nobody when they were stored
  * @param reportedAt when the latest was stored, in microseconds of cluster time
+ * @param undone the verdicts in {@code counts} that a takeover has yet to reach again
  */
 public record Meter(
     RuleCounts counts,
     long plainReports,
     long assumingReports,
     long quietReports,
-    long reportedAt) {
-  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0);
+    long reportedAt,
+    @Nullable Undone undone) {
+  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0, null);
+
+  public record Undone(long held, long violated) {}
+
+  /** As {@link #plus}, but a late check that a takeover repeats adds nothing. */
+  public Meter plusWhatIsNew(RuleCounts change) {
+    long held = change.held() - (undone == null ? 0 : undone.held);
+    long violated = change.violated() - (undone == null ? 0 : undone.violated);
+    long unchecked =
+        change.unchecked() + Math.min(0, change.held()) + Math.min(0, change.violated());
+    var fresh =
+        new RuleCounts(
+            change.triggers(),
+            held,
+            violated,
+            unchecked,
+            List.of(),
+            List.of(),
+            change.assumed(),
+            change.suspected());
+    Undone left =
+        held < 0 || violated < 0 ? new Undone(Math.max(0, -held), Math.max(0, -violated)) : null;
+    return new Meter(
+        plus(fresh).counts, plainReports, assumingReports, quietReports, reportedAt, left);
+  }
 
   public Meter plus(RuleCounts change) {
     var gains =
@@ -32,7 +59,8 @@ public record Meter(
             List.of(),
             Math.max(0, change.assumed()),
             Math.max(0, change.suspected()));
-    return new Meter(counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt);
+    return new Meter(
+        counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt, undone);
   }
 
   public Meter plusReport(boolean assumes, long now) {
@@ -41,10 +69,11 @@ public record Meter(
         plainReports + (assumes ? 0 : 1),
         assumingReports + (assumes ? 1 : 0),
         quietReports,
-        now);
+        now,
+        undone);
   }
 
   public Meter plusQuietReport(long now) {
-    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now);
+    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now, undone);
   }
 }

@@ -61,6 +61,16 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether the open parts of one incident count as one open gap. */
+  public static boolean countsOpenIncidents(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
+  /** Whether a meter leaves out the verdicts that a takeover undoes and reaches again. */
+  public static boolean metersRepeatsOnce(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /** Whether a rule's tags keep each time as a shadow rule, and not only the first and last. */
   public static boolean keepsQuietTimes(int entryFormat) {
     return entryFormat >= 8;

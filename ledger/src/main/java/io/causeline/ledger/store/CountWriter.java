@@ -1,6 +1,7 @@
 package io.causeline.ledger.store;
 
 import io.causeline.ledger.Meter;
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Findings;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Totals;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Keeps each rule's counts, which are the sum of its partitions' totals, and its meter. */
 final class CountWriter {
@@ -25,7 +27,7 @@ final class CountWriter {
     Map<String, RuleCounts> counts = new HashMap<>(head.counts);
     Map<String, Meter> meters = new HashMap<>(head.meters);
     Map<Integer, Totals> byPartition = new HashMap<>(head.storedTotals);
-    add(findings.counts(), counts, meters);
+    add(findings.counts(), counts, meters, Meter::plus);
     findings
         .totals()
         .forEach(
@@ -37,7 +39,13 @@ final class CountWriter {
               Totals after = before.then(current(stated, installedAt));
               StoredTotals.write(partition, after, writing);
               byPartition.put(partition, after);
-              add(after.beyond(before), counts, meters);
+              add(
+                  after.beyond(before),
+                  counts,
+                  meters,
+                  OldEntries.metersRepeatsOnce(head.entryFormat)
+                      ? Meter::plusWhatIsNew
+                      : Meter::plus);
             });
     head.storedTotals = byPartition;
     counts.keySet().retainAll(installedAt.keySet());
@@ -62,11 +70,14 @@ final class CountWriter {
   }
 
   private static void add(
-      Map<String, RuleCounts> changes, Map<String, RuleCounts> counts, Map<String, Meter> meters) {
+      Map<String, RuleCounts> changes,
+      Map<String, RuleCounts> counts,
+      Map<String, Meter> meters,
+      BiFunction<Meter, RuleCounts, Meter> sum) {
     changes.forEach(
         (rule, change) -> {
           counts.merge(rule, change, RuleCounts::plus);
-          meters.put(rule, meters.getOrDefault(rule, Meter.NONE).plus(change));
+          meters.put(rule, sum.apply(meters.getOrDefault(rule, Meter.NONE), change));
         });
   }
 

@@ -143,6 +143,9 @@ public final class GapWriter {
       head.openGaps -= old.gap().to() == null ? 1 : 0;
     }
     head.openGaps += gap.to() == null ? 1 : 0;
+    if (OldEntries.countsOpenIncidents(head.entryFormat)) {
+      incidents.noteWhetherOpen(gap);
+    }
     if (gap.isOfDeclaredLoss() && head.openLosses.contains(gap.id()) != (gap.to() == null)) {
       Set<String> open = new TreeSet<>(head.openLosses);
       if (!open.remove(gap.id())) {

@@ -53,6 +53,10 @@ public final class Head implements Cloneable {
   int sightings;
   long gaps;
   long openGaps;
+
+  /** Of the open gaps, those beyond the first of their incident. */
+  long furtherOpenParts;
+
   Set<String> openLosses = Set.of();
   public @Nullable OverloadGap overloadGap;
   int lastNode;

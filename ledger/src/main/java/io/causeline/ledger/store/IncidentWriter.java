@@ -44,6 +44,24 @@ final class IncidentWriter {
     return gap;
   }
 
+  /** Takes each statement of a gap. One that was last stored before format 8 counts by itself. */
+  void noteWhetherOpen(Gap gap) {
+    String parts = Layout.openPartsOf(gap.incidentOrId());
+    boolean isOpen = gap.to() == null;
+    if (isOpen == writing.has(parts + gap.id())) {
+      return;
+    }
+    if (writing.keysUnder(parts).stream()
+        .anyMatch(id -> !id.equals(gap.id()) && writing.has(parts + id))) {
+      head.furtherOpenParts += isOpen ? 1 : -1;
+    }
+    if (isOpen) {
+      writing.mark(parts + gap.id());
+    } else {
+      writing.delete(parts + gap.id());
+    }
+  }
+
   /** A gap of format 1 has no stored incident. */
   void remove(Gap gap) {
     String key = Layout.incident(gap.incidentOrId());

@@ -2,11 +2,8 @@ package io.causeline.ledger.store;
 
 import io.causeline.ledger.RefusedException;
 import io.causeline.ledger.ReportSearch;
+import io.causeline.ledger.SoughtKey;
 import io.causeline.report.Report;
-import io.causeline.wire.Values;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +14,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the places that fit a search, in the indexes of the reports or of the suspects. */
@@ -25,8 +21,6 @@ final class SearchIndexes {
   private static final int PLACES_AT_ONCE = 5_000;
   private static final int GROUP_DIGITS = 32;
   private static final int GROUP_DIGITS_LEAST = 6;
-  private static final Pattern NUMBER =
-      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   private final Database.Reading reading;
   private final String space;
@@ -44,8 +38,9 @@ final class SearchIndexes {
 
   /** The indexes hold values in their normal form, and a search gives them as the user has them. */
   List<String> places(ReportSearch search, @Nullable String page, int limit) {
-    String text = search.key() == null ? null : normal(search.key());
-    String number = search.key() == null ? null : asNumber(search.key());
+    SoughtKey key = search.key() == null ? null : SoughtKey.of(search.key());
+    String text = key == null ? null : key.text();
+    String number = key == null ? null : key.number();
     Comparator<String> order =
         search.earliestFirst() ? Comparator.naturalOrder() : Comparator.reverseOrder();
     Set<String> places = new TreeSet<>(order);
@@ -140,20 +135,7 @@ final class SearchIndexes {
 
   private static String withNormalId(String actor) {
     int id = actor.indexOf('/') + 1;
-    return actor.substring(0, id) + normal(actor.substring(id));
-  }
-
-  private static String normal(Object value) {
-    return String.valueOf(Values.normalize(value));
-  }
-
-  /** A time is kept as a number too. */
-  private static @Nullable String asNumber(String key) {
-    try {
-      return normal(NUMBER.matcher(key).matches() ? new BigDecimal(key) : Instant.parse(key));
-    } catch (DateTimeParseException plainText) {
-      return null;
-    }
+    return actor.substring(0, id) + SoughtKey.of(actor.substring(id)).text();
   }
 
   /** One of its {@link FurtherKeys} is not among its bindings, and may be a number. */

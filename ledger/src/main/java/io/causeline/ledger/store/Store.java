@@ -171,7 +171,7 @@ public final class Store implements AutoCloseable {
             head.sequence,
             head.reports,
             head.gaps,
-            head.openGaps,
+            head.openGaps - head.furtherOpenParts,
             head.openLosses,
             head.cursors,
             head.membership.members(),

@@ -81,6 +81,18 @@ class CountsTest {
   }
 
   @Test
+  void aLateCheckThatATakeoverRepeatsIsMeteredOnce() throws Exception {
+    state(0, 10, 0, 0, 3);
+    state(0, 11, 0, 3, 0);
+    state(0, 12, 0, 0, 3);
+    state(0, 13, 0, 3, 0);
+
+    assertThat(ledger.view().meters().values())
+        .map(meter -> List.of(meter.counts().held(), meter.counts().unchecked()))
+        .containsExactly(List.of(3L, 3L));
+  }
+
+  @Test
   void aPartitionThatLostItsStateAddsToWhatItHad() throws Exception {
     state(0, 10, 0, 3, 0);
     state(0, 12, 10, 1, 0);
