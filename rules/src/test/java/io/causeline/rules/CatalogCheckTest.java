@@ -7,6 +7,7 @@ import io.causeline.wire.Sighting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -94,6 +95,15 @@ class CatalogCheckTest {
         .containsExactly(
             "f:1:1: no agent has seen an actor that fits the kind 'A'; did you mean 'Depot'?",
             "f:1:24: no agent has seen an actor that fits the kind 'B'; did you mean 'Checkout'?");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true", disabledReason = "connectors-17b")
+  void aDeclarationIsDoubtedThoughItsKindWasSeenUnderAnotherText() throws RuleException {
+    var seen = new Sighting("Store", "shop.Depot$", EventKind.START, "", List.of(), List.of());
+
+    assertThat(CatalogCheck.check("f", "actor Store = class Depott", List.of(CATALOG.get(1), seen)))
+        .isNotEmpty();
   }
 
   private static List<String> doubts(String rules) throws RuleException {

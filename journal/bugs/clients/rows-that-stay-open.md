@@ -1,0 +1,14 @@
+# tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none
+
+**Found by** a reading of the journal and of the API. Each open one has a find that is expected to fail.
+
+| Id | How it shows | Why it is open |
+|---|---|---|
+| tell-7b | `gate` passes although a JVM with no `JAVA_TOOL_OPTIONS` broke a rule | Such a JVM leaves no trace. The gate could look through its processes for Pekko's jars, as it does at the end. But that misses a short JVM, and would fail every build whose compiler has those jars open. `_JAVA_OPTIONS` is dropped as easily |
+| history-1d | A change with no `Causeline-Basis` waits in a proxy, and then undoes a later one | No monitor can fix it: the bytes and their time of arrival are those of a new request. Demanding the header would break every plain client of 0.6.0 |
+| connectors-17b | `rules apply --strict` passes a misspelt declaration whose kind was seen under an earlier text. It can also refuse a supertype whose name is near a known class's | The catalog has neither an actor's supertypes nor the text that fitted. Doubting every near name cures the first by making the second permanent. Agents would have to tell both. `gate` starts with an empty catalog, and has neither fault |
+
+| Doubt | Why it is no bug |
+|---|---|
+| noted-26: a story's `held` is inferred | It is false only where a violation has neither a report nor a gap, and each such miss is a bug of its own. `lab/conformance/run stories` compares stories with the ground truth |
+| `reports --actor` misses a declared kind that `trace --actor` finds | It finds an actor as the chain names it, as the manual says, and a chain never shows a declared kind. This was read and not run |
