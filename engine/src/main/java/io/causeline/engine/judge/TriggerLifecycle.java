@@ -165,6 +165,7 @@ final class TriggerLifecycle {
     long due = DONE;
     boolean unmatched = true;
     boolean watches = false;
+    boolean owesCount = false;
     long lastSettledAt = clock;
     NotYet asked = null;
     for (int at = 0; at < all.size(); at++) {
@@ -192,6 +193,7 @@ final class TriggerLifecycle {
           ruling.steps != null
               && ruling.steps.doubt() != Doubt.UNDECIDED
               && suspicion.keptUntil(trial, ruling) == 0;
+      owesCount |= ruling.steps == null ? next != DONE : ruling.steps.doubt() == Doubt.UNDECIDED;
       if (ruling.steps != null && ruling.steps.undecided() == Doubt.UNDECIDED && next != DONE) {
         outcomes.lookAgain();
       }
@@ -217,7 +219,8 @@ final class TriggerLifecycle {
     // Values that are found only in a later visit have been held against no event yet.
     row.setUseFlag(
         use, Use.UNMATCHED, unmatched && mayHaveMore == null && !outcomes.waits(check, use));
-    row.setUseFlag(use, Use.WATCHING, watches);
+    // All sets of values share the flag, which makes each take the time until now as counted.
+    row.setUseFlag(use, Use.WATCHING, watches && !owesCount);
     if (trials.work + counter.work > workBefore + 8) {
       budget.spend(trials.work + counter.work - workBefore, frontier);
     }

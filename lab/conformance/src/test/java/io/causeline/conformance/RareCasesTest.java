@@ -14,6 +14,7 @@ class RareCasesTest {
     "150020033508, a busy key's trigger awaits a confirmation",
     "166010001265, a late pass takes over while it still has a stop",
     "4301261, a node falls silent in time that is put aside",
+    "7180100001391, the count of steps for one of a trigger's values waits for a write",
     "167015002547, an early read has a lower clock than its write"
   })
   void passes(long seed, String what) {
