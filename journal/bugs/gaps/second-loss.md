@@ -22,4 +22,4 @@ But late checking opens such matches again. At the next loss they were unchecked
 
 **Cost.** A match that is open through several silences is listed for each.
 
-**Left.** The leader's gap and a skip's still begin at the ledger's oldest open match. And on crowded cores, the gap of a very short silence was called checked by only some monitors.
+**Left.** The leader's gap and a skip's began too late, which is [fixed](second-loss-rest.md). On crowded cores, the gap of a very short silence was called checked by only some monitors.

@@ -466,12 +466,12 @@ public final class Engine {
       through.putAll(findings.checkedThrough());
       findings.counts().forEach((rule, more) -> added.merge(rule, more, RuleCounts::plus));
       findings.totals().forEach((at, stated) -> totals.merge(at, stated, Totals::then));
-      since = since.mergedWith(findings.openSince());
+      since = since.then(findings.openSince());
     }
 
     Findings all() {
       if (!hasLedger) {
-        openSince = openSince.mergedWith(since);
+        openSince = openSince.then(since);
         Set<String> open = new HashSet<>(openLosses);
         gaps.values().stream()
             .filter(Gap::isOfDeclaredLoss)

@@ -20,6 +20,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A gap that says "checked late, 0 unchecked" tells a reader that it has all its reports. */
 class CheckedLateTest {
   private static final int PARTITION = Keys.partition("r", List.of(7L));
+  private static final String LIFELONG =
+      """
+      rule r {
+        history from Dock sends Release(shipment: s) until any sends Confirm(shipment: s)
+        when Dock sends Release(shipment: s)
+        must be followed by any sends Ack(shipment: s)
+      }
+      """;
 
   /** A second slow search holds the first pass back, so the late one catches up while it waits. */
   @ParameterizedTest(name = "the first pass waits too: {0}")
@@ -54,15 +62,7 @@ class CheckedLateTest {
   @ParameterizedTest(name = "{0} ms later")
   @ValueSource(ints = {1_300, 1_500, 5_000})
   void aMatchThatWasCheckedLateGetsANewGapAtTheNextLoss(int millis) throws RuleException {
-    Scene scene =
-        new Scene(
-            """
-            rule r {
-              history from Dock sends Release(shipment: s) until any sends Confirm(shipment: s)
-              when Dock sends Release(shipment: s)
-              must be followed by any sends Ack(shipment: s)
-            }
-            """);
+    Scene scene = new Scene(LIFELONG);
     scene.pass(ofSeconds(1));
     scene.east.start("Dock", 1).wakes().sends(new Release(7));
     scene.pass(ofSeconds(1));
@@ -78,6 +78,39 @@ class CheckedLateTest {
         .filteredOn(gap -> gap.keys() != null)
         .map(gap -> gap.checkedLate().get(PARTITION))
         .containsExactlyInAnyOrder(0L, null);
+  }
+
+  @ParameterizedTest(name = "opened {0}")
+  @ValueSource(strings = {"before a silence", "in a silence", "in skipped time"})
+  void aMatchThatALatePassOpenedGetsAGapWhenItsPartitionIsLost(String when) throws RuleException {
+    Scene scene = new Scene(LIFELONG);
+    scene.pass(ofSeconds(1));
+    Entity dock = scene.west.start("Dock", 1);
+    if (when.equals("in a silence")) {
+      scene.west.fallsSilent();
+    }
+    dock.wakes().sends(new Release(7));
+    Instant released = scene.now();
+    if (when.equals("in skipped time")) {
+      scene.skip(ofSeconds(7));
+    } else {
+      scene.pass(ofSeconds(1));
+      scene.west.fallsSilent();
+      scene.pass(ofSeconds(7));
+      scene.west.becomes(NodeState.Status.LIVE);
+    }
+    scene.pass(ofSeconds(100));
+    assertThat(isStillUnderGap(scene, released)).isFalse();
+
+    scene.adopt(PARTITION, List.of());
+    scene.pass(ofSeconds(3));
+    assertThat(isStillUnderGap(scene, released)).isTrue();
+  }
+
+  private static boolean isStillUnderGap(Scene scene, Instant at) {
+    return scene.gaps().stream()
+        .filter(gap -> !gap.from().isAfter(at) && (gap.to() == null || !gap.to().isBefore(at)))
+        .anyMatch(gap -> gap.checkedLate().getOrDefault(PARTITION, 1L) > 0);
   }
 
   @Test

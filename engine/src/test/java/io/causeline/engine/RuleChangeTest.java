@@ -181,6 +181,31 @@ class RuleChangeTest {
     assertThat(scene.engine.stateBytes()).isZero();
   }
 
+  @ParameterizedTest(name = "the monitors restart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTakeoverGivesNoGapToWhatHeldBeforeItsRuleWasRemoved(boolean restart) throws RuleException {
+    Scene scene = new Scene(CONFIRMED);
+    Sent release = scene.east.start("Dock", 1).wakes().sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(1));
+    scene.checkpoint(true);
+    scene.west.start("Truck", 7).receives(release).sends(new Confirm(7));
+    scene.east.start("Dock", 2).wakes().sends(new Release(8));
+    Instant stillOpen = scene.now();
+    scene.pass(ofSeconds(2));
+    scene.apply("");
+    scene.pass(ofSeconds(15));
+    if (restart) {
+      scene.restartMonitors();
+    } else {
+      scene.adoptAll();
+    }
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.isUnderGap("confirmed", 7, released)).isFalse();
+    assertThat(scene.isUnderGap("confirmed", 8, stillOpen)).isTrue();
+  }
+
   private static final String TWO_CLAUSES =
       """
       rule shipped {

@@ -194,7 +194,7 @@ final class Scene {
     findings.gaps().forEach(gap -> gaps.merge(gap.id(), gap, Gap::mergedWith));
     counts.add(findings);
     cleared.addAll(findings.cleared());
-    openSince = openSince.mergedWith(findings.openSince());
+    openSince = openSince.after(findings, partition -> checkedThrough[partition]);
     findings
         .checkedThrough()
         .forEach(
@@ -262,7 +262,7 @@ final class Scene {
     adoptAll();
   }
 
-  private void adoptAll() {
+  void adoptAll() {
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       assertThat(adopt(partition, checkpoints.getOrDefault(partition, List.of()))).isTrue();
     }

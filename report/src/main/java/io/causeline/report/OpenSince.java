@@ -2,6 +2,7 @@ package io.causeline.report;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -22,14 +23,23 @@ public record OpenSince(Map<String, Map<Integer, Long>> byRule) {
     return byRule.getOrDefault(rule, Map.of()).getOrDefault(partition, 0L);
   }
 
-  /** Each statement stays true, so the later time counts. */
-  public OpenSince mergedWith(OpenSince other) {
-    if (other.byRule.isEmpty()) {
-      return this;
-    }
-    Map<String, Map<Integer, Long>> merged = new HashMap<>(byRule);
-    other.byRule.forEach((rule, times) -> merged.merge(rule, times, OpenSince::latest));
-    return new OpenSince(merged);
+  /** The same owner's later statement counts, since late checking can open an old match again. */
+  public OpenSince then(OpenSince later) {
+    return combined(later, (partition, known, stated) -> true);
+  }
+
+  /** As the ledger takes findings. An owner that is behind it may only move a time back. */
+  public OpenSince after(Findings findings, IntToLongFunction storedThrough) {
+    return combined(
+        findings.openSince(),
+        (partition, known, stated) ->
+            stated < known
+                || findings.checkedThrough().getOrDefault(partition, 0L)
+                    >= storedThrough.applyAsLong(partition));
+  }
+
+  public OpenSince withLaterTimesOf(OpenSince other) {
+    return combined(other, (partition, known, stated) -> stated > known);
   }
 
   public OpenSince retaining(Predicate<String> rules) {
@@ -37,9 +47,25 @@ public record OpenSince(Map<String, Map<Integer, Long>> byRule) {
     return kept.keySet().removeIf(rules.negate()) ? new OpenSince(kept) : this;
   }
 
-  private static Map<Integer, Long> latest(Map<Integer, Long> one, Map<Integer, Long> other) {
-    Map<Integer, Long> latest = new HashMap<>(one);
-    other.forEach((partition, time) -> latest.merge(partition, time, Math::max));
-    return latest;
+  private interface Choice {
+    boolean takesStated(int partition, long known, long stated);
+  }
+
+  private OpenSince combined(OpenSince other, Choice choice) {
+    if (other.byRule.isEmpty()) {
+      return this;
+    }
+    Map<String, Map<Integer, Long>> combined = new HashMap<>(byRule);
+    for (var rule : other.byRule.entrySet()) {
+      Map<Integer, Long> times = new HashMap<>(byRule.getOrDefault(rule.getKey(), Map.of()));
+      for (var time : rule.getValue().entrySet()) {
+        times.merge(
+            time.getKey(),
+            time.getValue(),
+            (known, stated) -> choice.takesStated(time.getKey(), known, stated) ? stated : known);
+      }
+      combined.put(rule.getKey(), times);
+    }
+    return new OpenSince(combined);
   }
 }

@@ -133,7 +133,6 @@ public final class GapBook {
         switch (announcement.kind()) {
           case LOST_EVENTS -> reachesBack(announcement, outline) || isOfKilledNode(announcement);
           case LOST_OWED, MISSING_PIECES -> isOfKilledNode(announcement);
-          case PLAN_USED -> announcement.number() < plan.edition().version();
           default -> false;
         };
     if (mayBeNews) {
@@ -249,9 +248,10 @@ public final class GapBook {
     if (trigger.suspect() != null) {
       return trigger.judgedThrough() < covered - SECOND;
     }
-    // A clause that has been removed may have reached further than its rule now does.
-    if (trigger.clock() > covered || trigger.doubt() == Doubt.REMOVED) {
+    if (trigger.clock() > covered) {
       return false;
+    } else if (trigger.doubt() == Doubt.REMOVED) {
+      return reachOfEnded(trigger.rule()) < covered - trigger.clock();
     }
     for (InstalledRule rule : plan.edition().rules()) {
       if (rule.rule().name().equals(trigger.rule())) {
@@ -263,6 +263,15 @@ public final class GapBook {
       }
     }
     return false;
+  }
+
+  /** A clause that has been removed may have reached further than its rule now does. */
+  private long reachOfEnded(String rule) {
+    return plan.edition().ended().stream()
+        .filter(it -> it.name().equals(rule))
+        .mapToLong(EndedRule::reachMicros)
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Late checking opens old matches again, and their old gap cannot stand for a new doubt. */

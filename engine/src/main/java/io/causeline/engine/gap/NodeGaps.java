@@ -2,6 +2,7 @@ package io.causeline.engine.gap;
 
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
+import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
 import io.causeline.engine.order.NodesById;
 import io.causeline.engine.protocol.Announcement;
@@ -215,7 +216,7 @@ final class NodeGaps {
   /** Flags the time that a node took to start capturing for a new rule. */
   private void addOldPlan(
       List<String> name, InstalledClause clause, String node, Announcement used) {
-    if (used.to() > clause.installedAt() + SECOND) {
+    if (used.to() > clause.installedAt() + SECOND || mayHaveComeLate(used)) {
       var reason =
           new Reason(Cause.RULE_CHANGED, node + " did not yet run this version of the rule");
       state(
@@ -237,6 +238,12 @@ final class NodeGaps {
           reason,
           List.of(node));
     }
+  }
+
+  /** Such news must not widen the gap that the other nodes share, whose time has been passed. */
+  private boolean mayHaveComeLate(Announcement word) {
+    NodeState node = roster.get(word.node());
+    return node != null && node.since() > word.to() && present - word.to() > Timing.NODE_SILENT;
   }
 
   /** Opens and closes the gaps of the losses that nodes have declared. */

@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import java.time.Instant;
@@ -49,6 +50,8 @@ final class PassedTime {
     if (nodes == null
         || gap.keys() != null
         || gap.keyRanges() != null
+        // An idle node shows only later that it was behind the rules.
+        || gap.cause() == Cause.RULE_CHANGED
         || nodes.stream().anyMatch(nodesWithNews::contains)
         || Times.micros(gap.from()) >= earliest) {
       return gap;

@@ -16,14 +16,25 @@ import java.util.stream.IntStream;
  * @param rules those that are switched on
  * @param ended at least those that ended after some partition's {@code checkedThrough}
  * @param past those that ended at any time, the earliest first
+ * @param unlistedThrough {@code ended} may lack those that ended by this time, since the ledger had
+ *     dropped their versions
  */
 public record RuleEdition(
-    int version, List<InstalledRule> rules, List<EndedRule> ended, List<PastRule> past) {
+    int version,
+    List<InstalledRule> rules,
+    List<EndedRule> ended,
+    List<PastRule> past,
+    long unlistedThrough) {
   public static final RuleEdition NONE = new RuleEdition(0, List.of(), List.of());
 
   /** For a run in which no loss is told after an edit. */
   public RuleEdition(int version, List<InstalledRule> rules, List<EndedRule> ended) {
     this(version, rules, ended, List.of());
+  }
+
+  public RuleEdition(
+      int version, List<InstalledRule> rules, List<EndedRule> ended, List<PastRule> past) {
+    this(version, rules, ended, past, 0);
   }
 
   /** The rules that were on at some time between these two, and have ended. */

@@ -41,6 +41,11 @@ final class Census {
     return found;
   }
 
+  OpenSince takeNow(Rows rows, Plan plan, long through) {
+    note(survey(rows, plan), plan, through);
+    return take(rows, plan, through);
+  }
+
   private static RowSurvey survey(Rows rows, Plan plan) {
     long[] keys = lifelong(plan).isEmpty() ? new long[0] : rows.keysWithTrigger();
     return RowSurvey.of(rows, keys, plan.slots().size());

@@ -74,7 +74,7 @@ final class Collector {
     OpenSince openSince = OpenSince.UNKNOWN;
     List<Partition> collected = new ArrayList<>();
     for (Partition partition : all) {
-      partition.coverEndedRules(plan.edition(), situation.openSince(), gaps);
+      partition.coverEndedRules(plan.edition(), situation.openSince(), told, gaps);
       if (partition.copy == null && !partition.pass.hasNews) {
         continue;
       }
@@ -93,7 +93,7 @@ final class Collector {
         partition.covered = through;
         checkedThrough.put(partition.number, through);
         openSince =
-            openSince.mergedWith(
+            openSince.then(
                 partition.census.take(partition.pass.rows, plan, partition.settledThrough()));
       }
       collected.add(partition);
@@ -102,7 +102,14 @@ final class Collector {
     // checked.
     List<Gap> newGaps = takeGaps(all, situation);
     for (Partition partition : collected) {
+      Pass first = partition.pass;
       lateChecking.review(partition, all, situation.rosterTime());
+      if (first.isClosed()) {
+        // The ledger must know what the late pass has opened before a gap is called checked.
+        openSince =
+            openSince.then(
+                partition.census.takeNow(partition.pass.rows, plan, partition.settledThrough()));
+      }
     }
     return new Findings(
         reports,
@@ -174,7 +181,9 @@ final class Collector {
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
-    output.unchecked.removeIf(trigger -> pass.scope.isLate && trigger.doubt() == Doubt.REMOVED);
+    if (pass.scope.isLate || partition.replaysEndedRules(plan.edition())) {
+      output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);
+    }
     output.unchecked.forEach(trigger -> gaps.add(trigger, checkedAgainFrom));
     output.unjudged.forEach(
         stretch -> gaps.add(stretch, partition.number, covered, situation.openSince()));

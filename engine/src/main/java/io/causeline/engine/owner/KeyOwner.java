@@ -148,8 +148,12 @@ public final class KeyOwner {
     } catch (WireException unreadable) {
       removed.clear();
     }
-    removed.forEach(
-        (rule, clocks) -> gaps.addRemoved(rule, clocks.getMin(), clocks.getMax(), number));
+    // Most have been decided since. The rest lie under the gap of their rule's end, if that is
+    // known.
+    if (checkedThrough < plan.edition().unlistedThrough()) {
+      removed.forEach(
+          (rule, clocks) -> gaps.addRemoved(rule, clocks.getMin(), clocks.getMax(), number));
+    }
     partitions.put(
         number,
         restored != null

@@ -95,8 +95,12 @@ final class Partition {
     return Math.max(pass.moment.frontier(), pass.skippedThrough());
   }
 
-  /** States the gaps for what was still unjudged when a rule ended. */
-  void coverEndedRules(RuleEdition rules, OpenSince openSince, GapBook gaps) {
+  /**
+   * States the gaps for what was still unjudged when a rule ended.
+   *
+   * @param told up to this time, the leader's gap has what this partition has not judged
+   */
+  void coverEndedRules(RuleEdition rules, OpenSince openSince, long told, GapBook gaps) {
     long coveredBefore = Math.max(covered, endingsThrough);
     for (EndedRule rule : rules.ended()) {
       if (rule.endedAt() > coveredBefore) {
@@ -109,11 +113,20 @@ final class Partition {
             hasOpenMatches
                 ? covered
                 : Math.max(covered - rule.reachMicros(), openSince.get(rule.name(), number));
-        gaps.addEnded(rule, Math.max(from, rule.installedAt()), number, from < covered);
+        long uncovered = Math.max(rule.installedAt(), told - rule.reachMicros());
+        gaps.addEnded(rule, Math.max(from, uncovered), number, from < covered);
         endingsThrough = Math.max(endingsThrough, rule.endedAt());
       }
     }
     judgedRules = pass.moment.frontier() < adoptedThrough ? RuleEdition.NONE : rules;
+  }
+
+  /**
+   * Whether it is going through time that an earlier owner has judged. A rule that has ended
+   * meanwhile has a gap for all that was open then, from that owner or {@link #coverEndedRules}.
+   */
+  boolean replaysEndedRules(RuleEdition rules) {
+    return pass.moment.frontier() < adoptedThrough && rules.unlistedThrough() <= adoptedThrough;
   }
 
   /** Its rows are all that is open of the time up to here. */

@@ -72,12 +72,12 @@ final class Ledger {
       }
       store(gap, now);
     }
+    openSince = openSince.after(findings, partition -> checkedThrough[partition]);
     findings
         .checkedThrough()
         .forEach((p, time) -> checkedThrough[p] = Math.max(checkedThrough[p], time));
     cleared.addAll(findings.cleared());
     counts.add(findings);
-    openSince = openSince.mergedWith(findings.openSince());
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Findings;
+import io.causeline.report.OpenSince;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,10 +18,11 @@ final class FindingsWriter {
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);
     CountWriter.add(findings, rules, head, writing);
-    head.openSince =
-        head.openSince
-            .mergedWith(findings.openSince())
-            .retaining(rule -> rules.find(rule).isPresent());
+    OpenSince open =
+        OldEntries.reopensMatches(head.entryFormat)
+            ? head.openSince.after(findings, head.checkedThrough::get)
+            : head.openSince.withLaterTimesOf(findings.openSince());
+    head.openSince = open.retaining(rule -> rules.find(rule).isPresent());
     List<Long> through = new ArrayList<>(head.checkedThrough);
     findings
         .checkedThrough()

@@ -126,7 +126,7 @@ final class FindingsQueue {
     }
     violated.addAll(findings.violated());
     cleared.addAll(findings.cleared());
-    openSince = openSince.mergedWith(findings.openSince());
+    openSince = openSince.then(findings.openSince());
     findings.checkedThrough().forEach((at, time) -> checkedThrough.merge(at, time, Math::max));
     findings.counts().forEach((rule, more) -> counts.merge(rule, more, RuleCounts::plus));
     findings.totals().forEach((at, stated) -> totals.merge(at, stated, Totals::then));

@@ -39,6 +39,7 @@ public final class Rulebook {
   // The rest is the compiler thread's.
   private final List<EndedRule> ended = new ArrayList<>();
   private final PastRules past = new PastRules();
+  private long unlistedThrough;
   private StoredRules latest = StoredRules.NONE;
   private Map<String, String> compiledTexts = Map.of();
   private RuleSet compiledFile = RuleSet.EMPTY;
@@ -100,6 +101,9 @@ public final class Rulebook {
       if (next.appliedAt() > checkedThrough) {
         ended.addAll(0, endedBy(next));
       }
+      if (next.version() > latest.version() + 1) {
+        unlistedThrough = next.appliedAt();
+      }
       latest = next;
     }
   }
@@ -113,7 +117,8 @@ public final class Rulebook {
       byte[] plan = compiled.without(off).capturePlan(stored.version()).encode();
       List<InstalledRule> on = switchedOn(compiled, stored);
       var rules =
-          new RuleEdition(stored.version(), on, List.copyOf(ended), past.before(stored, on));
+          new RuleEdition(
+              stored.version(), on, List.copyOf(ended), past.before(stored, on), unlistedThrough);
       current = new Edition(rules, plan, view.rosterTime());
       problem = null;
     } catch (RuleException e) {

@@ -135,6 +135,12 @@ final class Faults {
     }
   }
 
+  void editRules() {
+    int form = dice.below(Workload.SPARE_FORMS.size());
+    tell("the spare rule gets form " + form, 0);
+    world.ledger.applyRules(form);
+  }
+
   /** Things that happen in a healthy system, and must cost nothing. */
   void everydayChange() {
     switch (dice.below(3)) {

@@ -4,6 +4,7 @@ import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
 import io.causeline.monitor.sim.Workload.Shipment;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,14 @@ final class Oracle {
   /** The oldest that {@code checkedThrough} has been. */
   long longestLag;
 
+  final NavigableMap<Long, Integer> spareFormSince = new TreeMap<>(Map.of(0L, 0));
+
+  /**
+   * How many new gaps have begun in time that had long been passed, and was under a gap already.
+   */
+  int repeatedGaps;
+
+  private final HealthyTime healthy = new HealthyTime();
   private long checkedThrough;
 
   private record Violation(String rule, Shipment shipment) {
@@ -75,6 +86,7 @@ final class Oracle {
     long now = world.timeline.now();
     longestLag = Math.max(longestLag, checkedThrough == 0 ? 0 : now - checkedThrough);
     checkedThrough = world.ledger.checkedThrough();
+    healthy.told(checkedThrough, now);
     for (Violation violation : List.copyOf(open)) {
       if (reportIds.containsKey(violation) || isUnderGap(violation)) {
         open.remove(violation);
@@ -88,6 +100,33 @@ final class Oracle {
     }
     unreported.removeIf(reportIds::containsKey);
     unreported.forEach(this::checkAGapStillStands);
+  }
+
+  /** Takes a gap before it is stored. Only a JVM that joins late may put old time in doubt. */
+  void checkSparesHealthyTime(Gap gap) {
+    long now = world.timeline.now();
+    if (!healthy.isEnteredBy(gap, now) || gap.cause() == Cause.RAN_UNHEARD) {
+      return;
+    }
+    repeatedGaps += world.ledger.gaps.containsKey(gap.id()) ? 0 : 1;
+    long end = healthy.endsAt(now);
+    for (Shipment shipment : world.workload.shipments) {
+      if (shipment.releasedAt != 0
+          && shipment.releasedAt < end
+          && spans(gap, shipment.releasedAt)) {
+        gap.rules().forEach(rule -> checkWasInDoubt(new Violation(rule, shipment), gap));
+      }
+    }
+  }
+
+  private void checkWasInDoubt(Violation trigger, Gap gap) {
+    boolean isTrigger =
+        Workload.RULE_NAMES.contains(trigger.rule())
+            || spareFormSince.floorEntry(trigger.shipment().releasedAt).getValue() != 0;
+    if (isTrigger && covers(gap, trigger) && !isUnderGap(trigger)) {
+      throw new AssertionError(
+          "read as healthy, and now has a gap: %s: %s".formatted(trigger, gap.reason()));
+    }
   }
 
   /** A reader takes a trigger for held if late checking has left nothing under all its gaps. */

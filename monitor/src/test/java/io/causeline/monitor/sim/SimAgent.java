@@ -41,6 +41,7 @@ final class SimAgent {
   private final long token;
   private final List<byte[]> spool = new ArrayList<>();
   private int oldest;
+  private int planVersion = 1;
   private int node;
   private long joinedAt;
   private long skew;
@@ -195,6 +196,8 @@ final class SimAgent {
       } else if (message instanceof AgentMessage.Plan planned && memory == null) {
         plan = planned.plan();
         toMonitor(new AgentMessage.Ping(0));
+      } else if (message instanceof AgentMessage.Plan planned && memory != null) {
+        use(memory, CapturePlan.decode(planned.plan()));
       } else if (message instanceof AgentMessage.Pong pong && memory == null && plan != null) {
         skew = pong.time() - timeline.now() + world.dice.between(-2 * MILLI, 2 * MILLI);
         memory =
@@ -215,6 +218,13 @@ final class SimAgent {
           throw new AssertionError(name + " was disowned as it exited");
         }
         dead |= refused.reason() == AgentMessage.Reason.UNKNOWN_NODE;
+      }
+    }
+
+    private void use(MemoryNode recording, CapturePlan next) {
+      if (next.version() > planVersion) {
+        planVersion = next.version();
+        recording.use(next, false);
       }
     }
 

@@ -104,6 +104,16 @@ final class SimLedger implements AutoCloseable {
     readBack();
   }
 
+  /** Installs the workload's rules, and one of the forms of its spare rule. */
+  void applyRules(int form) {
+    if (leader != null && leader.process != null && leader.process.clock.known()) {
+      long time = leader.process.clock.now();
+      store.applyRules(Workload.rules(form), Workload.definitions(form), time);
+      world.oracle.spareFormSince.put(time, form);
+      readBack();
+    }
+  }
+
   void dismiss(String monitor) {
     store.dismiss(monitor, timeline.now());
     readBack();
@@ -190,6 +200,7 @@ final class SimLedger implements AutoCloseable {
           reports.put(report.id(), report);
           changed.add(report);
         } else if (change.value() instanceof Gap gap) {
+          world.oracle.checkSparesHealthyTime(gap);
           gaps.put(gap.id(), gap);
         }
       }

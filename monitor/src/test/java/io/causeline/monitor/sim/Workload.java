@@ -46,6 +46,15 @@ final class Workload {
       }
       """;
 
+  /** A rule that edits add, change and remove. It is broken just when "confirmed" is. */
+  static final List<String> SPARE_FORMS =
+      List.of(
+          "",
+          "rule spare { when Dock sends Release(id: s)"
+              + " must be followed by Truck sends Confirm(id: s) within 2s }",
+          "rule spare { when Dock sends Release(id: s)"
+              + " must be followed by any sends Confirm(id: s) within 2s }");
+
   /** Short, so that runs outlast it. */
   static final long SEARCH_MICROS = 18 * SECOND;
 
@@ -182,6 +191,18 @@ final class Workload {
 
   static List<StoredRules.Definition> definitions() {
     return RULE_NAMES.stream().map(name -> new StoredRules.Definition(name, "")).toList();
+  }
+
+  static String rules(int form) {
+    return RULES + SPARE_FORMS.get(form);
+  }
+
+  static List<StoredRules.Definition> definitions(int form) {
+    List<StoredRules.Definition> all = new ArrayList<>(definitions());
+    if (!SPARE_FORMS.get(form).isEmpty()) {
+      all.add(new StoredRules.Definition("spare", "form " + form));
+    }
+    return all;
   }
 
   void book() {

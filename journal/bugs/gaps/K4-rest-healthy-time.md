@@ -1,0 +1,25 @@
+# Triggers that had read as healthy got a gap later (K4, the rest)
+
+**Found by** the audit's random faults, which had 41 gaps that reached too far behind `checkedThrough`. Nobody had traced them.
+
+**How it was reproduced.** The simulation had no edits of the rules. `PassedTimeTest` draws them during silences, overloads, takeovers and outages. Seven of its first 16 seeds had such gaps, 74 in all.
+
+| Cause | Did the trigger read as healthy? | Fix |
+|---|---|---|
+| A new owner flagged every trigger of an ended clause that **any** checkpoint of its chain had open, though most had held up to a minute earlier | Yes | The gap of the rule's end has all that was open then, from the earlier owner or from this one. The old way remains only if the ledger has dropped the versions that say when rules ended |
+| An owner that still knew the clause flagged the last checkpoint's matches in its replay | Yes | The same |
+| A node that had been cut off during an edit widened the gap that all nodes share for that edit, by up to a second | Yes | News that may have come late gets a gap of that node's own |
+| Word that a node ran an old plan let **all** its gaps of that turn reach back, as for a piece that a power loss had taken from a slice that was judged long before | Yes | Only the gap about the plan is exempt |
+| An engine that had stood still flagged a rule's end that the leader's gap had covered | No | It leaves out what was settled by the time that readers have been told |
+
+No gap is cut in the ledger, and none that a trigger needs is left out: the oracle still fails a silent miss after every write.
+
+**The lead that was no cause.** A late pass beside a lost node does state gaps by key for old time. But it does so to show suspects, and each of those triggers was under a gap already.
+
+**Tests.** The simulation's oracle now fails, in every scenario, a gap over an old trigger that had none. `PassedTimeTest` failed on seeds 1, 16 and 35.
+`RuleChangeTest.aTakeoverGivesNoGapToWhatHeldBeforeItsRuleWasRemoved` has the first two causes. The audit's two runs were not repeated.
+
+## What is left (K4-repeated)
+
+Those gaps of a late pass still reach further behind `checkedThrough` than the audit allows, and so does the gap of a node that returns with an old plan. They put nothing new in doubt.
+Dropping them would drop the suspects. Adding the suspects to the older gap would make one gap hold thousands, and a gap is read whole.
