@@ -10,13 +10,16 @@
 | An owner that still knew the clause flagged the last checkpoint's matches in its replay | Yes | The same |
 | A node that had been cut off during an edit widened the gap that all nodes share for that edit, by up to a second | Yes | News that may have come late gets a gap of that node's own |
 | Word that a node ran an old plan let **all** its gaps of that turn reach back, as for a piece that a power loss had taken from a slice that was judged long before | Yes | Only the gap about the plan is exempt |
+| After three or more disks had lost records, a replay or its late pass showed suspects for triggers that the earlier owner had decided | Yes | Neither shows one for what that owner had settled, unless the trigger's own node was silent |
 | An engine that had stood still flagged a rule's end that the leader's gap had covered | No | It leaves out what was settled by the time that readers have been told |
 
 No gap is cut in the ledger, and none that a trigger needs is left out: the oracle still fails a silent miss after every write.
 
-**The lead that was no cause.** A late pass beside a lost node does state gaps by key for old time. But it does so to show suspects, and each of those triggers was under a gap already.
+**Wrong guess.** A late pass beside a lost node states gaps by key for old time, to show its suspects. In the first 16 seeds each of those triggers had a gap already, so that was taken for no cause.
+Seed 44 and the simulation's `TakeoverTest` then showed the fifth row.
 
-**Tests.** The simulation's oracle now fails, in every scenario, a gap over an old trigger that had none. `PassedTimeTest` failed on seeds 1, 16 and 35.
+**Tests.** The simulation's oracle now fails, in every scenario, a gap over an old trigger that had none. `PassedTimeTest` failed on seeds 1, 16, 35 and 44.
+It spares a late join, and the gap that stands for a write which the ledger cannot read: that has no trigger to date it by.
 `RuleChangeTest.aTakeoverGivesNoGapToWhatHeldBeforeItsRuleWasRemoved` has the first two causes. The audit's two runs were not repeated.
 
 ## What is left (K4-repeated)

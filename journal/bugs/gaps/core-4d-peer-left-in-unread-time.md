@@ -13,4 +13,4 @@ A node that had parted from the peer long before also kept the gap from opening,
 
 **Tests.** Four cases of `LastingLossTest`, three of them seen failing. The fourth guards against a needless gap. `lab/finds/run strain-2` shows it with monitors that are down. Our own two tries, with paused monitors, did not put that second aside.
 
-**Cost.** If a peer goes in time that is put aside and never checked late, an operator must close its gap. A peer that is met and lost within such time still has none.
+**Cost.** If a peer goes in time that is put aside and never checked late, an operator must close its gap. [ordeal-1](ordeal-1-peer-of-a-silent-node.md) has the peer that is met and lost within such time.

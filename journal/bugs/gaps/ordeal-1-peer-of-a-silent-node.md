@@ -1,9 +1,20 @@
-# A silent node's peer with no agent gets no gap (ordeal-1)
+# A peer that only a silent node knew got no gap (ordeal-1, core-4d's rest)
 
-**Found by** the test of the core under faults, from the code of late checking.
+**Found by** the test that checks clients' records under random faults. [core-4d](core-4d-peer-left-in-unread-time.md) had left the like for time that is put aside.
 
-**How it showed.** A member's agent was paused for 30 s. Meanwhile a JVM with no agent joined its cluster, broke a rule 20 times and left. All the member's records then arrived. In two runs, none of the 20 violations had a report or a gap. With no pause, or with a peer that stayed, all lay under a gap.
+**How it showed.** A peer with no agent joined and left while the one node that knew it was silent. All 20 of its violations had neither a report nor a gap.
 
-**Cause.** Only the late pass reads the word of the peer. `GapBook.addLate` states a loss from a whole slice only if it reaches back or is a killed node's. The silence's gap covers the node's own losses, but names no other node. This was read from the code.
+**Cause.** A late pass took the first pass to have flagged every loss that lies within a whole slice. But a silence's gap names only the silent node, and a peer's triggers are on none.
 
-**State.** Open. `lab/finds/run ordeal-1` shows it.
+**Fix.** A late pass states a closed gap for each word of a peer that this monitor has not flagged. It keeps that apart from the peer's present gap, which would otherwise grow back over all the time between.
+
+**Tests.** `LastingLossTest.aPeerThatCameAndWentUnreadGetsItsGapFromLateChecking`, seen failing in both forms, and `lab/finds/run ordeal-1`.
+
+**Cost.** That gap comes for time that `checkedThrough` has passed, as for a JVM that joins late. Nothing could have shown the peer sooner.
+
+## Time that is never read
+
+A peer that comes and goes in such time needs no gap of its own. That time's gap is for all nodes, and is never called checked. `aPeerInTimeThatIsNeverReadLiesUnderTheGapOfThatTime` shows it.
+
+One case is open (core-4d-unread): every node that knows the peer meets it **and** ends in that time, and the peer runs on. It takes an overload that outlasts the log.
+No slice that is read speaks of the peer, so only the monitor that took those batches in could tell. It keeps nothing of them through a restart.

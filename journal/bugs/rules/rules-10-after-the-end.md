@@ -27,3 +27,13 @@ Only a trigger of the rule's first 10 minutes is spared, since no end can have b
 **Cost.** A flow that is older than its rule gets a gap if its trigger comes after those 10 minutes and stays open for 10 more. It is still decided.
 
 `HistoryEndTest` shows all of this.
+
+## The wait is still open (rules-11b-wait)
+
+A trigger after a forgotten end has the same records as one of a flow that is older than its rule, so both get the same answer. No violation of either is settled while it waits, and it counts as open, not as held.
+
+| Way to flag it sooner | Why not |
+|---|---|
+| Flag every trigger with no known start | `aFlowThatIsOlderThanItsRuleIsDecidedHoursLater` is rightly decided today, and would be unchecked |
+| Do so only under a rule that was there from the start | A flow that an application recovers from its journal is older than such a rule too |
+| Remember every end | That has no bound, and an end from before the rule was never recorded |

@@ -12,6 +12,7 @@ import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +171,21 @@ class HistoryEndTest {
     scene.pass(ofMinutes(minutes));
 
     assertThat(scene.counts("r").unchecked()).isEqualTo(1);
+  }
+
+  /** The open find rules-11b-wait. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aTriggerAfterAForgottenEndHasItsGapAtOnce() throws RuleException {
+    Scene scene = new Scene(Freight.PAID);
+    Scene.Entity yard = scene.east.start("Yard", 1);
+    addRule(scene);
+    send(yard, new Book(1), new Delivered(1));
+    forgetEnds(scene, yard);
+    send(yard, new Release(1));
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.counts("r").unchecked()).isOne();
   }
 
   @Test

@@ -1,10 +1,13 @@
 package io.causeline.engine;
 
 import static io.causeline.engine.Freight.PAID;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.gap.LeftPeers;
+import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Times;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +170,80 @@ class LastingLossTest {
     scene.pass(ofSeconds(30));
 
     assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"its node is silent", "the time is put aside"})
+  void aPeerThatCameAndWentUnreadGetsItsGapFromLateChecking(String meanwhile) {
+    scene.pass(ofSeconds(3));
+    Instant before = scene.now();
+    scene.judgesNothing = meanwhile.endsWith("aside");
+    if (!scene.judgesNothing) {
+      scene.west.fallsSilent();
+    }
+    Instant present = peerComesAndGoes();
+    Instant after = scene.now();
+    if (scene.judgesNothing) {
+      scene.skip(ofSeconds(1));
+    }
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.cause() == Cause.PEER_WITHOUT_AGENT)
+        .singleElement()
+        .satisfies(
+            gap -> {
+              assertThat(gap.nodes()).isNull();
+              assertThat(gap.from()).isBetween(before.plusSeconds(4), present.minusSeconds(2));
+              assertThat(gap.to()).isBetween(present, after.minusSeconds(3));
+            });
+  }
+
+  @Test
+  void aPeerInTimeThatIsNeverReadLiesUnderTheGapOfThatTime() {
+    scene.pass(ofSeconds(3));
+    scene.judgesNothing = true;
+    Instant present = peerComesAndGoes();
+    scene.skip(ofMinutes(15));
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.nodes() == null && gap.checkedLate().isEmpty())
+        .anyMatch(gap -> gap.from().isBefore(present) && present.isBefore(gap.to()));
+  }
+
+  /** The open find core-4d-unread. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aPeerThatIsLeftBehindInTimeThatIsNeverReadStaysAGap() {
+    scene.pass(ofSeconds(3));
+    scene.judgesNothing = true;
+    scene.west.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    end(scene.west, "leaves its cluster");
+    scene.skip(ofMinutes(15));
+    scene.pass(ofSeconds(30));
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  /** Returns when it went. */
+  private Instant peerComesAndGoes() {
+    passSliceBySlice(6);
+    scene.west.hasPeerWithNoAgent(true);
+    passSliceBySlice(3);
+    Instant went = scene.now();
+    scene.west.hasPeerWithNoAgent(false);
+    passSliceBySlice(6);
+    return went;
+  }
+
+  /** A word that spans several slices would be news for that reason alone. */
+  private void passSliceBySlice(int seconds) {
+    for (int slice = 0; slice < 10 * seconds; slice++) {
+      scene.pass(ofMillis(100));
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.Scene.Sent;
 import io.causeline.engine.host.EngineConfig;
 import io.causeline.engine.plan.RecordType;
+import io.causeline.report.NodeState;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.time.Instant;
@@ -117,6 +118,40 @@ class LongLookBackTest {
     assertThat(scene.counts("paid").held()).isEqualTo(1);
     assertThat(scene.reports()).isEmpty();
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "the first has stopped: {0}")
+  @ValueSource(booleans = {false, true})
+  void anIncarnationThatWasLostWholeDecidesNothing(boolean stopped) throws RuleException {
+    Scene scene =
+        withoutArchive(
+            PAID
+                + "rule fresh { when Dock sends Release(shipment: s)"
+                + " must not be preceded by any sends Confirm(shipment: s) within 48h }");
+    Scene.Node north = scene.join("north");
+    north.associatesWith(scene.east);
+    Entity dock = scene.east.start("Dock", 1);
+    Entity first = scene.west.start("Shipment", 7);
+    first.receives(scene.east.start("Payment", 7).wakes().sends(new Ack(7)));
+    if (stopped) {
+      first.stops();
+    }
+    scene.pass(ofSeconds(2));
+    north.fallsSilent();
+    Entity lost = north.start("Shipment", 7).wakes();
+    lost.sends(new Confirm(7));
+    lost.stops();
+    scene.pass(ofSeconds(2));
+    north.becomes(NodeState.Status.GONE);
+    Entity third = scene.east.start("Shipment", 7);
+    scene.pass(ofHours(5));
+
+    dock.receives(third.wakes().sends("go")).sends(new Release(7));
+    scene.pass(ofSeconds(2));
+
+    assertThat(scene.counts("paid").held()).isEqualTo(stopped ? 1 : 0);
+    assertThat(scene.counts("fresh").unchecked()).isOne();
+    assertThat(scene.reports()).isEmpty();
   }
 
   @ParameterizedTest

@@ -307,6 +307,25 @@ class UnmonitoredWriterTest {
         .satisfies(gap -> assertThat(gap.reason()).contains(reason));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void aRecoveryThatItsSliceHasNoRoomToNameIsInDoubt(boolean oneMore, int unchecked)
+      throws RuleException {
+    Scene scene = scene("must be followed by" + ACK + "2s");
+    scene.east.start("Order", 8).wakes().writes(81, 5);
+    release(scene, true);
+    scene.pass(ofMillis(500));
+    for (int node = 0; node < 16; node++) {
+      Entity busy = scene.join("busy-" + node).start("Order", 10 + node);
+      LongStream.range(0, 256).forEach(unused -> busy.recovers(81, 5));
+    }
+    if (oneMore) {
+      scene.join("last").start("Order", 9).recoversEventOfAge(FOREIGN, ofMillis(100));
+    }
+
+    assertThat(counts(scene).unchecked()).isEqualTo(unchecked);
+  }
+
   @Test
   void slowArchivesDoNotLeaveCheckingBehind() throws RuleException {
     Scene scene = scene("must be preceded by" + ACK + "10m");

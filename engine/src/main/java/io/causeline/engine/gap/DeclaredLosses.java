@@ -97,6 +97,11 @@ final class DeclaredLosses {
     return incident == null ? null : incident.to;
   }
 
+  boolean covers(Reason reason, long from, long to) {
+    Incident incident = byReason.get(reason);
+    return incident != null && incident.from <= from && to <= incident.to;
+  }
+
   /** With no rule there is no gap, and so none for the ledger to have. */
   void state(Statement gap, boolean anyRule) {
     replaced.stream()

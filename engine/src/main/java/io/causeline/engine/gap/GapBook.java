@@ -99,7 +99,8 @@ public final class GapBook {
 
   /**
    * Takes an outline that a late pass has taken. That pass takes the first one's place, so what it
-   * cannot read needs a gap. So does a loss that reaches back from a slice that the first lacked.
+   * cannot read needs a gap. So does a loss that reaches back from a slice that the first lacked,
+   * and a peer with no agent, whose triggers no other node's gap stands for.
    */
   public void addLate(Outline outline) {
     witnesses.add(outline.extent(), outline.announcements(), true);
@@ -113,6 +114,8 @@ public final class GapBook {
       if (isLoss
           && (!whole || reachesBack(announcement, outline) || isOfKilledNode(announcement))) {
         addOfNode(announcement, outline);
+      } else if (announcement.kind() == Announcement.Kind.UNMONITORED_PEER) {
+        nodeGaps.addLateWordOfPeer(announcement);
       }
     }
   }
@@ -246,8 +249,14 @@ public final class GapBook {
   public boolean isCovered(Unchecked trigger, long covered, OpenSince openSince) {
     // A match that has long been under a gap is still to be shown when it closes as a suspect.
     if (trigger.suspect() != null) {
-      return trigger.judgedThrough() < covered - SECOND;
+      return trigger.judgedThrough() < covered - SECOND
+          || (trigger.judgedThrough() <= covered
+              && isSettled(trigger, covered - SECOND, openSince));
     }
+    return isSettled(trigger, covered, openSince);
+  }
+
+  public boolean isSettled(Unchecked trigger, long covered, OpenSince openSince) {
     if (trigger.clock() > covered) {
       return false;
     } else if (trigger.doubt() == Doubt.REMOVED) {

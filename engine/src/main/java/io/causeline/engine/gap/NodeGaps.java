@@ -11,6 +11,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.Times;
+import io.causeline.wire.LossCause;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ final class NodeGaps {
   private static final long SECOND = 1_000_000;
   private static final String SILENCE = Gap.DECLARED_LOSS + "silence-";
   private static final int REMEMBERED_MAX = 20_000;
+
+  /** Late words of a peer share a gap for each such span, so that all monitors give it one id. */
+  private static final long LATE_PEER_GAP_MICROS = 60 * SECOND;
 
   private final Gaps gaps;
   private final Progress progress;
@@ -158,6 +162,17 @@ final class NodeGaps {
             .forEach(clause -> addOldPlan(List.of(rule.rule().name()), clause, node, announcement));
       }
     }
+  }
+
+  /** Its gap is closed, and apart from any that the same peer has at present. */
+  void addLateWordOfPeer(Announcement word) {
+    Reason reason = Reason.of(word.lossCause());
+    if (word.lossCause().kind() != LossCause.Kind.PEER_WITHOUT_AGENT
+        || declared.covers(reason, word.from(), word.to())) {
+      return;
+    }
+    String id = Ids.of("late", reason.text(), word.from() / LATE_PEER_GAP_MICROS);
+    stateDeclaredLoss(Loss.PEER, id, word.from(), roundUp(word.to()), reason, null);
   }
 
   private LossGaps.Node describe(int id) {

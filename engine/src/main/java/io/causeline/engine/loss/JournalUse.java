@@ -6,6 +6,7 @@ import io.causeline.engine.protocol.Recovered;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,11 @@ final class JournalUse {
 
   /** Returns the time until which these recoveries show an unmonitored writer at work, or 0. */
   long addRecovered(Announcement announcement) {
-    long until = 0;
+    List<Recovered> named = Recovered.in(announcement);
+    // One that the slice had no room to name may be of anybody's write.
+    long until = announcement.number() > named.size() ? announcement.to() : 0;
     lastUsedAt = Math.max(lastUsedAt, announcement.to());
-    for (Recovered recovery : Recovered.in(announcement)) {
+    for (Recovered recovery : named) {
       long writtenBy = recovery.writtenBy();
       if (writtenBy < firstReachedAt
           || (reached != null && !reached.get(fingerprintOf(recovery.state())))) {

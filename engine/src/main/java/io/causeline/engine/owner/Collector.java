@@ -180,6 +180,11 @@ final class Collector {
     long checkedAgainFrom = lateChecking.noteUnchecked(partition, pass, output.unchecked);
     // A replay or a late pass meets triggers that have long had their verdict or their gap.
     output.unchecked.removeIf(trigger -> gaps.isCovered(trigger, covered, situation.openSince()));
+    output.unchecked.removeIf(
+        trigger ->
+            pass.scope.isLate
+                && partition.lackedOnlyInReplay(trigger.node())
+                && gaps.isSettled(trigger, partition.adoptedThrough, situation.openSince()));
     // When a clause went, the first pass had judged its matches, lacked them, or flagged them.
     if (pass.scope.isLate || partition.replaysEndedRules(plan.edition())) {
       output.unchecked.removeIf(trigger -> trigger.doubt() == Doubt.REMOVED);

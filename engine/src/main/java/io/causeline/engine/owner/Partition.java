@@ -51,7 +51,8 @@ final class Partition {
   /** Violations that were settled by this time have a report or a gap. */
   long covered;
 
-  private final long adoptedThrough;
+  /** How far the ledger had it when this owner took it. */
+  final long adoptedThrough;
 
   /** Its rules' endings up to this time have their gaps. */
   private long endingsThrough;
@@ -127,6 +128,16 @@ final class Partition {
    */
   boolean replaysEndedRules(RuleEdition rules) {
     return pass.moment.frontier() < adoptedThrough && rules.unlistedThrough() <= adoptedThrough;
+  }
+
+  /**
+   * Whether an earlier owner had those of a node's triggers that the late pass goes through. The
+   * disks may since have lost what decided them.
+   */
+  boolean lackedOnlyInReplay(int node) {
+    return copy != null
+        && Slices.firstMicro(copy.slice) >= restoredThrough
+        && !copy.silent.contains(node);
   }
 
   /** Its rows are all that is open of the time up to here. */

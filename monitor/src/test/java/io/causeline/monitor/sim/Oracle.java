@@ -102,10 +102,15 @@ final class Oracle {
     unreported.forEach(this::checkAGapStillStands);
   }
 
-  /** Takes a gap before it is stored. Only a JVM that joins late may put old time in doubt. */
+  /**
+   * Takes a gap before it is stored. Only a JVM that joins late, or a write that the ledger cannot
+   * read, may put old time in doubt.
+   */
   void checkSparesHealthyTime(Gap gap) {
     long now = world.timeline.now();
-    if (!healthy.isEnteredBy(gap, now) || gap.cause() == Cause.RAN_UNHEARD) {
+    if (!healthy.isEnteredBy(gap, now)
+        || gap.cause() == Cause.RAN_UNHEARD
+        || gap.cause() == Cause.NOT_STORED) {
       return;
     }
     repeatedGaps += world.ledger.gaps.containsKey(gap.id()) ? 0 : 1;
