@@ -1,6 +1,6 @@
-# A match that late checking had opened was in no later gap (second-loss, the rest)
+# A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)
 
-**Found by** reading the fix of [second-loss](second-loss.md), which left it as a suspicion.
+**Found by** reading the fix of [second-loss](second-loss.md), which left it as a suspicion. The test that checks clients' records under random faults showed it on real processes: after an outage, 40 of 40 stories said `held` of violations.
 
 **How it showed.** In the engine's tests, a rule with no time window had an open match before a silence, within one, or in time that was put aside. A late pass opened it, and its gap then said that none was left.
 When its partition was lost, the new gap began after that match. So it had no verdict and no gap that stood. The leader's gap, a skip's and a removed rule's begin at the same time.
@@ -15,6 +15,6 @@ When its partition was lost, the new gap began after that match. So it had no ve
 
 **Fix.** A late pass states its oldest open match as it takes over, no later than it calls any gap checked. The ledger takes an earlier time from anybody, and a later one only from an owner that is not behind it.
 
-**Tests.** `CheckedLateTest.aMatchThatALatePassOpenedGetsAGapWhenItsPartitionIsLost`, seen failing in all three forms, and the ledger's `OpenSinceTest`. It was not run on real processes.
+**Tests.** `CheckedLateTest.aMatchThatALatePassOpenedGetsAGapWhenItsPartitionIsLost`, seen failing in all three forms, and the ledger's `OpenSinceTest`. `lab/finds/run ordeal-2` shows it on real processes.
 
 **Cost.** One look at a partition's triggers for each late pass. It is part of the ledger's format 8: older entries keep the old merge.

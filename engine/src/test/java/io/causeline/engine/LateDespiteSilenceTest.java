@@ -14,6 +14,7 @@ import io.causeline.wire.Keys;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -152,6 +153,37 @@ class LateDespiteSilenceTest {
 
     assertThat(edited.isUnderGap(edited.east, "r", 1, released)).isFalse();
     assertThat(edited.isUnderGap(edited.east, "r", 2, released)).isTrue();
+  }
+
+  @Test
+  void aShortSilenceOutlivesTheCopyOfALongOne() {
+    silenceAcrossTheExpiryOfAnother(() -> {});
+  }
+
+  /** The open find ordeal-3-takeover. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void soItDoesThroughATakeover() {
+    silenceAcrossTheExpiryOfAnother(
+        () -> {
+          scene.checkpoint(true);
+          scene.restartMonitors();
+        });
+  }
+
+  /** The log keeps 300 s. */
+  private void silenceAcrossTheExpiryOfAnother(Runnable meanwhile) {
+    breakRuleUnheard(scene.join("yard"), 1, 230);
+    breakRuleUnheard(scene.west, 2, 20);
+    breakRuleUnheard(scene.east, 3, 7);
+    scene.east.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+    meanwhile.run();
+    scene.pass(ofSeconds(60));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(20));
+
+    assertThat(scene.reports()).map(it -> it.bindings().get("s")).containsExactly(3L, 2L);
   }
 
   private void breakRuleUnheard(Node node, long shipment, int seconds) {

@@ -4,13 +4,17 @@ import io.causeline.engine.state.KeptBytes;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Pages;
+import io.causeline.wire.Slices;
 import io.causeline.wire.WireException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,10 @@ final class Copy {
     HERE,
     IN_AN_EARLIER_ONE
   }
+
+  private static final int RESERVES_MAX = 4;
+
+  private record Reserve(KeptBytes snapshot, long slice) {}
 
   final KeptBytes snapshot;
   final long slice;
@@ -59,6 +67,11 @@ final class Copy {
   /** The end of the last slice that lacked a node. Checkpoints leave it out. */
   long lastHoleAt;
 
+  /**
+   * The later copies whose work it has taken over, the oldest first. Checkpoints leave them out.
+   */
+  private final List<Reserve> reserves = new ArrayList<>(0);
+
   private boolean saved;
 
   Copy(KeptBytes snapshot, long slice) {
@@ -83,8 +96,32 @@ final class Copy {
       lastLackAt = Math.max(lastLackAt, later.lastLackAt);
       lastHoleAt = Math.max(lastHoleAt, later.lastHoleAt);
       gaps.addAll(later.gaps);
+      Stream.concat(Stream.of(new Reserve(later.snapshot, later.slice)), later.reserves.stream())
+          .filter(reserve -> reserve.slice > slice)
+          .forEach(reserves::add);
+      reserves.subList(0, Math.max(0, reserves.size() - RESERVES_MAX)).clear();
     }
     return this;
+  }
+
+  /** What goes on with its work once it is too old for the log, or null if nothing can. */
+  @Nullable Copy successor(long keptFrom) {
+    return reserves.stream()
+        .filter(it -> Slices.firstMicro(it.slice) >= keptFrom && !it.snapshot.isLost())
+        .findFirst()
+        .map(it -> new Copy(it.snapshot, it.slice).absorb(this))
+        .orElse(null);
+  }
+
+  /**
+   * Call it when its late pass takes over. They lack what that pass has found before their time.
+   */
+  void dropReserves() {
+    reserves.clear();
+  }
+
+  Stream<KeptBytes> snapshots() {
+    return Stream.concat(Stream.of(snapshot), reserves.stream().map(Reserve::snapshot));
   }
 
   /** The next checkpoint holds it in another place, and so must hold it whole. */

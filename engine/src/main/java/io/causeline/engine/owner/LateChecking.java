@@ -122,11 +122,11 @@ final class LateChecking {
       boolean outlastsLog = copy.isDue() && copy.awaited.isEmpty();
       if (Slices.firstMicro(next) < keptFrom && !(outlastsLog && config.logKeeps.test(next))) {
         stop(partition);
-        partition.copy = null;
+        partition.copy = copy.successor(keptFrom);
       }
     }
     if (partition.parked != null && Slices.firstMicro(partition.parked.slice) < keptFrom) {
-      partition.parked = null;
+      partition.parked = partition.parked.successor(keptFrom);
     }
   }
 
@@ -407,6 +407,7 @@ final class LateChecking {
     partition.pass = late;
     partition.latePass = null;
     partition.checkedGaps.add(copy.gaps.closed(), partition.covered);
+    copy.dropReserves();
     copy.skipped = false;
     copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);

@@ -49,7 +49,7 @@ final class LateRoom {
       Set<KeptBytes> held =
           all.stream()
               .flatMap(partition -> partition.copies().stream())
-              .map(copy -> copy.snapshot)
+              .flatMap(Copy::snapshots)
               .collect(Collectors.toSet());
       snapshots.stream().filter(one -> !held.contains(one)).forEach(KeptBytes::drop);
       snapshots.removeIf(KeptBytes::isLost);
