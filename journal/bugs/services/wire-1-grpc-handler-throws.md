@@ -4,6 +4,13 @@
 
 **How it showed.** 20 false reports of 20, which named an assumption, and 20 silent misses, with and without `link-hosts`.
 
-**Cause,** not yet proved. gRPC answers for such a handler in `ServerImpl`'s `internalClose`, which closes the stream without `ServerCallImpl.close`. So `GrpcHooks.WriteCall` records no exit.
+**Cause.** gRPC answers for such a handler in `ServerImpl`'s `internalClose`, which closes the stream without `ServerCallImpl.close`. So `GrpcHooks.WriteCall` records no exit.
 
-It is open, and no fix has been tried. `lab/finds/run wire-1` shows it.
+**Fix.** Any callback of a call that throws records an exit, in its own frame (`Calls.Running.end`). That covers interceptors and listeners too.
+A hook on the stream's `close` was rejected: the handler's frame has ended by then, so the exit would lose its cause.
+
+**The same mistake elsewhere.** The JDK's `HttpServer` closes the connection of a handler that throws. Each close of a connection is now an exit.
+
+**Cost.** One record for each such failure.
+
+**Tests.** `CallsIT`'s `grpc-handler-throws` and `*-body-fails` failed without the fix.

@@ -4,6 +4,11 @@
 
 **How it showed.** 13 false reports of 20, which named an assumption, and 13 silent misses. A stream's `asInputStream` as the body shows it too.
 
-**Cause,** not yet proved. The JDK's `PullPublisher` seems to read one chunk ahead, to learn whether the body has ended. A later task, which has no past, then sends that chunk, so `JdkClientHooks.SendRequestBody` records no exit after the read.
+**Cause.** The JDK's `PullPublisher` reads one chunk ahead, to learn whether the body has ended. A later task, which has no past, then sends that chunk, so `JdkClientHooks.SendRequestBody` records no exit after the read.
 
-It is open, and no fix has been tried. `lab/finds/run wire-5` shows it.
+**Fix.** Each run of the publisher's task ends with an exit, unless the body is fixed. The chunk leaves only in a later run. `ofByteArrays` has the same task.
+Hooks on the two iterators were rejected, since `ofFile` shares one and would get needless exits.
+
+**Cost.** At most one more exit for each chunk.
+
+**Tests.** `CallsIT`'s `stream-read-ahead` and `iterator-read-ahead`.

@@ -12,6 +12,9 @@ object CallsApp {
       new PlayClientScenes(shared).playAll()
       new GrpcScenes(shared).playAll()
       new HeaderScenes(shared).playAll()
+      // These come last, since a request that gets no answer may be any later entrance.
+      new FailedHttpScenes(shared).playAll()
+      new GrpcScenes(shared).playFailures()
     }
     if (!CallClaims.linked) new SourceScenes(shared).playAll()
   }

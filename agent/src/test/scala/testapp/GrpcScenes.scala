@@ -3,10 +3,12 @@ package testapp
 import io.grpc._
 import io.grpc.MethodDescriptor.MethodType
 import io.grpc.netty.shaded.io.grpc.netty.{NettyChannelBuilder, NettyServerBuilder}
-import io.grpc.stub.{ClientCalls, ServerCalls, StreamObserver}
+import io.grpc.stub.{ClientCalls, ServerCallStreamObserver, ServerCalls, StreamObserver}
 import java.io.{ByteArrayInputStream, InputStream}
 import java.net.InetSocketAddress
+import java.util.{List => JavaList, Map => JavaMap}
 import java.util.concurrent.LinkedBlockingQueue
+import scala.util.Try
 import testapp.CallClaims._
 
 /** Unary and streamed calls, with callbacks on a pool and on the connection's own thread. */
@@ -56,6 +58,61 @@ final class GrpcScenes(shared: Shared) extends TwoEnds(shared) {
       val channel = connect()
       for (round <- List("first", "later")) play(s"grpc-$name-$round-${if (direct) "direct" else "pooled"}")(scene(channel))
     }
+  }
+
+  /** One end fails or gives up, and the other acts on that. */
+  def playFailures(): Unit = {
+    val handlers = new LinkedBlockingQueue[StreamObserver[String] => Unit]
+    val scripted = ServerServiceDefinition.builder("Test")
+      .addMethod(unary, ServerCalls.asyncUnaryCall[String, String]((_, response) => take(handlers)(response)))
+    val server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(scripted.build()).build().start()
+    val policy = JavaMap.of[String, Any]("maxAttempts", 2.0, "initialBackoff", "0.01s", "maxBackoff", "0.01s",
+      "backoffMultiplier", 1.0, "retryableStatusCodes", JavaList.of("UNAVAILABLE"))
+    val methods = JavaMap.of[String, Any]("name", JavaList.of(JavaMap.of("service", "Test")), "retryPolicy", policy)
+    val channel = NettyChannelBuilder.forAddress("127.0.0.1", server.getPort).usePlaintext()
+      .defaultServiceConfig(JavaMap.of("methodConfig", JavaList.of[Any](methods))).enableRetry().build()
+    def ask() = Try(ClientCalls.blockingUnaryCall(channel, unary, CallOptions.DEFAULT, "x"))
+
+    /** `start` makes a call, and returns what cancels it. */
+    def cancels(start: => () => Unit): Unit = {
+      val served = new LinkedBlockingQueue[(Note, Context, ServerCallStreamObserver[String])]
+      handlers.add { response =>
+        val listening = mark()
+        Context.current.addListener(_ => atServer.add(), system.dispatcher)
+        served.add((listening, Context.current.withCancellation(), response.asInstanceOf[ServerCallStreamObserver[String]]))
+      }
+      val cancel = step(start)
+      val (listening, context, response) = take(served)
+      val (cancelled, told) = (markAnd(cancel()), atServer.next())
+      crosses(cancelled, told)
+      Claims.before(listening, told)
+      crosses(cancelled, step { while (!context.isCancelled) Thread.sleep(1); mark() })
+      crosses(cancelled, step { while (!response.isCancelled) Thread.sleep(1); mark() })
+    }
+
+    play("grpc-handler-throws") {
+      handlers.add { _ => atServer.add(); throw new scala.util.control.NoStackTrace {} }
+      val heard = step { ask(); mark() }
+      crosses(atServer.next(), heard)
+    }
+    play("grpc-tries-again") {
+      handlers.add { response => atServer.add(); response.onError(Status.UNAVAILABLE.asException) }
+      handlers.add { response => atServer.add(); response.onNext("x"); response.onCompleted() }
+      val (asked, _, heard) = step((mark(), ask().get, mark()))
+      val (first, second) = (atServer.next(), atServer.next())
+      crosses(first, second)
+      byHeaders(asked, second)
+      byHeaders(second, heard)
+    }
+    play("grpc-cancels")(cancels {
+      val answer = ClientCalls.futureUnaryCall(call(channel), "x")
+      () => answer.cancel(true)
+    })
+    play("grpc-context-cancels")(cancels {
+      val context = Context.current.withCancellation()
+      context.run(() => ClientCalls.futureUnaryCall(call(channel), "x"))
+      () => context.cancel(null)
+    })
   }
 
   private def scenes = List[(String, Channel => Unit)](

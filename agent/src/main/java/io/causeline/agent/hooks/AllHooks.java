@@ -37,6 +37,7 @@ public final class AllHooks {
           JdkServerHooks.class,
           GuavaHooks.class,
           GrpcHooks.class,
+          GrpcCancelHooks.class,
           PlayHooks.class,
           ArteryHooks.class);
 

@@ -245,8 +245,14 @@ public final class GrpcHooks {
   @Hook(in = "io.grpc.internal.RetriableStream", method = "updateHeaders", library = Library.GRPC)
   public static final class CopyHeaders {
     @OnMethodExit
-    public static void exit(@Argument(0) Holder headers, @Return Holder copy) {
+    public static void exit(
+        @This Holder attempts, @Argument(0) Holder headers, @Return Holder copy) {
+      Call tried = Calls.heldBy(attempts);
+      attempts.causelineHold(headers.causelineHeld());
       copy.causelineHold(headers.causelineHeld());
+      if (tried != null) {
+        StampHeaders.putInGrpc(copy, tried.retry(false));
+      }
     }
   }
 
@@ -266,11 +272,30 @@ public final class GrpcHooks {
     }
   }
 
+  /** A call's context can be cancelled before the server's own object for the call is made. */
+  @Hook(
+      in = "io.grpc.internal.ServerImpl$JumpToApplicationThreadServerStreamListener",
+      method = Hook.CONSTRUCTOR,
+      library = Library.GRPC)
+  public static final class AcceptStream {
+    @OnMethodExit
+    public static void exit(@FieldValue("context") Holder context) {
+      context.causelineHold(Call.serve(Protocol.GRPC, null));
+    }
+  }
+
+  @Hook(in = SERVER, method = Hook.CONSTRUCTOR, library = Library.GRPC)
+  public static final class MakeServersCall {
+    @OnMethodExit
+    public static void exit(@This Holder server, @FieldValue("context") Holder context) {
+      server.causelineHold(context.causelineHeld());
+    }
+  }
+
   @Hook(in = TRANSPORT + "$ServerCallParameters", method = Hook.CONSTRUCTOR, library = Library.GRPC)
   public static final class AcceptCall {
     @OnMethodExit
     public static void exit(@This Holder parameters, @FieldValue("call") Holder server) {
-      server.causelineHold(Call.serve(Protocol.GRPC, null));
       parameters.causelineHold(server.causelineHeld());
     }
   }
@@ -314,7 +339,12 @@ public final class GrpcHooks {
     @OnMethodEnter
     public static @Nullable Running enter(
         @FieldValue("call") Object server, @Argument(0) Object status) {
-      return Calls.beginCallback(server, !(Boolean) Reflect.call(status, "isOk"));
+      boolean cancelled = !(Boolean) Reflect.call(status, "isOk");
+      Call call = Calls.heldBy(server);
+      if (call != null && cancelled) {
+        call.markCancelled();
+      }
+      return Calls.beginCallback(server, cancelled);
     }
   }
 }

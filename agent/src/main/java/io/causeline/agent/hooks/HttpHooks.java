@@ -151,6 +151,22 @@ public final class HttpHooks {
     }
   }
 
+  /** A pool copies a request to count its retries down. */
+  @Hook(
+      in = ENGINE + "client.PoolFlow$RequestContext",
+      method = "copy",
+      library = Library.FRAMEWORK_HTTP)
+  public static final class RetryInPool {
+    @OnMethodEnter(replacesArgument = 0)
+    public static Object enter(
+        @Argument(0) Object request,
+        @Argument(1) Object promise,
+        @Argument(2) int left,
+        @FieldValue("retriesLeft") int leftBefore) {
+      return left < leftBefore ? PooledRequest.retry(request, promise) : request;
+    }
+  }
+
   @Hook(
       in = ENGINE + "rendering.RequestRenderingContext",
       method = Hook.CONSTRUCTOR,

@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Holder;
+import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.services.Call;
 import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.agent.trace.services.Calls;
@@ -15,12 +16,14 @@ import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
-import java.net.URLConnection;
+import java.lang.ref.WeakReference;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's HTTP clients: {@code java.net.http} and {@code HttpURLConnection}. */
 public final class JdkClientHooks {
   private static final String HTTP = "jdk.internal.net.http.";
+  private static final String PULL = HTTP + "PullPublisher$Subscription";
   private static final String CONNECTION = "sun.net.www.protocol.http.HttpURLConnection";
 
   private JdkClientHooks() {}
@@ -65,6 +68,38 @@ public final class JdkClientHooks {
     }
   }
 
+  /** A body that is fixed has a known length, so it goes to one of these. */
+  @Hook(
+      in = {HTTP + "Http1Request$FixedContentSubscriber", HTTP + "Stream$RequestSubscriber"},
+      method = Hook.CONSTRUCTOR,
+      library = Library.JDK_HTTP)
+  public static final class TakeRequestBody {
+    @OnMethodExit
+    public static void exit(@This Holder subscriber, @FieldValue("this$0") Holder request) {
+      subscriber.causelineHold(request.causelineHeld());
+    }
+  }
+
+  @Hook(in = PULL, method = Hook.CONSTRUCTOR, library = Library.JDK_HTTP)
+  public static final class BeginPull {
+    @OnMethodExit
+    public static void exit(@This Holder pull, @FieldValue("subscriber") Object subscriber) {
+      pull.causelineHold(
+          subscriber instanceof Holder own
+              ? own.causelineHeld()
+              : Call.madeSince(Protocol.HTTP, null, 0));
+    }
+  }
+
+  /** Each run ends by reading a chunk ahead, which a later run sends from any thread. */
+  @Hook(in = PULL + "$PullTask", method = "run", arity = 0, library = Library.JDK_HTTP)
+  public static final class ReadAhead {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@FieldValue("this$1") Object pull) {
+      Calls.write(pull);
+    }
+  }
+
   /** The other constructor calls this one. */
   @Hook(in = HTTP + "Response", method = Hook.CONSTRUCTOR, arity = 7, library = Library.JDK_HTTP)
   public static final class ParseHeaders {
@@ -93,6 +128,54 @@ public final class JdkClientHooks {
     @OnMethodExit
     public static void exit(@Argument(4) @Nullable Object exchange) {
       Calls.read(exchange);
+    }
+  }
+
+  /** Every failure passes this future on its way to the caller, and none makes a response. */
+  @Hook(in = HTTP + "MultiExchange", method = "responseAsync0", library = Library.JDK_HTTP)
+  public static final class ReadFailure {
+    @OnMethodExit(replacesResult = true)
+    public static CompletableFuture<?> exit(
+        @This Object exchanges, @Return CompletableFuture<?> response) {
+      return response.whenComplete(
+          (unused, failure) -> {
+            try {
+              if (Calls.mayBeServers(failure)) {
+                Calls.read(exchanges);
+              }
+            } catch (Throwable own) {
+              Node.hookFailed(own);
+            }
+          });
+    }
+  }
+
+  /** This returns null if the request is to be sent again, for which it may keep its exchange. */
+  @Hook(in = HTTP + "MultiExchange", method = "getExceptionalCF", library = Library.JDK_HTTP)
+  public static final class RetryRequest {
+    @OnMethodExit
+    public static void exit(
+        @This Holder exchanges,
+        @Argument(0) Throwable failure,
+        @Return @Nullable Object failed,
+        @FieldValue("currentreq") Object request)
+        throws ReflectiveOperationException {
+      if (failed == null && Calls.mayBeServers(failure)) {
+        Calls.read(exchanges);
+        var unused = JdkHttp.send(exchanges, request);
+      }
+    }
+  }
+
+  @Hook(
+      in = HTTP + "MultiExchange",
+      method = "cancel",
+      first = "boolean",
+      library = Library.JDK_HTTP)
+  public static final class CancelRequest {
+    @OnMethodEnter
+    public static void enter(@This Object exchanges) {
+      Calls.write(exchanges);
     }
   }
 
@@ -127,10 +210,13 @@ public final class JdkClientHooks {
       return last;
     }
 
-    @OnMethodExit
+    @OnMethodExit(onThrow = true)
     public static void exit(
-        @This Object stream, @Enter @Nullable Object last, @Return @Nullable Object buffer) {
-      if (buffer != last) {
+        @This Object stream,
+        @Enter @Nullable Object last,
+        @Return @Nullable Object buffer,
+        @FieldValue("failed") @Nullable Throwable failure) {
+      if (buffer == null ? Calls.mayBeServers(failure) : buffer != last) {
         Call call = Calls.heldBy(stream);
         (call == null ? Call.madeSince(Protocol.HTTP, null, 0) : call).read();
       }
@@ -140,11 +226,29 @@ public final class JdkClientHooks {
   @Hook(in = CONNECTION, method = "writeRequests", library = Library.JDK_HTTP)
   public static final class WriteToUrl {
     @OnMethodEnter
-    public static void enter(@This Holder connection) {
-      // A redirect or a challenge has led to this request, if it is not the first.
-      Calls.read(connection);
-      String host = ((URLConnection) connection).getURL().getHost();
-      connection.causelineHold(Call.make(Protocol.HTTP, host));
+    public static void enter(@This Holder connection, @FieldValue("http") @Nullable Holder socket) {
+      JdkHttp.sendByUrl(connection);
+      if (socket != null) {
+        // A socket that is kept alive outlasts its connection.
+        socket.causelineHold(new WeakReference<>(connection));
+      }
+    }
+  }
+
+  /** If the server closes the socket with no response, the request goes out on a new one. */
+  @Hook(
+      in = "sun.net.www.http.HttpClient",
+      method = "writeRequests",
+      arity = 2,
+      library = Library.JDK_HTTP)
+  public static final class RetryUrl {
+    @OnMethodEnter
+    public static void enter(@This Holder socket, @FieldValue("failedOnce") boolean failed) {
+      if (failed
+          && socket.causelineHeld() instanceof WeakReference<?> user
+          && user.get() instanceof Holder connection) {
+        JdkHttp.sendByUrl(connection);
+      }
     }
   }
 
@@ -199,10 +303,13 @@ public final class JdkClientHooks {
       library = Library.JDK_HTTP)
   public static final class ReadUrlBody {
     /** Code that reads byte by byte gets one entrance, at the end, and not one for each byte. */
-    @OnMethodExit
+    @OnMethodExit(onThrow = true)
     public static void exit(
-        @FieldValue("this$0") Object connection, @Argument(2) int wanted, @Return int read) {
-      if (wanted > 1 || read < 0) {
+        @FieldValue("this$0") Object connection,
+        @Argument(2) int wanted,
+        @Return int read,
+        @Thrown @Nullable Throwable failure) {
+      if (failure == null ? wanted > 1 || read < 0 : Calls.mayBeServers(failure)) {
         Calls.read(connection);
       }
     }

@@ -13,8 +13,10 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
+import io.causeline.agent.weave.Advice.Thrown;
 import io.causeline.agent.weave.Hook;
 import io.causeline.recorder.CallStamps;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,7 @@ public final class JdkServerHooks {
       arity = 3,
       library = Library.JDK_HTTP)
   public static final class ReadRequestBody {
-    @OnMethodExit
+    @OnMethodExit(onThrow = true)
     public static void exit() {
       if (Frames.current().top().hasPast()) {
         Call.servedByNow(Protocol.HTTP).read();
@@ -104,6 +106,30 @@ public final class JdkServerHooks {
     @OnMethodEnter
     public static void enter(@This Object exchange) {
       Calls.write(exchange);
+    }
+  }
+
+  /** Every write to the socket comes here, and fails once the client has gone. */
+  @Hook(
+      in = {SERVER + "Request$WriteStream", SERVER + "SSLStreams$OutputStream"},
+      method = "write",
+      arity = 3,
+      library = Library.JDK_HTTP)
+  public static final class FailToRespond {
+    @OnMethodExit(onThrow = true)
+    public static void exit(@Thrown @Nullable Throwable failure) {
+      if (failure instanceof IOException) {
+        Call.servedByNow(Protocol.HTTP).read();
+      }
+    }
+  }
+
+  /** This is all that a client hears of a handler that throws, or of a server that stops. */
+  @Hook(in = SERVER + "HttpConnection", method = "close", library = Library.JDK_HTTP)
+  public static final class CloseConnection {
+    @OnMethodEnter
+    public static void enter() {
+      Call.servedByNow(Protocol.HTTP).write();
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.Call;
@@ -16,12 +17,14 @@ import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Play's server on Netty, and AsyncHttpClient, of which Play's WS client has a copy. */
 public final class PlayHooks {
   private static final String CLIENT = "org.asynchttpclient.netty.";
   private static final String PLAYS_CLIENT = "play.shaded.ahc." + CLIENT;
+  private static final String SENDER = "request.NettyRequestSender";
   private static final String UPLOAD = "request.body.NettyReactiveStreamsBody$SubscriberAdapter";
   private static final String DOWNLOAD = "handler.StreamedResponsePublisher";
   private static final String STREAMS = "org.playframework.netty.";
@@ -57,7 +60,7 @@ public final class PlayHooks {
 
   @Hook(
       in = {STREAMS + "HandlerPublisher", OLD_STREAMS + "HandlerPublisher"},
-      method = {"publishMessage", "complete"},
+      method = {"publishMessage", "complete", "exceptionCaught"},
       library = Library.PLAY)
   public static final class ReadRequestPart extends Leaves {
     @OnMethodEnter
@@ -140,6 +143,50 @@ public final class PlayHooks {
         call.hear(call.isStamped() ? StampHeaders.takeFromNetty(part) : null);
       }
       return Calls.beginCallback(future, true);
+    }
+  }
+
+  /** A connection has failed, and its request may be sent again. */
+  @Hook(
+      in = {CLIENT + SENDER, PLAYS_CLIENT + SENDER},
+      method = {"retry", "applyIoExceptionFiltersAndReplayRequest"},
+      library = Library.PLAY)
+  public static final class LoseConnection extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(@Argument(0) Object future) {
+      return Calls.beginCallback(future, true);
+    }
+  }
+
+  /** Every failure comes here. The application's own, as of an upload, keeps its past. */
+  @Hook(
+      in = {CLIENT + "NettyResponseFuture", PLAYS_CLIENT + "NettyResponseFuture"},
+      method = "abort",
+      library = Library.PLAY)
+  public static final class Abort extends CallsBack {
+    @OnMethodEnter
+    public static @Nullable Running enter(
+        @This Object future, @Argument(0) @Nullable Throwable failure) {
+      boolean reads = Calls.mayBeServers(failure);
+      if (!Frames.current().top().hasPast()) {
+        return reads ? Calls.beginCallback(future, true) : null;
+      } else if (reads) {
+        Calls.read(future);
+      }
+      return null;
+    }
+  }
+
+  @Hook(
+      in = {CLIENT + "NettyResponseFuture", PLAYS_CLIENT + "NettyResponseFuture"},
+      method = "cancel",
+      library = Library.PLAY)
+  public static final class CancelExecution {
+    @OnMethodEnter
+    public static void enter(@This Future<?> future) {
+      if (!future.isDone()) {
+        Calls.write(future);
+      }
     }
   }
 

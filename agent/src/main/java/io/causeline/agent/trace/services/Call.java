@@ -93,6 +93,9 @@ public final class Call {
   /** Whether the caller runs the callbacks itself, while it waits. */
   private boolean blocking;
 
+  /** Whether a server's call has ended early, as when its client cancels it. */
+  private volatile boolean cancelled;
+
   private Call(
       Protocol protocol,
       boolean ofClient,
@@ -139,12 +142,35 @@ public final class Call {
     }
     OwnCarrier exit = Objects.requireNonNull(recordExitAgain());
     unanswered = exit;
-    if (!isStamped()) {
-      return null;
+    return isStamped() ? stampAnew(exit, false) : null;
+  }
+
+  /**
+   * Records that a library has taken an attempt's failure itself, and sends the request again.
+   * Returns its new header, or null if it has none.
+   *
+   * @param whole whether its body is fixed
+   */
+  public @Nullable String retry(boolean whole) {
+    boolean stamped = isStamped();
+    Frame frame = beginRead();
+    try {
+      followLastCallback(frame);
+      OwnCarrier exit = writeIn(frame);
+      request = exit;
+      // Attempts may overlap, so an answer does not say which of them a server has taken.
+      unanswered = null;
+      heldBack = null;
+      return stamped ? stampAnew(exit, whole) : null;
+    } finally {
+      Frame.leave(frame);
     }
-    String header = headerOf(exit, false, 0);
+  }
+
+  private String stampAnew(OwnCarrier exit, boolean whole) {
+    String header = headerOf(exit, whole, 0);
     stampedRequest = exit.record;
-    // The old header would hide the wait, and one that is not valid counts as none.
+    // The old header would hide what came after it, and one that is not valid counts as none.
     return Objects.requireNonNullElse(header, "");
   }
 
@@ -341,6 +367,20 @@ public final class Call {
     read();
     joinCauses(frame, headers);
     return frame;
+  }
+
+  /** The same for the news that a server's call is cancelled. */
+  public Frame beginCancellation() {
+    markCancelled();
+    return beginRead();
+  }
+
+  public void markCancelled() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
   }
 
   /** A server may answer from a step that the request has not caused, so both count. */

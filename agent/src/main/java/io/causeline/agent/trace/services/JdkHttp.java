@@ -8,6 +8,7 @@ import io.causeline.agent.trace.services.Call.Protocol;
 import io.causeline.recorder.CallStamps;
 import java.lang.reflect.Method;
 import java.net.URI;
+import java.net.URLConnection;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,13 @@ public final class JdkHttp {
       methods.setSystemHeader.invoke(request, CallStamps.HEADER, stamp);
     }
     return call;
+  }
+
+  /** The same for a URL's connection. A response or a failure has led to any but its first. */
+  public static void sendByUrl(Holder connection) {
+    Calls.read(connection);
+    String host = ((URLConnection) connection).getURL().getHost();
+    connection.causelineHold(Call.make(Protocol.HTTP, host));
   }
 
   /** Notes a response's status and stamp. Returns its headers without that. */

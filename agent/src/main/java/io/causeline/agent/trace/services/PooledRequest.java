@@ -1,9 +1,12 @@
 package io.causeline.agent.trace.services;
 
+import io.causeline.agent.trace.ClassFacts;
+import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.services.Call.Protocol;
+import io.causeline.agent.weave.StandIns;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Objects;
@@ -14,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * its own request, and not all others that the pool's stream has seen.
  */
 public final class PooledRequest implements InvocationHandler {
-  private static final Listeners PROMISES = new Listeners("scala.concurrent.Promise");
+  private static final ClassFacts<StandIns> PROMISES =
+      ClassFacts.from(
+          type ->
+              new StandIns(Loaders.classBeside(type, "scala.concurrent.Promise"), Holder.class));
 
   /** A hook replaces only one argument, so the request's hook leaves its call for the promise's. */
   private static final ThreadLocal<@Nullable Call> BEING_MADE = new ThreadLocal<>();
@@ -32,7 +38,20 @@ public final class PooledRequest implements InvocationHandler {
     String host = (String) Reflect.call(pool, "hcps", "host");
     Call call = Call.make(Protocol.HTTP, host);
     BEING_MADE.set(call);
-    String stamp = call.stampRequest(host, (Boolean) Reflect.call(request, "entity", "isStrict"));
+    return stamped(request, call.stampRequest(host, isWhole(request)));
+  }
+
+  /** The same for a request that the pool sends again, since its connection has failed. */
+  public static Object retry(Object request, Object promise) {
+    Call call = Calls.heldBy(promise);
+    return call == null ? request : stamped(request, call.retry(isWhole(request)));
+  }
+
+  private static boolean isWhole(Object request) {
+    return (Boolean) Reflect.call(request, "entity", "isStrict");
+  }
+
+  private static Object stamped(Object request, @Nullable String stamp) {
     return stamp == null ? request : StampHeaders.inPekko(request, stamp);
   }
 
@@ -40,12 +59,14 @@ public final class PooledRequest implements InvocationHandler {
   public static Object standIn(Object promise) {
     Call call = Objects.requireNonNull(BEING_MADE.get());
     BEING_MADE.set(null);
-    return PROMISES.make(promise.getClass(), new PooledRequest(promise, call));
+    return PROMISES.get(promise.getClass()).make(new PooledRequest(promise, call));
   }
 
   @Override
   public @Nullable Object invoke(Object self, Method method, Object[] arguments) throws Throwable {
-    if (!method.getName().equals("complete")) {
+    if (method.getDeclaringClass() == Holder.class) {
+      return call;
+    } else if (!method.getName().equals("complete")) {
       return Listeners.forward(promise, method, arguments);
     }
     try {

@@ -64,7 +64,7 @@ public final class Waits {
   }
 
   /** Puts what the frame does from now on after these sends, which do not cause it. */
-  static void follow(Frame frame, Completion sends) {
+  public static void follow(Frame frame, Completion sends) {
     for (Completion send = frame.isRecorded() ? sends : null; send != null; send = send.also) {
       if (send.hasPast() && !follows(frame, send) && isNews(frame, send.record, send.tick, false)) {
         receive(frame, BuiltIn.COMPLETION, send.record, send.tick, "", false);
