@@ -6,4 +6,9 @@
 
 **Cause,** not yet proved. Since the fix of guest-2, `Arrivals.receive` gives all of such an actor's messages to its relay. The application's code then runs in the relay's frame: its sends count as `PoolRouterImpl`'s, and the routed message does not follow them.
 
-It is open, and no fix has been tried. `lab/finds/run wire-4` shows it.
+**Fix.** A router is transport only while a message passes none of the application's code (`Routing`). Any interceptor but the framework's few passive ones makes the actor an ordinary one.
+An adapted message, and one that is unstashed through a function, is a step of the actor. A router with `transformMessages` and no set-up had the same mistake.
+
+**Cost.** Such an actor orders what passes through it, as any actor does. One more hook runs whenever an interceptor's behavior changes; it was not measured by itself.
+
+**Test.** `transformedPool`, `transformedPoolInSetUp` and `pipedToPool` in `OrderIT`, seen failing; `lab/finds/run wire-4`. The last scene first passed with no fix, since the relay has its actor's name.

@@ -15,6 +15,7 @@
 | Helm's `lookup` | It needs the workload to exist, and rights in its namespace. Its copy would be stale by the time that the patch is applied |
 
 **What is open (admitted-23b).** An application that uses `_JAVA_OPTIONS` still loses it if the variable comes from its image or an `envFrom`, or if the patch is applied without that command. No patch can see an image's variables.
-It would take a way into the JVM that needs none of its variables, and none was tried.
+All three of the JVM's variables can be in use, so another default only moves the bug. Appending by `$(_JAVA_OPTIONS)` cannot see an image's value,
+and a JVM that was given that text unexpanded refused to start. What remains is a preloaded native library or an admission webhook that reads images. Neither was built.
 
 **Tests.** The find, and `install` in `lab/deploy/chart.py`, which runs the printed commands twice against a real API server.

@@ -6,4 +6,8 @@
 
 **Cause,** not yet proved. `ClassPath.namesakesFor` looks only for classes, and a case with no parameters has none of its own.
 
-It is open, and no fix has been tried. `lab/finds/run wire-6` shows it.
+**Fix.** `OwnClasses` also looks among the constants of enums' companions. Such a case is a message if its enum is.
+
+**Cost.** On Scala 3, each new name in the rules has the agent's own thread read the companions that have an anonymous class. A mere text `"Done"` in an enum's companion puts that name in doubt.
+
+**Test.** `OwnClassesTest.aCaseOfAScala3EnumIsFoundThoughItHasNoClass`, seen failing; `lab/finds/run wire-6`.

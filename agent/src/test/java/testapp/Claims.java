@@ -54,6 +54,11 @@ final class Claims {
     System.out.println(String.join("\t", "CLAIM", note.id(), "is sent by", sender));
   }
 
+  /** Its sender is the application's, and no relay of the same name. */
+  static void sentByAnActor(Note note) {
+    System.out.println(String.join("\t", "CLAIM", note.id(), "has a sender that is", "PLAIN"));
+  }
+
   static void recordsAtMost(String actor, int count) {
     String claim = Scene.newId("records") + "\thas at most\t" + count;
     System.out.println(String.join("\t", "CLAIM", claim, Scene.named(actor)));

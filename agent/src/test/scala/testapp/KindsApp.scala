@@ -39,10 +39,11 @@ object KindsApp {
     system.spawnAnonymous(buysOnlyIf(false, system))
     system.spawnAnonymous(new BuyersShop().collapse())
     system.spawnAnonymous(Stall())
+    system.spawnAnonymous(new Chain().delegate())
     system.actorOf(Props(new Unmade(throwOnce())), "unmade")
     system.actorOf(Props[Actor](new Unmade(throwOnce())), "unknown")
     system.stop(system.actorOf(Props(new Dying), "dying"))
-    require(done.tryAcquire(typed.size + classic.size + 13, 60, SECONDS))
+    require(done.tryAcquire(typed.size + classic.size + 14, 60, SECONDS))
     Await.ready(system.terminate(), 60.seconds)
   }
 
@@ -106,6 +107,16 @@ object KindsApp {
   object Stall {
     def limit(): Int = { done.release(); throw new NoSuchElementException }
     def apply(): Behavior[String] = Behaviors.setup(context => new Stall(limit()).running(context))
+  }
+
+  class Chain extends Shop {
+    private val branch: Shop = new BuyersShop
+
+    def delegate(): Behavior[String] = Behaviors.setup { context =>
+      done.release()
+      if (context != null) throw new UnsupportedOperationException
+      branch.make(context)
+    }
   }
 
   class BuyersShop extends Shop {

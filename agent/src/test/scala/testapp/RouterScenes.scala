@@ -1,10 +1,11 @@
 package testapp
 
 import java.util.concurrent.LinkedBlockingQueue
-import org.apache.pekko.actor.typed.Behavior
+import org.apache.pekko.actor.typed.{Behavior, SupervisorStrategy}
 import org.apache.pekko.actor.typed.receptionist.{Receptionist, ServiceKey}
 import org.apache.pekko.actor.typed.scaladsl.{ActorContext, Behaviors, Routers}
 import org.apache.pekko.actor.typed.scaladsl.adapter._
+import scala.concurrent.Future
 
 /** Routers that the application's own set-up returns. */
 final class RouterScenes(shared: Shared) {
@@ -19,11 +20,33 @@ final class RouterScenes(shared: Shared) {
       context.system.receptionist ! Receptionist.Register(key, context.spawnAnonymous(worker))
       Routers.group(key)
     })
+    play("supervisedPoolInSetUp")(routes(_ => KindsApp.underSupervisor(Routers.pool(2)(worker), SupervisorStrategy.restart)))
+    def transforming = Routers.pool(2)(worker).transformMessages[Note] { case job => audit(job) }
+    play("transformedPool")(audits(system.spawn(transforming, _) ! Note.root("job")))
+    play("transformedPoolInSetUp")(audits(system.spawn(Behaviors.setup[Note](_ => transforming), _) ! Note.root("job")))
+    play("pipedToPool")(audits(system.spawn(Behaviors.setup[Note] { context =>
+      context.pipeToSelf(Future.unit)(_ => audit(Note.root("job")))
+      Routers.pool(2)(worker)
+    }, _)))
+    play("wrappedForPool")(audits(system.spawn(Behaviors.withStash[Note](1) { stash =>
+      Behaviors.receiveMessage(job => stash.stash(job).unstash(Routers.pool(2)(worker), 1, audit))
+    }, _) ! Note.root("job")))
     play("raceThroughPool") {
       val pool = system.spawnAnonymous(Behaviors.setup[Note](_ => Routers.pool(2)(worker)))
       def route() = (step { val job = Note.root("job"); pool ! job; job }, take(marks))
       Claims.notBefore(route()._1, route()._2)
     }
+  }
+
+  private def audit(job: Note): Note = { marks.add(mark()); job }
+
+  private def audits(start: String => Any): Unit = {
+    val name = Scene.named("front")
+    start(name)
+    val audited = take(marks)
+    Claims.sentBy(audited, name)
+    Claims.sentByAnActor(audited)
+    Claims.before(audited, take(marks))
   }
 
   private def routes(router: ActorContext[Note] => Behavior[Note]): Unit = {

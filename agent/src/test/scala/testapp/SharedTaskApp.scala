@@ -1,6 +1,6 @@
 package testapp
 
-import java.util.concurrent.{CountDownLatch, Executors, LinkedBlockingQueue}
+import java.util.concurrent.{CompletableFuture, CountDownLatch, Executors, LinkedBlockingQueue}
 import org.apache.pekko.actor.{ActorSystem, Props}
 import org.apache.pekko.event.Logging
 
@@ -28,6 +28,13 @@ object SharedTaskApp {
       println(s"second ${take(marks).id}")
       step(pool.execute(task))
       println(s"third ${take(marks).id}")
+      val late = new CompletableFuture[String]
+      // The JDK calls this just before it looks at the two futures.
+      val early = new CompletableFuture[String] {
+        override def toCompletableFuture: CompletableFuture[String] = { step(complete("")); this }
+      }
+      step(late.runAfterEitherAsync(early, () => marks.add(mark()), (task: Runnable) => { step(late.complete("")); task.run() }))
+      println(s"tie ${take(marks).id}")
       val serial = new testlibrary.Workers.Serial
       step(serial.execute(() => marks.add(mark())))
       step(serial.runOn(pool))

@@ -13,7 +13,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -76,6 +75,8 @@ public final class DryRun {
     if (reasons.isEmpty()) {
       recorded.forEach(System.out::println);
       describeLibraries();
+      System.out.println(
+          "not checked: classic remoting or a scheduler that is chosen outside application.conf");
     }
     System.exit(reasons.isEmpty() ? 0 : WOULD_BE_A_GAP);
   }
@@ -149,13 +150,19 @@ public final class DryRun {
     }
   }
 
-  /** Empty unless {@code application.conf} gives it a plain value. */
+  /** Empty unless {@code application.conf} gives it a value. */
   private static String setting(String path) throws ReflectiveOperationException {
     try {
       Object config =
           load("com.typesafe.config.ConfigFactory").getMethod("defaultApplication").invoke(null);
-      Method getString = load("com.typesafe.config.Config").getMethod("getString", String.class);
-      return (String) getString.invoke(config, path);
+      Class<?> type = load("com.typesafe.config.Config");
+      Class<?> options = load("com.typesafe.config.ConfigResolveOptions");
+      Object lenient =
+          options
+              .getMethod("setAllowUnresolved", boolean.class)
+              .invoke(options.getMethod("defaults").invoke(null), true);
+      Object resolved = type.getMethod("resolve", options).invoke(config, lenient);
+      return (String) type.getMethod("getString", String.class).invoke(resolved, path);
     } catch (InvocationTargetException | ClassNotFoundException notGiven) {
       return "";
     }

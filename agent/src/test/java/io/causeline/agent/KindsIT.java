@@ -76,6 +76,15 @@ class KindsIT {
   }
 
   @Test
+  void oneThatCallsAnotherObjectDoesNotGetTheKindThatItsOwnWouldMake() {
+    assertThat(records.of(RecordKind.FAIL))
+        .filteredOn(failure -> failure.message().equals("UnsupportedOperationException"))
+        .map(failure -> failure.role().kind())
+        .hasSize(1)
+        .doesNotContain("Browser");
+  }
+
+  @Test
   void anEntityBehindAControllerOrASupervisorIsOneAndItsIdIsHidden() throws Exception {
     Records entities = play("WrappedEntitiesApp", "Hello");
     assertThat(entities.of(RecordKind.START))

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,11 +79,23 @@ class OrderIT {
   @ParameterizedTest
   @ValueSource(strings = {"none", "waiting", "cancelled", "discarded"})
   void aTaskThatReachesAPoolUnseenIsNoRoot(String rootsTask) throws Exception {
+    assertNoRoot(rootsTask);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void norIsOneWithTheHashOfARootsTask() throws Exception {
+    assertNoRoot("waiting", "-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=2");
+  }
+
+  private static void assertNoRoot(String rootsTask, String... jvmOptions) throws Exception {
     List<CapturePlan.Capture> captures = new ArrayList<>(FakeMonitor.NAMED.captures());
     captures.add(new CapturePlan.Capture(EventKind.SEND, "Doer", "Note", List.of("id")));
     var plan = new CapturePlan(1, List.of("id"), List.of(), List.of(), List.of(), captures);
     try (FakeMonitor monitor = new FakeMonitor(plan, FakeMonitor.Manner.KEEPS)) {
-      App.run(List.of(App.agent(monitor, "unseen")), "UnseenTaskApp", rootsTask);
+      List<String> options = new ArrayList<>(List.of(jvmOptions));
+      options.add(App.agent(monitor, "unseen"));
+      App.run(options, "UnseenTaskApp", rootsTask);
       assertThat(monitor.records().withUnknownPast()).hasSize(1);
       assertThat(monitor.records().of(RecordKind.ROOT))
           .map(Records::idOf)
@@ -104,7 +117,7 @@ class OrderIT {
       assertThat(records.all())
           .filteredOn(entry -> entry.kind() != RecordKind.STEP && hasUnknownCause(entry, all))
           .map(Records::idOf)
-          .contains(result.value("first"), result.value("second"))
+          .contains(result.value("first"), result.value("second"), result.value("tie"))
           .doesNotContain(result.value("third"));
       assertThat(records.all())
           .as("the tasks of an unknown library's executor")
@@ -170,6 +183,7 @@ class OrderIT {
     String found =
         switch (claim[2]) {
           case "is sent by" -> "is sent by " + first.actorId();
+          case "has a sender that is" -> "has a sender that is " + first.role().nature();
           case "is received after" ->
               isBefore(requireNonNull(sends.get(claim[3])), receiveOf(claim[1]))
                   ? expected

@@ -33,7 +33,9 @@ class AgentCheckIT {
 
   @Test
   void saysWhyANodeWouldBeAGap() throws Exception {
-    Files.writeString(folder.resolve("application.conf"), "pekko.remote.artery.enabled = off");
+    Files.writeString(
+        folder.resolve("application.conf"),
+        "modern = off, pekko.remote.artery.enabled = ${modern}, other = ${NOT_SET}");
 
     var classic = Packaged.run("agent-check", "--classpath", folder + ":" + APPLICATION);
     var none = Packaged.run("agent-check", "--classpath", folder, "--json");

@@ -62,8 +62,10 @@ public final class OwnClasses {
   /**
    * A jar or folder, with the hashes of its classes' simple names, and how many each root package
    * has.
+   *
+   * @param companions the hashes of the files that may be those of Scala 3 enums' companions
    */
-  private record Place(Listing listing, int[] names, Map<String, Integer> roots) {
+  private record Place(Listing listing, int[] names, int[] companions, Map<String, Integer> roots) {
     boolean mayHave(String simpleName) {
       return Arrays.binarySearch(names, simpleName.hashCode()) >= 0;
     }
@@ -71,6 +73,8 @@ public final class OwnClasses {
 
   private final List<Path> paths;
   private final List<Place> places = new ArrayList<>();
+  private boolean hasScala3;
+  private boolean cutShort;
 
   public OwnClasses(List<Path> classPath) {
     this(classPath, List.of());
@@ -95,6 +99,7 @@ public final class OwnClasses {
 
   private void add(Listing listing) {
     IntStream.Builder names = IntStream.builder();
+    IntStream.Builder companions = IntStream.builder();
     Map<String, Integer> roots = new HashMap<>();
     visitAll(
         listing,
@@ -102,10 +107,20 @@ public final class OwnClasses {
           names.add(simpleName(name).hashCode());
           if (!isFrameworks(name)) {
             roots.merge(rootOf(name), 1, Integer::sum);
+            int anonymous = name.lastIndexOf("$anon$");
+            if (anonymous > 0) {
+              companions.add((name.substring(0, anonymous) + SUFFIX).hashCode());
+            }
           }
+          hasScala3 |= name.equals("scala/reflect/Enum.class");
           return true;
         });
-    places.add(new Place(listing, names.build().sorted().toArray(), roots));
+    places.add(
+        new Place(
+            listing,
+            names.build().sorted().toArray(),
+            companions.build().distinct().sorted().toArray(),
+            roots));
   }
 
   /**
@@ -140,9 +155,42 @@ public final class OwnClasses {
             });
       }
     }
+    for (String file : hasScala3 ? enumCases(simpleNames) : List.<String>of()) {
+      byRoot.computeIfAbsent(rootOf(file), root -> new ArrayList<>()).add(binaryName(file));
+    }
     Set<String> own = new HashSet<>();
     byRoot.forEach((root, names) -> own.addAll(isApplications(root) ? names : List.of()));
     return own;
+  }
+
+  /**
+   * The files that the cases of Scala 3 enums would have. Those with no parameters share an
+   * anonymous class, and are named only among their companion's constants.
+   */
+  private List<String> enumCases(Set<String> simpleNames) {
+    List<String> files = new ArrayList<>();
+    for (Place place : places.stream().filter(it -> it.companions.length > 0).toList()) {
+      visit(
+          place.listing,
+          (name, contents) -> {
+            if (Arrays.binarySearch(place.companions, name.hashCode()) >= 0) {
+              String text = new String(read(contents), ISO_8859_1);
+              simpleNames.stream()
+                  .filter(
+                      it ->
+                          text.contains("fromOrdinal")
+                              && text.contains("\1\0" + (char) it.length() + it))
+                  .forEach(it -> files.add(name.replace(SUFFIX, it + SUFFIX)));
+            }
+            return true;
+          });
+    }
+    return files;
+  }
+
+  /** Whether a folder has too many files to list, so that any class may be among the rest. */
+  public boolean isCutShort() {
+    return cutShort;
   }
 
   /** Whether the file of any class under this one's root package passes a test. */
@@ -230,10 +278,11 @@ public final class OwnClasses {
     }
   }
 
-  private static boolean visitFolder(Path folder, Visitor visitor) throws IOException {
+  private boolean visitFolder(Path folder, Visitor visitor) throws IOException {
     Path real = folder.toRealPath();
     try (Stream<Path> files = Files.walk(real)) {
-      for (var each = files.limit(FILES_MAX).iterator(); each.hasNext(); ) {
+      var each = files.iterator();
+      for (int left = FILES_MAX; left > 0 && each.hasNext(); left--) {
         Path file = each.next();
         if (file.toString().endsWith(SUFFIX)) {
           String name = real.relativize(file).toString().replace(File.separatorChar, '/');
@@ -242,6 +291,7 @@ public final class OwnClasses {
           }
         }
       }
+      cutShort |= each.hasNext();
     }
     return true;
   }

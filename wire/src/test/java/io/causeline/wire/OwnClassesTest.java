@@ -47,6 +47,18 @@ class OwnClassesTest {
         .containsExactlyInAnyOrder("freight.Done", "freight.docks.Main$Ack");
   }
 
+  @Test
+  void aCaseOfAScala3EnumIsFoundThoughItHasNoClass() throws IOException {
+    Map<String, String> files =
+        Map.of(
+            "scala/reflect/Enum.class", "",
+            "freight/Dock.class", USES_PEKKO,
+            "freight/Reply$.class", "fromOrdinal\1\0\4Done\1\0\7Refused",
+            "freight/Reply$$anon$1.class", "");
+    assertThat(new OwnClasses(List.of(jar("app.jar", files))).named(Set.of("Done", "Ref")))
+        .containsExactly("freight.Reply$Done");
+  }
+
   private Path jar(String name, Map<String, String> files) throws IOException {
     try (var out = new ZipOutputStream(Files.newOutputStream(folder.resolve(name)))) {
       for (var file : files.entrySet()) {

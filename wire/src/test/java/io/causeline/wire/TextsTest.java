@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class TextsTest {
   private static final String UNITS = "a?…\uFFFD\uD83D\uD83E\uDE00\uDD14";
@@ -37,6 +38,14 @@ class TextsTest {
   @Test
   void wholeEmojiStayAsTheyAre() {
     assertThat(arrived("al\uD83D\uDE00")).isEqualTo("al\uD83D\uDE00");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void twoLongTextsThatWereMadeToShareAHashDiffer() {
+    String start = "x".repeat(300);
+    assertThat(arrived(start + "b3351fddd760cfad" + (char) 0x947E))
+        .isNotEqualTo(arrived(start + "ec6637a0939126dc" + (char) 0x2FDB));
   }
 
   private static OptionalInt order(String one, String other) {

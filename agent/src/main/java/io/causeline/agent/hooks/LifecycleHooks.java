@@ -11,6 +11,7 @@ import io.causeline.agent.trace.actors.Arrivals;
 import io.causeline.agent.trace.actors.Deaths;
 import io.causeline.agent.trace.actors.Ending;
 import io.causeline.agent.trace.actors.Lane;
+import io.causeline.agent.trace.actors.Routing;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -110,6 +111,21 @@ public final class LifecycleHooks {
       TracedActor traced = Lane.runningTraced();
       if (traced != null) {
         traced.refine(behavior.getClass());
+      }
+    }
+  }
+
+  /** One is made before the behavior inside it starts, and another after. */
+  @Hook(
+      in = "actor.typed.internal.InterceptorImpl",
+      method = Hook.CONSTRUCTOR,
+      probed = Probed.TYPED)
+  public static final class Intercepted {
+    @OnMethodExit
+    public static void exit(@Argument(0) Object interceptor) {
+      TracedActor traced = Lane.runningTraced();
+      if (traced != null) {
+        Routing.intercept(traced, interceptor);
       }
     }
   }

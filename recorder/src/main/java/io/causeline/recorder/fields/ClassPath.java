@@ -90,6 +90,9 @@ public final class ClassPath {
     }
     if (!names.isEmpty()) {
       found.addAll(list().named(names));
+      if (list().isCutShort()) {
+        names.forEach(name -> found.add("(a class among too many files)." + name));
+      }
     }
     if (search == null && finder != null) {
       search = new MessageSearch(list(), finder, loader);

@@ -73,15 +73,27 @@ final class MessageSearch {
         : Fit.NO;
   }
 
+  /** A case of a Scala 3 enum may have no class, but only a field in the enum's companion. */
+  private Class<?> classOf(String name) throws ReflectiveOperationException {
+    try {
+      return Class.forName(name, false, loader.get());
+    } catch (ClassNotFoundException perhapsACase) {
+      int last = name.lastIndexOf('$') + 1;
+      return Class.forName(name.substring(0, last), false, loader.get())
+          .getField(name.substring(last))
+          .getType();
+    }
+  }
+
   private Set<String> withSupertypes(String name) {
     Set<String> names = new HashSet<>(Set.of(name));
     try {
-      Supertypes.of(Class.forName(name, false, loader.get())).stream()
+      Supertypes.of(classOf(name)).stream()
           .map(Class::getName)
           .filter(it -> !TypeNames.isFrameworks(it))
           .forEach(names::add);
       return names;
-    } catch (ClassNotFoundException | LinkageError notInThisLoader) {
+    } catch (ReflectiveOperationException | LinkageError notInThisLoader) {
       return names;
     }
   }

@@ -80,6 +80,9 @@ public final class Activation {
 
   private boolean stoppedByUnstashed;
 
+  /** Whether a function of the application's sees what the handler unstashes. */
+  boolean wrapsUnstashed;
+
   /** See {@link #postpone}. */
   private @Nullable List<Runnable> postponed;
 
@@ -472,6 +475,7 @@ public final class Activation {
     stashedAs = null;
     resumed = null;
     stoppedByUnstashed = false;
+    wrapsUnstashed = false;
     postponed = null;
   }
 

@@ -24,7 +24,7 @@ public final class Arrivals {
   @DontInline
   public static Frame receive(ActorHolder actorCell, Parcel envelope) {
     TracedActor held = (TracedActor) Objects.requireNonNull(actorCell.causelineHeld());
-    TracedActor traced = held.router == null ? held : held.router;
+    TracedActor traced = Routing.takerOf(held, envelope.causelineMessage());
     StoreRequests.stampAnswer(traced, envelope);
     Frames stack = Frames.current();
     Frame outer = stack.top();

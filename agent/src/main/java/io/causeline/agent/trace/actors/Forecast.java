@@ -24,6 +24,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -63,6 +64,9 @@ final class Forecast {
 
   /** The classes of the objects that the set-up has captured or made, on which it may call. */
   private final List<Class<?>> receivers;
+
+  /** The declared types of the objects that it gets in any other way. */
+  private final Set<Type> fetched = new HashSet<>();
 
   private final Set<String> methodsRead = new HashSet<>();
   private final Set<Class<?>> made = new HashSet<>();
@@ -166,9 +170,32 @@ final class Forecast {
         follow(Type.getInternalName(receiver), call.name, call.desc);
       }
     }
-    if (fitting.isEmpty()) {
+    if (fitting.isEmpty() || hasFetchedA(named)) {
       noteAnyOf(Type.getReturnType(call.desc));
     }
+  }
+
+  private boolean hasFetchedA(Class<?> named) throws ClassNotFoundException {
+    for (Type type : fetched) {
+      if (type.getSort() == Type.OBJECT && named.isAssignableFrom(load(type.getInternalName()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The function's own fields hold what it has captured. */
+  private void noteFetch(AbstractInsnNode step) {
+    Type type = Type.VOID_TYPE;
+    if (step instanceof FieldInsnNode field
+        && !field.owner.equals(Type.getInternalName(receivers.get(0)))) {
+      type = Type.getType(field.desc);
+    } else if (step instanceof MethodInsnNode call) {
+      type = Type.getReturnType(call.desc);
+    } else if (step instanceof TypeInsnNode cast && cast.getOpcode() == Opcodes.CHECKCAST) {
+      type = Type.getObjectType(cast.desc);
+    }
+    fetched.add(type.getSort() == Type.ARRAY ? type.getElementType() : type);
   }
 
   private static boolean mayBeOverridden(Class<?> type, MethodInsnNode call) throws IOException {
@@ -213,6 +240,7 @@ final class Forecast {
           && lambda.bsmArgs[1] instanceof Handle body) {
         follow(body.getOwner(), body.getName(), body.getDesc());
       }
+      noteFetch(step);
     }
   }
 

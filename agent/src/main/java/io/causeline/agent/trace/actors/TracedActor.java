@@ -55,12 +55,6 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   private static final ClassFacts<Traits> TRAITS = ClassFacts.from(TracedActor::traitsOf);
 
-  private static final List<String> ROUTERS =
-      List.of("actor.typed.internal.routing.", "actor.typed.internal.pubsub.");
-
-  private static final ClassFacts<Boolean> ROUTES =
-      ClassFacts.from(type -> Framework.startsWithAny(Framework.nameOf(type), ROUTERS));
-
   private final Object self;
 
   /** The shard's child that this actor is, or is supervised by. */
@@ -276,6 +270,11 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     }
   }
 
+  /** For a router that turns out to have the application's code around it. */
+  void becomeApplications(Class<?> type) {
+    become(Role.APPLICATION, Authors.named(type));
+  }
+
   private boolean isUsers() {
     return entity != null || get().startsWith("/user");
   }
@@ -292,7 +291,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
 
   /** Learns the class of a behavior object that a typed actor's set-up has made. */
   public void refine(Class<?> type) {
-    if (ROUTES.get(type)) {
+    if (Routing.routes(type)) {
       beginRouting(type);
     } else if (isTypePending()) {
       refinePending(type);

@@ -23,6 +23,10 @@ public final class Unstashing {
     if (Framework.owns(type) || type.getName().startsWith("scala.$less$colon$less")) {
       return wrap;
     }
+    Activation activation = Frames.current().top().activation();
+    if (activation != null) {
+      activation.wrapsUnstashed = true;
+    }
     ClassLoader loader = buffer.getClass().getClassLoader();
     Class<?> function =
         signature.contains(SCALA_FUNCTION)
@@ -35,7 +39,7 @@ public final class Unstashing {
   public static void resume(Stashed node) {
     Frame frame = Frames.current().top();
     TracedActor router = frame.traced == null ? null : frame.traced.router;
-    if (router != null && frame.activation() != null) {
+    if (router != null && frame.activation() != null && !frame.activation.wrapsUnstashed) {
       frame = frame.stack.next().push(Frame.Mode.FRAMEWORK, Frame.Relays.SAME);
       frame.traced = router;
     }

@@ -35,6 +35,9 @@ public abstract class StageCallback {
   /** Which of two sources it takes, once that is known. */
   private volatile @Nullable Object winner;
 
+  /** Whether both were completed between two looks, so that either may have won. */
+  private volatile boolean tied;
+
   /** Its own future; null if the JDK runs the callback before it has handed that out. */
   private @Nullable Object dependent;
 
@@ -49,6 +52,8 @@ public abstract class StageCallback {
     this.second = second;
     setUp = SetUp.callback();
     choose();
+    // Of two that are complete from the start, the JDK takes the first.
+    tied = false;
   }
 
   /** Notes that the JDK is about to run the callback, hand it to an executor, or pass it by. */
@@ -79,6 +84,7 @@ public abstract class StageCallback {
     if (manner == Manner.TAKES_EITHER && winner == null) {
       Object done = JdkFutures.isDone(first) ? first : JdkFutures.isDone(second) ? second : null;
       if (done != null) {
+        tied = done != second && JdkFutures.isDone(second);
         winner = done;
       }
     }
@@ -102,6 +108,9 @@ public abstract class StageCallback {
     Object source = source();
     // The JDK looks at another moment than the hooks do, and the value shows which it has found.
     Object rival = source == first ? second : first;
+    if (tied && (!given || JdkFutures.holds(source, value) == JdkFutures.holds(rival, value))) {
+      return Completion.UNKNOWN;
+    }
     boolean overtaken =
         manner == Manner.TAKES_EITHER
             && given
