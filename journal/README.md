@@ -123,6 +123,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The hardware's limit for one message](decisions/roofline.md)
 - [Room for a burst's indexes and cells](decisions/room-for-a-burst.md)
 - [The rule language and its plan](decisions/rule-language.md)
+- [Work that stops two monitors is given up](decisions/runaway-work.md)
 - [Runs on a thousand machines, and what adding monitors gains](decisions/scale-runs.md)
 - [Sets of rules](decisions/sets-of-rules.md)
 - [Shipping from a process of its own](decisions/shipper-process.md)
@@ -136,6 +137,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
+- [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Totals, less often](decisions/totals-less-often.md)
@@ -195,6 +197,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [hooks-6f and hooks-6g: a stash that the handler's own code did not show](bugs/actors/hooks-6f-a-library-stashes.md)
 - [A continuation takes its step's number from the outcome (hooks-6l-number)](bugs/actors/hooks-6l-a-continuations-step.md)
 - [kin-1: a group router's dead letter does not follow its last routee's end](bugs/actors/kin-1-last-routee-gone.md)
+- [A set-up that threw was blamed on another kind (the rest of last-1)](bugs/actors/last-1-another-objects-factory.md)
 - [last-1, last-2 and the rest of connectors-3: a set-up's kind was guessed](bugs/actors/last-1-forecast-kinds.md)
 - [mix-1 and mix-2: finding an actor gone was not after its end](bugs/actors/mix-1-actor-found-gone.md)
 - [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
@@ -215,6 +218,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A rule with `[]` used up a collection (admitted-2)](bugs/agent/a-collection-used-up.md)
 - [One failure under `thenCombine` filled the heap (jvm-1)](bugs/agent/a-failure-under-then-combine.md)
+- [A hook counted as placed once one of its methods matched](bugs/agent/a-hook-with-one-of-its-methods.md)
 - [Draining a pool's queue in batches took thousands of times as long (jvm-12)](bugs/agent/a-queue-copied-at-each-drain.md)
 - [A message that was about to be stashed at the exit was reported as handled (admitted-19)](bugs/agent/a-stash-cut-off-by-the-exit.md)
 - [On JDK 21, one `submit` to a virtual-thread executor made the node a gap (jvm-7)](bugs/agent/a-virtual-submit-on-jdk-21.md)
@@ -228,8 +232,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
 - [A hole lay between a dead process's node and the next](bugs/agent/chaos-2-hole-between-two-nodes.md)
 - [The agent kept every class that it had met (jvm-2)](bugs/agent/classes-never-unloaded.md)
+- [The chart's patch could keep a pod that runs as root from starting](bugs/agent/init-container-in-a-root-pod.md)
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
+- [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
@@ -253,17 +259,23 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [api-9, libs-5: one cluster silenced another's alerts](bugs/alerts/api-9-two-clusters-in-one-prometheus.md)
 - [`groups reopen` leaves a mute that no group shows (chore-5)](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md)
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
+- [clients-2 (rest): Prometheus counted a repeated late check twice](bugs/alerts/clients-2-repeated-late-check.md)
 - [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
+- [edge-7 (rest): a monitor that caught up repeated a page](bugs/alerts/edge-7-catching-up-repeats-a-page.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
 - [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
 - [store-2: a webhook posted a gap's open version after its closed one](bugs/alerts/store-2-webhook-reopens-a-gap.md)
 - [store-4: a webhook counted items that it had delivered as given up](bugs/alerts/store-4-webhook-counts-taken-as-lost.md)
+- [A webhook's success counted as a failure, because of its body](bugs/alerts/success-with-an-odd-body.md)
+- [A promoted rule alerted for its suspects as a shadow](bugs/alerts/suspects-alert-after-a-promotion.md)
 - [tell-1: a webhook lost a gap that was first held back and then set aside](bugs/alerts/tell-1-held-gap-set-aside.md)
 - [tell-3 and tell-4: two alerts outlived the edit that mended them](bugs/alerts/tell-3-figures-that-outlive-an-edit.md)
+- [tell-3 (rest): renaming a pattern's variables hid its error](bugs/alerts/tell-3-renamed-variables.md)
 - [tell-6: a webhook gave up a report at its first 403](bugs/alerts/tell-6-one-refusal-gives-up.md)
+- [A webhook's host with an underscore was refused for a false reason](bugs/alerts/webhook-host-with-an-underscore.md)
 
 ### Clients
 
@@ -280,12 +292,37 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [connectors-13: a malformed change switched checking off](bugs/clients/connectors-13-coerced-changes.md)
 - [Under a retention, the open page missed new reports (edge-5)](bugs/clients/edge-5-page-under-a-retention.md)
 - [A reader of the feed is sent back to its start (feed-restarts)](bugs/clients/feed-restarts.md)
+- [A search for a key's gaps missed other spellings of it](bugs/clients/gaps-by-key-as-typed.md)
 - [An empty filter was dropped (late-3)](bugs/clients/late-3-empty-filter.md)
 - [Deleted reports came back](bugs/clients/operator-10-deleted-reports-return.md)
 - [page-1 to page-11: what the page got wrong](bugs/clients/page-1-what-the-page-got-wrong.md)
 - [page-12 to page-19: green that was not earned, and explanations that misled](bugs/clients/page-12-coverage-and-explanations.md)
 - [page-20 and page-41: the page went on showing what was no longer there](bugs/clients/page-20-suspect-that-became-a-report.md)
 - [page-21: a busy actor's story changed under its reader](bugs/clients/page-21-story-moves-under-its-reader.md)
+- [page-23: a violating effect was said to be no trigger](bugs/clients/page-23-effects-said-to-be-no-trigger.md)
+- [page-24: a hidden end cut an event's effects](bugs/clients/page-24-hidden-end-cuts-effects.md)
+- [page-25: a story hid that it had older records](bugs/clients/page-25-older-records-unsaid.md)
+- [page-26: "All events of" a key with an old report found none](bugs/clients/page-26-all-events-of-an-old-report.md)
+- [page-27: the same search again showed the old verdicts](bugs/clients/page-27-same-search-stays-stale.md)
+- [page-28: a mute's badge outlasted its end](bugs/clients/page-28-mute-outlasts-its-end.md)
+- [page-29: a fault was shown with the times of its widest rule](bugs/clients/page-29-incident-has-others-times.md)
+- [page-30: gaps that were checked late looked unchecked](bugs/clients/page-30-checked-late-unmarked.md)
+- [page-31: two lists were cut with no note](bugs/clients/page-31-lists-cut-with-no-note.md)
+- [page-32: one open incident counted as several open gaps](bugs/clients/page-32-open-gaps-count-parts.md)
+- [page-33: a mistaken search for suspects found nothing, with no reason](bugs/clients/page-33-suspects-search.md)
+- [page-34: a suspect led to a part of its gap, and not to the loss](bugs/clients/page-34-suspect-leads-to-a-part.md)
+- [page-35: quiet reports looked like those that alerted](bugs/clients/page-35-quiet-reports-unmarked.md)
+- [page-36: each page of a story gave the first page's end](bugs/clients/page-36-older-page-has-the-first-end.md)
+- [page-37: a padded key was not found, and a key could reverse the text](bugs/clients/page-37-odd-keys.md)
+- [page-39: Rules did not mark a rule that is off, or explain its count](bugs/clients/page-39-rules-tab.md)
+- [page-40: the catalog did not find a pattern as a rule writes it](bugs/clients/page-40-catalog-filter.md)
+- [page-42: tabs and last columns ran off the side](bugs/clients/page-42-narrow-screens.md)
+- [page-43: a `found-gone` link was an unexplained dotted line](bugs/clients/page-43-found-gone-unlabelled.md)
+- [page-44: a busy actor's violations were lost among its verdicts](bugs/clients/page-44-busy-actors-verdicts.md)
+- [page-45: a cleared set's history could not be reached](bugs/clients/page-45-cleared-set.md)
+- [page-46: screens were blank while they loaded, and a move lost the reader's place](bugs/clients/page-46-blank-screens-and-lost-place.md)
+- [page-47: `demo` ignored `TMPDIR`](bugs/clients/page-47-demo-ignores-tmpdir.md)
+- [tell-7b, history-1d and connectors-17b: what three fixes left, and two doubts that were none](bugs/clients/rows-that-stay-open.md)
 - [tell-2: the page behind `causeline web` stayed with a removed monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md)
 - [tell-8: followers of a monitor that was given a vote skipped reports](bugs/clients/tell-8-feed-skips-at-a-new-vote.md)
 
@@ -329,10 +366,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [With two cores, a task of the default executor was a root](bugs/futures/default-executor-on-two-cores.md)
 - [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
+- [Reading a fork-join task's failure with `getException` was no wait](bugs/futures/get-exception.md)
 - [gone-4: another future's result was taken for the piped one](bugs/futures/gone-4-the-wrong-future-was-piped.md)
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
 - [`invokeAll` on virtual threads did not come after its tasks (jvm-8)](bugs/futures/invoke-all-on-virtual-threads.md)
 - [On JDK 21.0.2, joining a virtual thread ordered nothing (jvm-11)](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md)
+- [noted-19: `runAfterEither` could follow the future that lost](bugs/futures/noted-19-a-tie-of-either.md)
 - [The order among a parallel stream's parts was lost (jvm-3)](bugs/futures/parts-of-a-parallel-stream.md)
 - [Under `through`, a periodic run did not follow the run before the last (admitted-9)](bugs/futures/periodic-runs-under-through.md)
 - [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
@@ -351,6 +390,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A dead node left more unchecked than its check allows (K18)](bugs/gaps/K18-dead-node.md)
 - [K18, in part: an old loss left new keys unchecked for as long as its actors lived](bugs/gaps/K18-old-loss-doubts-new-keys.md)
 - [K4: gaps came for time that `checkedThrough` had long passed (open, in part)](bugs/gaps/K4-gap-for-the-past.md)
+- [Triggers that had read as healthy got a gap later (K4, the rest)](bugs/gaps/K4-rest-healthy-time.md)
 - [K7: a gap that stayed unstored could be lost in a takeover (ruled out)](bugs/gaps/K7-unstored-gap.md)
 - [A gap whose late checking an upgrade had ended was called checked (admin-11)](bugs/gaps/admin-11-upgrade-ends-a-late-check.md)
 - [A silence that outlasted the log was called checked (admin-12)](bugs/gaps/admin-12-silence-longer-than-the-log.md)
@@ -381,11 +421,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
-- [A silent node's peer with no agent gets no gap (ordeal-1)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
+- [A peer that only a silent node knew got no gap (ordeal-1, core-4d's rest)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
 - [An outage's gap leaves out matches that late checking has opened again (ordeal-2)](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md)
+- [A short silence was never checked, since its copy expired with a long one's (ordeal-3)](bugs/gaps/ordeal-3-copy-expires-with-another.md)
 - [A short silence expires with a long one, and is never checked late (ordeal-3)](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md)
 - [A suspect is cleared while its match is open (ordeal-4)](bugs/gaps/ordeal-4-open-match-is-cleared.md)
+- [page-38: a story from the archive had losses that were none](bugs/gaps/page-38-archived-silence.md)
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
+- [A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)](bugs/gaps/second-loss-rest.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
 - [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
@@ -399,6 +442,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Retention deleted a new gap at once](bugs/gaps/upkeep-4-gap-expires-unseen.md)
 - [A JVM that joins as a new node (verdicts-2, verdicts-10)](bugs/gaps/verdicts-2-restarted-agent-process.md)
 - [Records that did arrive were never checked (verdicts-8, verdicts-9)](bugs/gaps/verdicts-9-late-checking-with-silent-nodes.md)
+- [One node's taint made the witness end the JVMs of another with the same kernel](bugs/gaps/witness-and-a-shared-kernel.md)
 
 ### Gate
 
@@ -444,6 +488,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K20, upkeep-11 and upkeep-12: `up` and `down` on a cluster that changes](bugs/membership/K20-up-and-down.md)
 - [admin-10: the only copies of old slices left with their monitor](bugs/membership/admin-10-only-copies-leave.md)
 - [admin-2: full archives made no missing copies](bugs/membership/admin-2-full-archives-make-no-copies.md)
+- [A replaced member that restarts is removed with the only copies (blame-2)](bugs/membership/blame-2-restart-drops-a-leaving-archive.md)
 - [`steady` did not wait for the records' copies](bugs/membership/history-9-steady-too-soon.md)
 - [kept-10: after `monitors remove`, records kept only two copies](bugs/membership/kept-10-copies-after-a-removal.md)
 - [kept-11: `up` shared a folder with the monitors of a renamed cluster](bugs/membership/kept-11-renamed-folder.md)
@@ -466,6 +511,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A report names no assumption if unrecorded order enters in mid-flow (admitted-3)](bugs/order/admitted-3-order-in-mid-flow.md)
 - [The property test's rarest faults](bugs/order/last-wrong-answers.md)
 - [Removal from a cluster was taken for the end of a JVM (leads-1, leads-4, leads-9)](bugs/order/leads-1-removal-is-no-end.md)
+- [An incarnation that was lost whole changes no verdict (noted-21)](bugs/order/noted-21-incarnation-lost-whole.md)
 - [record-5: an event was reported as concurrent with itself](bugs/order/record-5-own-partner.md)
 - [soak-3: a report left out a matching event that came too late (fixed)](bugs/order/soak-3-late-stop-left-out.md)
 - [A window charged an actor with the steps of an earlier one of its name (judge-2)](bugs/order/steps-of-a-namesake.md)
@@ -483,6 +529,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
 - [K19: the slower checking was, the more rarely the open gap narrowed](bugs/overload/K19-open-gap-narrowed-too-rarely.md)
 - [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
+- [Two kills or pauses give up a harmless slice (blame-1)](bugs/overload/blame-1-two-kills-give-up-a-slice.md)
+- [Two restarts have a harmless story refused for an hour (blame-3)](bugs/overload/blame-3-two-restarts-refuse-a-story.md)
 - [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
@@ -493,6 +541,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
 - [review-3: remembered events filled the heap](bugs/overload/review-3-state-fills-the-heap.md)
 - [Nodes that died long ago overloaded an idle monitor (review-4)](bugs/overload/review-4-many-silent-nodes.md)
+- [runaway: an input that stopped its monitor was handed to the next](bugs/overload/runaway-one-input-stops-three.md)
 - [press-4: one search past a wildcard stalled one monitor after another](bugs/overload/search-past-a-wildcard.md)
 - [Late checking after a burst took minutes for one slice, and stopped the present (feared-fall)](bugs/overload/searches-for-a-feared-fall.md)
 - [Searches for correct flows kept a flood going for ever](bugs/overload/searches-prolong-a-flood.md)
@@ -506,6 +555,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The leads of the examination of overload](bugs/overload/stress-leads.md)
 - [turn-2: a monitor that restarts while starved stays at "catching up"](bugs/overload/turn-2-starved-restart.md)
 - [press-7: when two monitors died in a burst, the others ran out of heap](bugs/overload/two-deaths-in-a-burst.md)
+- [The witness kept whole pods](bugs/overload/witness-keeps-whole-pods.md)
 
 ### Recovery
 
@@ -538,12 +588,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-15: a lambda beside a `pipeTo` hid Pekko's `Done`](bugs/rules/admitted-15-latest-lambda.md)
 - [The story of a paid item says `violated` (admitted-24)](bugs/rules/admitted-24-story-of-another-element.md)
 - [Another rule's field took away the gap for an event that is never recorded (the rest of admitted-13)](bugs/rules/anothers-field-hid-an-unrecorded-event.md)
+- [api-10: one set's rule put another's under a gap, by using up a message's 64 KB](bugs/rules/api-10-paths-share-their-room.md)
 - [Two commands deny a stored report (api-11)](bugs/rules/api-11-answers-that-deny-a-report.md)
 - [A story says `held` of a violation after an edit of layout (api-3)](bugs/rules/api-3-story-after-a-layout-edit.md)
 - [Only one key of a race finds its report (api-7)](bugs/rules/api-7-race-for-several-elements.md)
 - [A story lacks its hashed events, with no word (api-8)](bugs/rules/api-8-story-lacks-the-hashed-half.md)
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
+- [A count of steps that waited lost those steps, if its trigger had other values (seed-7180100001391)](bugs/rules/count-that-waits-beside-another.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
@@ -554,12 +606,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
 - [rules-1: a message class named `Product` matched every case class](bugs/rules/rules-1-simple-names.md)
 - [What comes after a history's end](bugs/rules/rules-10-after-the-end.md)
+- [A folder that was too large to list was taken to have no namesake (the rest of rules-1b)](bugs/rules/rules-1b-a-folder-too-large.md)
 - [rules-2: `Object` matched no message in `rules test`](bugs/rules/rules-2-object-in-tests.md)
 - [rules-3: a field named `value` inside an `Option` was read as something else](bugs/rules/rules-3-value-in-an-option.md)
 - [rules-5: an entity had one path in `rules test` and another on a live cluster](bugs/rules/rules-5-entity-path.md)
 - [rules-6: a text literal was changed](bugs/rules/rules-6-composed-literals.md)
 - [A story shows one of an event's several races (shelf-2)](bugs/rules/shelf-2-story-shows-one-race-of-several.md)
 - [Steps after an early read](bugs/rules/steps-after-an-early-read.md)
+- [A story lacked the report of a rule that had ended](bugs/rules/story-lacks-an-ended-rules-report.md)
 - [tell-11: `expect ... with (o: null)` failed though the report was there](bugs/rules/tell-11-null-in-a-rule-test.md)
 - [Many switches stopped all checking, with no gap (tools-2)](bugs/rules/tools-2-many-switches.md)
 - [`caused by` took an unreadable element for a non-match (judge-3)](bugs/rules/unreadable-element-of-a-cause.md)
@@ -719,6 +773,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `api-7` | [api-7-race-for-several-elements](bugs/rules/api-7-race-for-several-elements.md) |
 | `api-8` | [api-8-story-lacks-the-hashed-half](bugs/rules/api-8-story-lacks-the-hashed-half.md) |
 | `api-9` | [api-9-two-clusters-in-one-prometheus](bugs/alerts/api-9-two-clusters-in-one-prometheus.md) |
+| `api-10` | [api-10-paths-share-their-room](bugs/rules/api-10-paths-share-their-room.md) |
 | `api-11` | [api-11-answers-that-deny-a-report](bugs/rules/api-11-answers-that-deny-a-report.md) |
 | `api-12` | [story-of-large-events](bugs/overload/story-of-large-events.md) |
 | `api-13` | [api-13-promoted-rules-open-gap](bugs/alerts/api-13-promoted-rules-open-gap.md) |
@@ -740,6 +795,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
+| `blame-1` | [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
+| `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
+| `blame-3` | [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -770,7 +828,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `chore-5` | [chore-5-reopen-leaves-a-hidden-mute](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md) |
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
 | `clients-1` | [clients-1-gate-passes-a-violation](bugs/gate/clients-1-gate-passes-a-violation.md) |
-| `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md) |
+| `clients-2` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [clients-2-repeated-late-check](bugs/alerts/clients-2-repeated-late-check.md) |
 | `clients-3` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `clients-4` | [clients-4-reports-that-never-paged](bugs/alerts/clients-4-reports-that-never-paged.md) |
 | `clients-5` | [clients-5-large-gaps](bugs/clients/clients-5-large-gaps.md) |
@@ -798,7 +856,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `connectors-14` | [connectors-14-inherited-jvm-options](bugs/gate/connectors-14-inherited-jvm-options.md) |
 | `connectors-15` | [connectors-12-searches](bugs/clients/connectors-12-searches.md) |
 | `connectors-16` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
-| `connectors-17` | [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md) |
+| `connectors-17` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [connectors-17-misspelt-declaration](bugs/gate/connectors-17-misspelt-declaration.md) |
 | `container-1` | [outage-gaps](decisions/outage-gaps.md) |
 | `container-2` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `container-3` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md), [one-harness-for-the-finds](decisions/one-harness-for-the-finds.md) |
@@ -806,7 +864,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
-| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md) |
+| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
 | `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
@@ -822,9 +880,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-4` | [edge-4-ends-of-relays](bugs/actors/edge-4-ends-of-relays.md) |
 | `edge-5` | [edge-5-page-under-a-retention](bugs/clients/edge-5-page-under-a-retention.md) |
 | `edge-6` | [edge-6-layout-and-never-matched](bugs/rules/edge-6-layout-and-never-matched.md) |
-| `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md) |
+| `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md), [edge-7-catching-up-repeats-a-page](bugs/alerts/edge-7-catching-up-repeats-a-page.md) |
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
+| `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
@@ -834,7 +893,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-paused` | [second-loss](bugs/gaps/second-loss.md) |
 | `fleet-successor` | [killed-containers](decisions/killed-containers.md) |
-| `fleet-witness` | [kubernetes-witness](decisions/kubernetes-witness.md) |
+| `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
@@ -855,7 +914,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
 | `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
-| `history-1` | [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
+| `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
 | `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
 | `history-4` | [history-4-missed-restarts](bugs/ledger/history-4-missed-restarts.md) |
@@ -890,7 +949,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `K1` | [verdicts-1-order-needs-evidence](bugs/order/verdicts-1-order-needs-evidence.md) |
 | `K2` | [operator-11-gaps-that-never-closed](bugs/gaps/operator-11-gaps-that-never-closed.md) |
 | `K3` | [clients-2-counts-as-totals](bugs/alerts/clients-2-counts-as-totals.md), [K3-counts-under-overload](bugs/overload/K3-counts-under-overload.md) |
-| `K4` | [K4-gap-for-the-past](bugs/gaps/K4-gap-for-the-past.md) |
+| `K4` | [K4-gap-for-the-past](bugs/gaps/K4-gap-for-the-past.md), [K4-rest-healthy-time](bugs/gaps/K4-rest-healthy-time.md) |
 | `K5` | [K5-writer-with-no-agent](bugs/stores/K5-writer-with-no-agent.md) |
 | `K6` | [K6a-assumption-left-out](bugs/order/K6a-assumption-left-out.md), [K6a-single-incarnation](bugs/order/K6a-single-incarnation.md), [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
 | `K7` | [K7-unstored-gap](bugs/gaps/K7-unstored-gap.md) |
@@ -930,7 +989,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `killed-reply` | [killed-containers](decisions/killed-containers.md) |
 | `killed-send` | [killed-containers](decisions/killed-containers.md) |
 | `kin-1` | [kin-1-last-routee-gone](bugs/actors/kin-1-last-routee-gone.md) |
-| `last-1` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
+| `last-1` | [last-1-another-objects-factory](bugs/actors/last-1-another-objects-factory.md), [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `last-2` | [last-1-forecast-kinds](bugs/actors/last-1-forecast-kinds.md) |
 | `late-1` | [late-1-gate-ends-first](bugs/gate/late-1-gate-ends-first.md) |
 | `late-2` | [late-2-scala-3](bugs/agent/late-2-scala-3.md) |
@@ -962,8 +1021,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-19` | [noted-19-a-tie-of-either](bugs/futures/noted-19-a-tie-of-either.md) |
+| `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
+| `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
 | `noted-29` | [noted-29-second-time-as-a-shadow](bugs/alerts/noted-29-second-time-as-a-shadow.md) |
+| `noted-33` | [noted-33-agent-check-and-settings](bugs/agent/noted-33-agent-check-and-settings.md) |
 | `noted-42` | [noted-42-witness-was-an-admin](bugs/security/noted-42-witness-was-an-admin.md) |
 | `old-agents` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
@@ -988,8 +1051,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `ops-5` | [ops-5-advice-on-cluster-time](bugs/clocks/ops-5-advice-on-cluster-time.md) |
 | `ops-6` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
 | `ordeal-1` | [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
-| `ordeal-2` | [ordeal-2-reopened-match-gets-no-gap](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md) |
-| `ordeal-3` | [ordeal-3-short-silence-expires-with-a-long-one](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md) |
+| `ordeal-2` | [ordeal-2-reopened-match-gets-no-gap](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md), [second-loss-rest](bugs/gaps/second-loss-rest.md) |
+| `ordeal-3` | [ordeal-3-copy-expires-with-another](bugs/gaps/ordeal-3-copy-expires-with-another.md), [ordeal-3-short-silence-expires-with-a-long-one](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md) |
 | `ordeal-4` | [ordeal-4-open-match-is-cleared](bugs/gaps/ordeal-4-open-match-is-cleared.md) |
 | `order-1` | [order-1-two-stores](bugs/stores/order-1-two-stores.md) |
 | `order-2` | [order-2-snapshots-and-stores](bugs/stores/order-2-snapshots-and-stores.md) |
@@ -1021,7 +1084,32 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `page-19` | [page-12-coverage-and-explanations](bugs/clients/page-12-coverage-and-explanations.md) |
 | `page-20` | [page-20-suspect-that-became-a-report](bugs/clients/page-20-suspect-that-became-a-report.md) |
 | `page-21` | [page-21-story-moves-under-its-reader](bugs/clients/page-21-story-moves-under-its-reader.md) |
+| `page-22` | [page-39-rules-tab](bugs/clients/page-39-rules-tab.md) |
+| `page-23` | [page-23-effects-said-to-be-no-trigger](bugs/clients/page-23-effects-said-to-be-no-trigger.md) |
+| `page-24` | [page-24-hidden-end-cuts-effects](bugs/clients/page-24-hidden-end-cuts-effects.md) |
+| `page-25` | [page-25-older-records-unsaid](bugs/clients/page-25-older-records-unsaid.md) |
+| `page-26` | [page-26-all-events-of-an-old-report](bugs/clients/page-26-all-events-of-an-old-report.md) |
+| `page-27` | [page-27-same-search-stays-stale](bugs/clients/page-27-same-search-stays-stale.md) |
+| `page-28` | [page-28-mute-outlasts-its-end](bugs/clients/page-28-mute-outlasts-its-end.md) |
+| `page-29` | [page-29-incident-has-others-times](bugs/clients/page-29-incident-has-others-times.md) |
+| `page-30` | [page-30-checked-late-unmarked](bugs/clients/page-30-checked-late-unmarked.md) |
+| `page-31` | [page-31-lists-cut-with-no-note](bugs/clients/page-31-lists-cut-with-no-note.md) |
+| `page-32` | [page-32-open-gaps-count-parts](bugs/clients/page-32-open-gaps-count-parts.md) |
+| `page-33` | [page-33-suspects-search](bugs/clients/page-33-suspects-search.md) |
+| `page-34` | [page-34-suspect-leads-to-a-part](bugs/clients/page-34-suspect-leads-to-a-part.md) |
+| `page-35` | [page-35-quiet-reports-unmarked](bugs/clients/page-35-quiet-reports-unmarked.md) |
+| `page-36` | [page-36-older-page-has-the-first-end](bugs/clients/page-36-older-page-has-the-first-end.md) |
+| `page-37` | [page-37-odd-keys](bugs/clients/page-37-odd-keys.md) |
+| `page-38` | [page-38-archived-silence](bugs/gaps/page-38-archived-silence.md) |
+| `page-39` | [page-39-rules-tab](bugs/clients/page-39-rules-tab.md) |
+| `page-40` | [page-40-catalog-filter](bugs/clients/page-40-catalog-filter.md) |
 | `page-41` | [page-20-suspect-that-became-a-report](bugs/clients/page-20-suspect-that-became-a-report.md) |
+| `page-42` | [page-42-narrow-screens](bugs/clients/page-42-narrow-screens.md) |
+| `page-43` | [page-43-found-gone-unlabelled](bugs/clients/page-43-found-gone-unlabelled.md) |
+| `page-44` | [page-44-busy-actors-verdicts](bugs/clients/page-44-busy-actors-verdicts.md) |
+| `page-45` | [page-45-cleared-set](bugs/clients/page-45-cleared-set.md) |
+| `page-46` | [page-46-blank-screens-and-lost-place](bugs/clients/page-46-blank-screens-and-lost-place.md) |
+| `page-47` | [page-47-demo-ignores-tmpdir](bugs/clients/page-47-demo-ignores-tmpdir.md) |
 | `post-1` | [post-1-webhook-keeps-a-refused-item](bugs/alerts/post-1-webhook-keeps-a-refused-item.md) |
 | `post-2` | [post-2-two-webhooks-on-one-cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md) |
 | `press-1` | [collections-crowd-a-slice](bugs/overload/collections-crowd-a-slice.md) |
@@ -1061,7 +1149,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `review-3` | [review-3-state-fills-the-heap](bugs/overload/review-3-state-fills-the-heap.md) |
 | `review-4` | [review-4-many-silent-nodes](bugs/overload/review-4-many-silent-nodes.md) |
 | `review-5` | [review-5-scripts-lost-their-two-hours](bugs/tests/review-5-scripts-lost-their-two-hours.md) |
-| `rules-1` | [rules-1-simple-names](bugs/rules/rules-1-simple-names.md) |
+| `rules-1` | [rules-1-simple-names](bugs/rules/rules-1-simple-names.md), [rules-1b-a-folder-too-large](bugs/rules/rules-1b-a-folder-too-large.md) |
 | `rules-2` | [rules-2-object-in-tests](bugs/rules/rules-2-object-in-tests.md) |
 | `rules-3` | [rules-3-value-in-an-option](bugs/rules/rules-3-value-in-an-option.md) |
 | `rules-4` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
@@ -1073,7 +1161,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-10` | [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-11` | [verdicts-leads](bugs/order/verdicts-leads.md), [rules-10-after-the-end](bugs/rules/rules-10-after-the-end.md) |
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
-| `second-loss` | [second-loss](bugs/gaps/second-loss.md) |
+| `runaway-leap` | [runaway-work](decisions/runaway-work.md) |
+| `second-loss` | [second-loss-rest](bugs/gaps/second-loss-rest.md), [second-loss](bugs/gaps/second-loss.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1093,6 +1182,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `seed-7180100001391` | [count-that-waits-beside-another](bugs/rules/count-that-waits-beside-another.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
 | `seen-3` | [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md) |
@@ -1153,11 +1243,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `teams` | [audit-of-0.6.0](decisions/audit-of-0.6.0.md) |
 | `tell-1` | [tell-1-held-gap-set-aside](bugs/alerts/tell-1-held-gap-set-aside.md) |
 | `tell-2` | [tell-2-gateway-stays-with-a-removed-monitor](bugs/clients/tell-2-gateway-stays-with-a-removed-monitor.md) |
-| `tell-3` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
+| `tell-3` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md), [tell-3-renamed-variables](bugs/alerts/tell-3-renamed-variables.md) |
 | `tell-4` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
 | `tell-5` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
 | `tell-6` | [tell-6-one-refusal-gives-up](bugs/alerts/tell-6-one-refusal-gives-up.md) |
-| `tell-7` | [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md) |
+| `tell-7` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md) |
 | `tell-8` | [tell-8-feed-skips-at-a-new-vote](bugs/clients/tell-8-feed-skips-at-a-new-vote.md) |
 | `tell-9` | [tell-9-failed-disks-pass-for-up](bugs/ledger/tell-9-failed-disks-pass-for-up.md) |
 | `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
