@@ -194,7 +194,7 @@ test("the timeline leads to a gap", async () => {
 
 test("a key's story keeps its violation while the rule is off, and Rules marks that rule", async () => {
   const report = await latestReport();
-  await page.goto(`${origin}/#/trace?key=${report.bindings.s}`);
+  await page.goto(`${origin}/#/trace?key=${report.bindings.s}&since=1h`);
   await page.locator(`.verdicts a[href="#/reports/${report.id}"]`).waitFor();
   await page.getByText(/Rules were switched off.*paid-release/).waitFor();
 
@@ -397,6 +397,13 @@ test("a page that a monitor serves moves on when that monitor freezes", async ()
   } finally {
     cluster.signal(0, "SIGKILL");
   }
+});
+
+test("a story keeps its violation with a monitor down", async () => {
+  const report = await latestReport();
+  await page.goto(`${origin}/#/trace?key=${report.bindings.s}&since=1h`);
+
+  await page.locator(`.verdicts a[href="#/reports/${report.id}"]`).waitFor();
 });
 
 test("a cluster that is down does not look healthy", async () => {
