@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs an application in a class loader that does not delegate to the system's. */
+/**
+ * Runs an application in a class loader that is given neither the system's classes nor the agent's.
+ */
 public final class PrivateLoader {
   private PrivateLoader() {}
 
@@ -17,8 +19,17 @@ public final class PrivateLoader {
     for (String entry : arguments[0].split(File.pathSeparator)) {
       urls.add(Path.of(entry).toUri().toURL());
     }
-    ClassLoader loader =
-        new URLClassLoader(urls.toArray(new URL[0]), ClassLoader.getPlatformClassLoader());
+    ClassLoader closed =
+        new ClassLoader(ClassLoader.getPlatformClassLoader()) {
+          @Override
+          protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (name.startsWith("io.")) {
+              throw new ClassNotFoundException(name);
+            }
+            return super.loadClass(name, resolve);
+          }
+        };
+    ClassLoader loader = new URLClassLoader(urls.toArray(new URL[0]), closed);
     Thread.currentThread().setContextClassLoader(loader);
     loader
         .loadClass(arguments[1])

@@ -77,6 +77,10 @@ final class ClassWeaver extends ClassVisitor {
     for (Graft graft : grafts) {
       rewritten = graft.rewrite(rewritten);
     }
+    if (reader.getClassName().equals(ClosedLoaders.OWNER)
+        && name.concat(descriptor).equals(ClosedLoaders.METHOD)) {
+      return new ClosedLoaders(rewritten);
+    }
     MethodVisitor out =
         reader.getClassName().equals(PendingCounts.OWNER)
             ? new PendingCounts(rewritten)

@@ -33,6 +33,7 @@ public final class Weaver implements ClassFileTransformer {
   }
 
   public Weaver(List<Site> sites) {
+    targets.put(ClosedLoaders.OWNER, new Target());
     for (Graft graft : Graft.values()) {
       for (String type : graft.classes) {
         for (Target target : targetsFor(type)) {
