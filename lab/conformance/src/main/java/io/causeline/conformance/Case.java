@@ -138,12 +138,9 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
           new Claims(
               claims.reports(), claims.gaps(), claims.sightings(), true, claims.installedAt());
     }
-    Duration tolerance =
-        Duration.of(
-            2L * agents.clockError + Crossings.longestConfirmation(twists, tickMicros),
-            ChronoUnit.MICROS);
+    Duration tolerance = Duration.of(2L * agents.clockError, ChronoUnit.MICROS);
     List<Verdict> verdicts = Collections.synchronizedList(new ArrayList<>());
-    var verifier = new Verifier(truth, tolerance);
+    var verifier = new Verifier(truth, tolerance).confirming(recording.confirmations);
     Outcome outcome =
         verifier.check(
             ruleSet, edits == null ? claims : edits.ofLast(claims), Disguise.key(), verdicts::add);

@@ -2,6 +2,7 @@ package io.causeline.conformance;
 
 import io.causeline.conformance.Recording.Entry;
 import io.causeline.conformance.Recording.Who;
+import io.causeline.verifier.Verifier;
 import io.causeline.wire.Actor;
 import io.causeline.wire.Mark;
 import io.causeline.wire.RecordKind;
@@ -49,7 +50,8 @@ final class Crossings {
     dice = new Dice(seed, "crossings");
     boolean spoils = seed / TRILLION == FIRST_SPOILT / TRILLION && twists.contains(Twist.EXITS);
     spoiler = spoils ? new Dice(seed, "spoilt") : null;
-    longestConfirmation = longestConfirmation(twists, tickMicros);
+    longestConfirmation =
+        twists.contains(Twist.EARLY_READS) ? CONFIRMED_WITHIN_TICKS * tickMicros : 0;
     inOrder = recording.nodes.stream().map(ArrayList::new).collect(Collectors.toList());
     producers = inOrder.stream().map(node -> new Who(new Actor(), Role.THREAD, "kafka")).toList();
   }
@@ -60,13 +62,6 @@ final class Crossings {
       crossings.all().forEach(crossings::takeStampOff);
       recording.reorder(crossings.inOrder);
     }
-  }
-
-  /**
-   * The ground truth has a {@code persists} at its write, and the records at most this much later.
-   */
-  static long longestConfirmation(Set<Twist> twists, long tickMicros) {
-    return twists.contains(Twist.EARLY_READS) ? CONFIRMED_WITHIN_TICKS * tickMicros : 0;
   }
 
   static boolean isMarked(Entry entry) {
@@ -181,6 +176,7 @@ final class Crossings {
       mark(confirmation, Mark.CONFIRMED, ~position, id, WriteOutcome.ONCE.ordinal(), send);
       follow(send, event, dice.between(0, longestConfirmation));
       follow(event, confirmation, 0);
+      recording.confirmations.put(new Verifier.Write(nodeOf(send), send.clock), event.clock);
     }
     mark(send, Mark.AWAITED_WRITING, ~position, id, 0);
     send.kind = RecordKind.ASIDE;

@@ -2,6 +2,7 @@ package io.causeline.conformance;
 
 import io.causeline.replay.TruthPlayer;
 import io.causeline.truth.Truth;
+import io.causeline.verifier.Verifier;
 import io.causeline.wire.Actor;
 import io.causeline.wire.BatchReader;
 import io.causeline.wire.CapturePlan;
@@ -25,6 +26,8 @@ final class Recording {
 
   /** Just after the run's last event, which may have no record. */
   long lastWatermark;
+
+  final Map<Verifier.Write, Long> confirmations = new HashMap<>();
 
   private final List<BatchReader> readers = new ArrayList<>();
   private final Map<Object, Object> interned = new HashMap<>();

@@ -121,7 +121,7 @@ final class ChainDuties {
   }
 
   private void requireUnordered(IntSet causesOfTrigger) {
-    long from = inquiry.window.earliest + 2 * desk.tolerance();
+    long from = inquiry.window.earliest + run.longestConfirmation + 2 * desk.tolerance();
     long to = run.time(trigger) + GROWTH_MICROS - desk.tolerance();
     IntPredicate unordered =
         event ->
@@ -201,7 +201,7 @@ final class ChainDuties {
     for (int event : unordered) {
       if (chain.holds(event)
           && (!isNamed || report.pages())
-          && run.time(event) + desk.tolerance() < (isNamed ? latestRoot : run.time(trigger))
+          && run.recordedAt(event) + desk.tolerance() < (isNamed ? latestRoot : run.time(trigger))
           && !mayBeLost.test(run.time(event))
           && !desk.order().before(event, trigger)) {
         lack(event, "the assumption that nothing outside ordered the trigger after");

@@ -107,7 +107,7 @@ final class Coverage {
       long tolerance,
       boolean byKeyOnly,
       Predicate<@Nullable Long> checkedLate) {
-    long from = run.time(trigger.event()) - tolerance;
+    long from = run.recordedAt(trigger.event()) - tolerance;
     long to = from + 2 * tolerance;
     if (!all.overlaps(from, to)) {
       return Window.NEVER;

@@ -7,6 +7,7 @@ import io.causeline.truth.Schema;
 import io.causeline.truth.Surroundings;
 import io.causeline.truth.WitnessedLoss;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntConsumer;
 
@@ -47,6 +48,8 @@ final class Run {
   final long startMicros;
   final long endMicros;
   final long clockErrorMicros;
+  long longestConfirmation;
+  private Map<Verifier.Write, Long> confirmations = Map.of();
 
   /** Kind, flags, and the message's type or a start's actor kind. */
   final char[] traits;
@@ -96,6 +99,22 @@ final class Run {
     laneOwner = new int[lanes];
     laneId = new long[lanes];
     laneFirst[lanes] = size;
+  }
+
+  /**
+   * The time that windows and gaps go by. It is later for a {@code persists} that is confirmed
+   * late.
+   */
+  long recordedAt(int event) {
+    return confirmations.isEmpty() || !isSend(event)
+        ? time(event)
+        : confirmations.getOrDefault(new Verifier.Write(node(event), time(event)), time(event));
+  }
+
+  void confirm(Map<Verifier.Write, Long> times) {
+    confirmations = times;
+    times.forEach(
+        (write, at) -> longestConfirmation = Math.max(longestConfirmation, at - write.micros()));
   }
 
   long time(int event) {

@@ -44,6 +44,15 @@ public final class Verifier {
     desk = new Desk(run, loaded.fields(), lives, horizons, toleranceMicros);
   }
 
+  /** A journal's write, by its node, from 0, and its time in the log. */
+  public record Write(int node, long micros) {}
+
+  /** Says when writes were confirmed. The log has each {@code persists} at its write. */
+  public Verifier confirming(Map<Write, Long> times) {
+    desk.run().confirm(times);
+    return this;
+  }
+
   /** The last moment at which any node ran, in microseconds on the log's clock. */
   public long endMicros() {
     return desk.run().endMicros;

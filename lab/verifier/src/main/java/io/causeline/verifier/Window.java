@@ -29,10 +29,13 @@ final class Window {
     this.desk = desk;
     run = desk.run();
     Clause clause = plan.clause();
-    triggerTime = run.time(trigger.event());
+    triggerTime = run.recordedAt(trigger.event());
     within = clause.withinMicros() == Clause.NONE ? NEVER : clause.withinMicros();
     long reach = within + desk.tolerance();
-    earliest = clause.relation().forward() ? triggerTime : triggerTime - reach;
+    earliest =
+        clause.relation().forward()
+            ? run.time(trigger.event())
+            : triggerTime - reach - run.longestConfirmation;
     if (plan.ends() != null) {
       findEnds(plan.ends(), trigger, triggerTime + reach);
     }
@@ -59,7 +62,7 @@ final class Window {
 
   Answer contains(int event) {
     Answer inside =
-        Answer.atMost(Math.abs(run.time(event) - triggerTime), within, desk.tolerance());
+        Answer.atMost(Math.abs(run.recordedAt(event) - triggerTime), within, desk.tolerance());
     if (possibleEnd != Run.NONE && notAfter(event, possibleEnd) != Answer.YES) {
       boolean outside = certainEnd != Run.NONE && notAfter(event, certainEnd) == Answer.NO;
       inside = inside.and(outside ? Answer.NO : Answer.MAYBE);
@@ -111,7 +114,7 @@ final class Window {
 
   /** By the clocks where they can tell, else by happened-before. */
   private Answer notAfter(int event, int other) {
-    long lead = run.time(other) - run.time(event);
+    long lead = run.recordedAt(other) - run.recordedAt(event);
     if (Math.abs(lead) > desk.tolerance()) {
       return Answer.of(lead > 0);
     }
