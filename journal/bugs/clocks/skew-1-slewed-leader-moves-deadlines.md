@@ -18,3 +18,4 @@ The same reading showed a second mistake. A peer adds the time for which it has 
 **Cost.** While the leader is slewed by one part in 12, all clocks state about 90 ms more error. No message has changed.
 
 **What remains.** One or two monitors cannot outvote a clock, and a majority that is slewed the same way sets the pace.
+`lab/finds/run skew-1-two` shows it, and is expected to fail.

@@ -17,3 +17,4 @@ The first form did that for a new cluster too, whose time then began 1.5 s ahead
 **Cost.** Such a restart takes 1.5 s less off the distance from the wall clocks.
 
 **What remains.** Cluster time never goes back, so that outage is still shorter in cluster time than it was. The alert's advice now says how long to stay down.
+`lab/finds/run skew-3-length` shows it, and is expected to fail.

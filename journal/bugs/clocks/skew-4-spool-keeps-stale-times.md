@@ -16,3 +16,4 @@ One offset in the label would be stale, since the label is written once. To doub
 **Cost.** 8 bytes for each batch in the file. A freeze after the kill also counts.
 
 **What remains.** After a reboot, on another machine, and in a spool of 0.6.0, no clock is left to compare with. Those times are still believed.
+`lab/finds/run skew-4-reboot` shows it, and is expected to fail.

@@ -16,3 +16,4 @@ and its sign says that the event may be any older. To take cluster time alone wo
 **Cost.** One more reading of the clock for each dated read, which was not measured. While the clocks differ, the archives are asked as for an event with no timestamp.
 
 **What remains.** Nothing shows that a writer with no agent had a clock that was over a minute slow.
+`lab/finds/run skew-5-writer` shows it, and is expected to fail.

@@ -14,3 +14,4 @@ so all 20 had neither a report nor a gap, in 2 of 2 runs. With a clock that ran 
 **Cost.** A wall clock that is stepped ahead before the join makes the gap begin that much too early.
 
 **What remains.** A pause that stops both clocks, and is not corrected before the join, leaves no trace.
+`lab/finds/run skew-6-both` shows it, and is expected to fail.

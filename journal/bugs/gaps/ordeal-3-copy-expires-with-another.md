@@ -11,7 +11,7 @@ They are dropped when its late pass takes over, since they lack the matches that
 
 **Not chosen.** Keeping the younger copy in place of the older. The node that was lost first could then return within the log, and not be checked.
 
-**Test.** `LateDespiteSilenceTest.aShortSilenceOutlivesTheCopyOfALongOne`, seen failing.
+**Test.** `LateDespiteSilenceTest.aShortSilenceOutlivesTheCopyOfALongOne`, seen failing, and `lab/finds/run ordeal-3`.
 
 **Cost.** Up to four more snapshots for each copy while silences overlap, within the room that late checking already had.
 

@@ -56,6 +56,13 @@ The other allows for wall clocks. Now a timestamp over 10 s after the unseen tim
 
 **Cost.** If wall clocks differ by over 10 s, a monitored write just before such a restart can leave a doubt when it is recovered. A run with no fault cannot.
 
+## The fifth attempt
+
+A slice names 4,096 recoveries, and the rest were passed over as if a monitored node had written them. One more now leaves the doubt of another JVM's write, until that slice's end.
+`UnmonitoredWriterTest.aRecoveryThatItsSliceHasNoRoomToNameIsInDoubt` was seen failing.
+
+**Cost.** Over 40,000 recoveries a second leave the verdicts by absence around them unchecked, though all writers may be monitored.
+
 ## What is still open (K5e)
 
 **A JVM whose writes no monitored actor recovers cannot be noticed.** Take a rule that a booking is followed by its payment, and an actor that persists a booking and stops. In one run nothing else happens.

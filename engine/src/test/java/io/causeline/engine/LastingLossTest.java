@@ -332,4 +332,19 @@ class LastingLossTest {
         .singleElement()
         .matches(gap -> gap.to() == null, "is open");
   }
+
+  /** The open find core-4c-second. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aSecondPeerStaysAGapAfterTheOnlyNodeThatKnewIt() {
+    scene.east.hasPeerWithNoAgent(true);
+    scene.west.hasPeerWithNoAgent(true);
+    scene.west.hasSecondPeerWithNoAgent();
+    scene.pass(ofSeconds(3));
+    end(scene.west, "exits");
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
 }

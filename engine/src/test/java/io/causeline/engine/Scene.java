@@ -384,6 +384,10 @@ final class Scene {
       agent.recorder().unmonitoredPeer("old:2552#1", present);
     }
 
+    void hasSecondPeerWithNoAgent() {
+      agent.recorder().unmonitoredPeer("other:2552#2", true);
+    }
+
     void losesSightOfItsPeer() {
       agent.recorder().lostSightOfPeer("old:2552#1");
     }

@@ -14,6 +14,7 @@ import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Suspects that are in no checkpoint are cleared by the next owner, which reads the ledger. */
 class SuspectsAtTakeoverTest {
@@ -86,5 +87,22 @@ class SuspectsAtTakeoverTest {
   private void noteStored() {
     var stored = new SuspectedTriggers(scene.suspects().stream().map(Report::trigger).toList());
     IntStream.range(0, Keys.PARTITIONS).forEach(at -> scene.engine.noteSuspects(at, stored));
+  }
+
+  /** The open find core-6-twice. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void theyAreClearedThoughTheNextOwnerDiesBeforeItHasReadThem() {
+    suspectCorrectFlows(100);
+    scene.west.becomes(Status.LIVE);
+    scene.restartMonitors();
+    IntStream.range(0, Keys.PARTITIONS).forEach(scene.engine::awaitSuspects);
+    scene.pass(ofSeconds(5));
+    scene.checkpoint(true);
+    scene.restartMonitors();
+    noteStored();
+    scene.pass(ofSeconds(5));
+
+    assertThat(scene.suspects().size()).isZero();
   }
 }

@@ -2,6 +2,8 @@ package io.causeline.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,5 +22,13 @@ class JournalAgeTest {
             .isBetween(written, written + 60_000 + Math.abs(step));
       }
     }
+  }
+
+  /** The open find skew-5-writer. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aWriteLiesWithinItsBoundsThoughItsWritersClockWasSlow() {
+    long age = JournalAge.of(NOON - 600_000, NOON, NOON);
+    assertThat(JournalAge.writtenBy(NOON * 1_000, age) / 1_000).isGreaterThanOrEqualTo(NOON);
   }
 }

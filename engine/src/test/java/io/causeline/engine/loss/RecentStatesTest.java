@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class RecentStatesTest {
   private static final long FIRST = 1_000;
@@ -158,5 +159,22 @@ class RecentStatesTest {
     var extent = new Extent(slice, slice, IntList.of(1), 0, 0, new long[0]);
     return new Outline(
         extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
+  }
+
+  /** The open find tally-1-early. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aMonitorThatBorrowsBeforeTheLendersLatePassBlamesNoOtherWriter() {
+    RecentStates away = new RecentStates(new EngineConfig(1 << 24));
+    RecentStates other = new RecentStates(new EngineConfig(1 << 24));
+    for (long slice = FIRST; slice <= LAST; slice++) {
+      Outline taken = slice / 100 == 11 ? lackingANode(slice) : outline(slice, slice);
+      other.take(taken, Slices.firstMicro(FIRST));
+    }
+    away.take(outline(LAST, LAST), Slices.firstMicro(FIRST));
+
+    while (away.borrow(other.lend(away.wanted()))) {
+      assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+    }
   }
 }

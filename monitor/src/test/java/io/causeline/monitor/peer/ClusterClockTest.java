@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -141,5 +142,26 @@ class ClusterClockTest {
 
   private long leaderTime() {
     return LEADER_AHEAD + monotonic - monotonic / 20_000;
+  }
+
+  /** The open find skew-1-two. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void keepsItsPaceWithOnlyTwoClocks() {
+    keepsThePaceOfMostClocksWhileEachIsSlewedInTurn(2, 12);
+  }
+
+  /** The open find oracle-1-adrift. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void itComesBackToWallClocksThatHaveBeenSetRight() {
+    long[] wrongBy = {-2_000_000};
+    clock.startFrom(() -> LEADER_AHEAD + monotonic + wrongBy[0], OptionalLong::of);
+    wrongBy[0] = 0;
+    for (int second = 0; second < 86_400; second++) {
+      monotonic += 1_000_000;
+      clock.lead(true);
+    }
+    assertThat(Math.abs(clock.now() - LEADER_AHEAD - monotonic)).isLessThan(100_000);
   }
 }

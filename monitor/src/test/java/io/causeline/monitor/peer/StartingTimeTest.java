@@ -6,6 +6,7 @@ import io.causeline.report.Outage;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class StartingTimeTest {
   private static final long SECOND = 1_000_000;
@@ -63,5 +64,13 @@ class StartingTimeTest {
 
   private OptionalLong choose(long three, long two) {
     return time.choose(three, List.of(three, three, three, two, two), STOPPED, true, true);
+  }
+
+  /** The open find skew-3-length. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void clocksThatAreBehindDoNotShortenTheOutage() {
+    long behind = STOPPED - HOUR;
+    assertThat(time.choose(behind, List.of(behind), STOPPED, false, true)).hasValue(NOON);
   }
 }
