@@ -76,6 +76,11 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether a mark ends when its clause starts afresh, or when its own id is reopened. */
+  public static boolean endsStaleMarks(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /** Whether a replaced member without a vote stays until the leader removes it. */
   public static boolean keepsReplacedMembers(int entryFormat) {
     return entryFormat >= 8;

@@ -1,7 +1,9 @@
 package io.causeline.ledger.store;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.RefusedException;
+import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.ledger.store.Layout.StoredGroup;
@@ -30,15 +32,63 @@ record GroupMarks(List<Marked> all) {
    *
    * @param mutedUntil 0 if it is resolved, and {@link Long#MAX_VALUE} for a mute with no end
    * @param returns the reports that were settled after it was resolved
+   * @param candidates for a mark on old reports, which name no fingerprint: those that their clause
+   *     may have. Null for other marks, and until it is known
    */
   record Marked(
-      String id, StoredGroup group, long since, long mutedUntil, String note, long returns) {
+      String id,
+      StoredGroup group,
+      long since,
+      long mutedUntil,
+      String note,
+      long returns,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> candidates) {
     private boolean isAbout(StoredGroup other) {
-      return ChainShape.isSameBug(group, other);
+      return admitsClauseOf(other) && ChainShape.isSameBug(group, other);
+    }
+
+    private boolean admitsClauseOf(StoredGroup other) {
+      return candidates == null
+          || other.fingerprint() == null
+          || candidates.contains(other.fingerprint());
+    }
+
+    private Marked among(@Nullable List<String> clauses) {
+      return new Marked(id, group, since, mutedUntil, note, returns, clauses);
+    }
+
+    /** A wording lacks the rule's trigger, so a later clause can be worded as an earlier one. */
+    private Marked withCandidates(StoredRules rules, Database.Writing writing) {
+      if (group.fingerprint() != null || candidates != null) {
+        return this;
+      }
+      long settledAt =
+          latestReport(writing).map(it -> Times.micros(Layout.timeAt(it))).orElse(since);
+      return among(RuleClauses.asOldAs(settledAt, group.rule(), rules));
+    }
+
+    private Stream<Marked> without(List<String> clauses) {
+      if (group.fingerprint() != null && clauses.contains(group.fingerprint())) {
+        return Stream.empty();
+      }
+      return Stream.of(
+          candidates == null
+              ? this
+              : among(candidates.stream().filter(it -> !clauses.contains(it)).toList()));
+    }
+
+    private Optional<String> latestReport(Database.Writing writing) {
+      return writing.lastKeyUnder(Layout.byGroup(id), Layout.sortable(since));
+    }
+
+    /** The id under which it was made may stand for another clause by now. */
+    private boolean isEndedBy(Command.MarkGroup wish) {
+      return id.equals(wish.group())
+          && (wish.state() == null || (wish.state() != GroupMark.State.MUTED && mutedUntil != 0));
     }
 
     private Marked with(StoredGroup newGroup, long newReturns) {
-      return new Marked(id, newGroup, since, mutedUntil, note, newReturns);
+      return new Marked(id, newGroup, since, mutedUntil, note, newReturns, candidates);
     }
 
     private Stream<Marked> tiedTo(List<InstalledClause> clauses) {
@@ -54,8 +104,7 @@ record GroupMarks(List<Marked> all) {
     private Marked worded(Database.Writing writing) {
       return group.wording() != null
           ? this
-          : writing
-              .lastKeyUnder(Layout.byGroup(id), Layout.sortable(since))
+          : latestReport(writing)
               .map(it -> writing.get(Layout.report(Layout.idAt(it)), Layout.StoredReport.class))
               .map(latest -> with(group.wordedAs(latest.whole()), returns))
               .orElse(this);
@@ -77,15 +126,23 @@ record GroupMarks(List<Marked> all) {
     return Objects.requireNonNullElse(stored.get(Layout.MARKS + rule, GroupMarks.class), NONE);
   }
 
-  /** The same for a command, with the wording that marks on old reports lack. */
-  static GroupMarks of(String rule, Head head, Database.Writing writing) {
-    return of(rule, writing).worded(head, writing);
+  /** The same for a command, with what marks on old reports lack, which it also stores. */
+  static GroupMarks of(String rule, StoredRules rules, Head head, Database.Writing writing) {
+    List<Marked> stored = of(rule, writing).all;
+    List<Marked> all = stored.stream().map(it -> completed(it, rules, head, writing)).toList();
+    if (OldEntries.endsStaleMarks(head.entryFormat) && !all.equals(stored)) {
+      store(rule, all, writing);
+    }
+    return new GroupMarks(all);
   }
 
-  private GroupMarks worded(Head head, Database.Writing writing) {
-    return OldEntries.keepsAlertsThroughEdits(head.entryFormat)
-        ? new GroupMarks(all.stream().map(mark -> mark.worded(writing)).toList())
-        : this;
+  private static Marked completed(
+      Marked mark, StoredRules rules, Head head, Database.Writing writing) {
+    Marked worded =
+        OldEntries.keepsAlertsThroughEdits(head.entryFormat) ? mark.worded(writing) : mark;
+    return OldEntries.endsStaleMarks(head.entryFormat)
+        ? worded.withCandidates(rules, writing)
+        : worded;
   }
 
   /** A report's group, with all that these marks need in order to tell its clause. */
@@ -95,15 +152,18 @@ record GroupMarks(List<Marked> all) {
         : group;
   }
 
-  static void mark(Command.MarkGroup wish, Head head, Database.Writing writing) {
+  static void mark(Command.MarkGroup wish, StoredRules rules, Head head, Database.Writing writing) {
     long now = head.time;
     long until = wish.seconds() == 0 ? Long.MAX_VALUE : now + wish.seconds() * 1_000_000;
     boolean muted = wish.state() == GroupMark.State.MUTED;
     StoredGroup group = find(wish.group(), writing);
-    var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0);
-    Marked next = new GroupMarks(List.of(bare)).worded(head, writing).all.get(0);
-    List<Marked> all = new ArrayList<>(of(group.rule(), head, writing).all);
+    var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0, null);
+    Marked next = completed(bare, rules, head, writing);
+    List<Marked> all = new ArrayList<>(of(group.rule(), rules, head, writing).all);
     all.removeIf(old -> old.isAbout(next.group) || old.hasEnded(now));
+    if (OldEntries.endsStaleMarks(head.entryFormat)) {
+      all.removeIf(old -> old.isEndedBy(wish));
+    }
     if (wish.state() != null) {
       if (all.size() == MOST) {
         throw new RefusedException(
@@ -127,6 +187,24 @@ record GroupMarks(List<Marked> all) {
           marks.stream().flatMap(mark -> mark.worded(writing).tiedTo(clauses)).toList();
       if (!tied.equals(marks)) {
         store(rule, tied, writing);
+      }
+    }
+  }
+
+  /**
+   * Call it at each change of the rules. A mark outlasts its clause, whose last reports may be on
+   * their way, but ends if an edit brings that clause back.
+   */
+  static void follow(StoredRules before, StoredRules after, Head head, Database.Writing writing) {
+    if (!OldEntries.endsStaleMarks(head.entryFormat)) {
+      return;
+    }
+    for (String rule : writing.keysUnder(Layout.MARKS)) {
+      List<String> added = RuleClauses.added(rule, before, after);
+      List<Marked> marks = of(rule, before, head, writing).all;
+      List<Marked> left = marks.stream().flatMap(mark -> mark.without(added)).toList();
+      if (!left.equals(marks)) {
+        store(rule, left, writing);
       }
     }
   }
@@ -169,6 +247,7 @@ record GroupMarks(List<Marked> all) {
         .anyMatch(
             marked ->
                 Triage.isQuiet(marked.triage(settledAt, now))
+                    && marked.admitsClauseOf(group)
                     && ChainShape.mayGrow(group, marked.group));
   }
 

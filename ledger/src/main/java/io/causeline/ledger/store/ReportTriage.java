@@ -114,6 +114,7 @@ final class ReportTriage {
   }
 
   private GroupMarks marksOf(StoredGroup group) {
-    return marksByRule.computeIfAbsent(group.rule(), rule -> GroupMarks.of(rule, head, writing));
+    return marksByRule.computeIfAbsent(
+        group.rule(), rule -> GroupMarks.of(rule, rules, head, writing));
   }
 }

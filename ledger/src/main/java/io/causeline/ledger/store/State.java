@@ -193,7 +193,7 @@ public final class State {
     } else if (command instanceof Command.EditSet set) {
       edit(set.edit(), gaps, writing);
     } else if (command instanceof Command.MarkGroup wish) {
-      GroupMarks.mark(wish, head, writing);
+      GroupMarks.mark(wish, rules.current(), head, writing);
       // A reader who watches the position, as the web page does, then asks for the groups again.
       head.sequence++;
     } else if (command instanceof Command.AddWebhook add) {
@@ -201,7 +201,9 @@ public final class State {
     } else if (command instanceof Command.RemoveWebhook remove) {
       keep(webhooks.without(remove.id()), writing);
     } else if (command instanceof Command.SwitchRule wish) {
-      install(rules.switched(wish.rule(), wish.on(), head.time), gaps, writing);
+      RuleBook next = rules.switched(wish.rule(), wish.on(), head.time);
+      GroupMarks.follow(rules.current(), next.current(), head, writing);
+      install(next, gaps, writing);
     } else if (command instanceof Command.SwitchNode wish) {
       Set<String> off = new HashSet<>(head.nodesOff);
       if (wish.on() ? off.remove(wish.name()) : off.add(wish.name())) {
@@ -256,6 +258,7 @@ public final class State {
     RuleBook next = rules.apply(edit, version, head.time, head.entryFormat);
     if (keepsAlerts) {
       GroupMarks.tieToClauses(rules, writing);
+      GroupMarks.follow(rules.current(), next.current(), head, writing);
     }
     if (!edit.text().equals(rules.current().textOf(set))) {
       List<String> names = next.current().rulesOf(set);

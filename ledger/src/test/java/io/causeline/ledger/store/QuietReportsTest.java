@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QuietReportsTest {
@@ -346,6 +347,82 @@ class QuietReportsTest {
     installClauses("paid");
 
     assertThat(add(breaking(1, "paid"))).isNull();
+  }
+
+  /** Each step before the upgrade is an entry of format 6. */
+  @ParameterizedTest
+  @CsvSource({
+    "mute upgrade change, false",
+    "mute change upgrade, false",
+    "upgrade change mute, false",
+    "mute upgrade delete change, false",
+    "mute upgrade add change, false",
+    "mute upgrade change revert, false",
+    "mute upgrade add, true",
+    "mute add upgrade, true",
+    "mute switch upgrade add, true",
+    "mute add upgrade switch, true",
+    "upgrade add mute, true"
+  })
+  void suchAMuteLastsAsLongAsItsClause(String steps, boolean lasts) {
+    store.format = 6;
+    String clause = "of tests";
+    installClauses(clause);
+    Report old = missing();
+    add(old);
+    for (String step : steps.split(" ", -1)) {
+      store.now += SECOND;
+      switch (step) {
+        case "mute" -> mark(NEVER, GroupMark.State.MUTED, 0);
+        case "upgrade" -> store.format = Format.CURRENT;
+        case "delete" -> store.apply(new Command.DeleteReports(List.of(old.id())));
+        case "add" -> installClauses(clause, "other");
+        case "switch" -> switchOffAndOn();
+        default -> {
+          clause = step.equals("revert") ? "of tests" : "of real orders";
+          installClauses(clause);
+        }
+      }
+    }
+
+    assertThat(add(breaking(1, clause))).isEqualTo(lasts ? Triage.MUTED : null);
+    assertThat(states()).hasSize(lasts ? 1 : 0);
+  }
+
+  @Test
+  void aMuteOutlastsASwitchButNotAMoveToAnotherSet() {
+    installClauses("c");
+    add(breaking(1, "c"));
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    switchOffAndOn();
+    Report onItsWay = breaking(1, "c");
+    store.apply(new Command.EditSet(SetEdit.ofOnlySet("", List.of())));
+    assertThat(add(onItsWay)).isEqualTo(Triage.MUTED);
+
+    install(false);
+
+    assertThat(add(breaking(1, "c"))).isNull();
+    assertThat(states()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({",", "RESOLVED,", "MUTED, MUTED"})
+  void aMuteIsEndedUnderItsOwnIdThoughAnotherClauseHasThatNumber(
+      GroupMark.@Nullable State wish, @Nullable Triage expected) {
+    installClauses("weighed", "paid");
+    add(breaking(1, "weighed"));
+    mark(NEVER, GroupMark.State.MUTED, 0);
+    installClauses("paid", "weighed");
+    add(breaking(1, "paid"));
+
+    mark(NEVER, wish, 0);
+
+    assertThat(add(breaking(2, "weighed"))).isEqualTo(expected);
+  }
+
+  private void switchOffAndOn() {
+    assertThat(store.apply(new Command.SwitchRule("even", false))).isNull();
+    assertThat(store.apply(new Command.SwitchRule("even", true))).isNull();
   }
 
   private void installClauses(String... clauses) {
