@@ -44,6 +44,33 @@ tests:
           - exp_labels: {rule: paid, severity: page}
             exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
 
+  - name: a restore that lowers the counts pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "9x9 _ _ 5x9"}
+      - {series: 'causeline_reported_age_seconds{instance="a", rule="paid", assumes="nothing"}', values: "600+60x9 _ _ 9000+60x9"}
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="something"}', values: "9x9 _ _ 5x9"}
+      - {series: 'causeline_reported_age_seconds{instance="a", rule="paid", assumes="something"}', values: "600+60x9 _ _ 9000+60x9"}
+      - {series: 'causeline_suspects_total{instance="a", rule="paid"}', values: "9x9 _ _ 5x9"}
+      - {series: 'causeline_suspects_age_seconds{instance="a", rule="paid"}', values: "600+60x9 _ _ 9000+60x9"}
+    alert_rule_test:
+      - {eval_time: 13m, alertname: CauselineViolation, exp_alerts: []}
+      - {eval_time: 13m, alertname: CauselineAssumedViolation, exp_alerts: []}
+      - {eval_time: 13m, alertname: CauselineSuspect, exp_alerts: []}
+
+  - name: a report between a restore and the next scrape pages, though the count is as before
+    interval: 1m
+    input_series:
+      - {series: 'causeline_reported_total{instance="a", rule="paid", assumes="nothing"}', values: "9x9 _ _ 9x9"}
+      - {series: 'causeline_reported_age_seconds{instance="a", rule="paid", assumes="nothing"}', values: "600+60x9 _ _ 10+60x9"}
+    alert_rule_test:
+      - eval_time: 13m
+        alertname: CauselineViolation
+        exp_alerts:
+          - exp_labels: {rule: paid, severity: page}
+            exp_annotations: {summary: "Rule paid was broken. See: causeline reports --rule paid"}
+      - {eval_time: 18m, alertname: CauselineViolation, exp_alerts: []}
+
   - name: a promoted rule alerts only for the suspects that it has had since
     interval: 1m
     input_series:

@@ -34,10 +34,13 @@ groups:
             unless on (job, rule) (causeline_rule_info{shadow="true"} unless on (job, instance) causeline:out_of_touch)
 
       # increase() misses a count that rose before its first scrape, or while no scrape succeeded.
+      # A restore takes the counts back, and then only their ages tell what is new.
       - alert: CauselineViolation
         expr: |
           ((max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]) and on (job, instance) causeline:long_in_touch)
               or max by (job, rule) (increase(causeline_reported_total{assumes="nothing"}[5m]))) > 0
+              unless min by (job, rule) (causeline_reported_age_seconds{assumes="nothing"}) > 360
+            or min by (job, rule) (causeline_reported_age_seconds{assumes="nothing"} unless on (job, instance) causeline_ready == 0) < 300
             or max by (job, rule) (causeline_reported_total{assumes="nothing"})
               > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="nothing"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="nothing"})))
             * on (job, rule) group_right () causeline:alerting_rule
@@ -49,6 +52,8 @@ groups:
         expr: |
           ((max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m]) and on (job, instance) causeline:long_in_touch)
               or max by (job, rule) (increase(causeline_reported_total{assumes="something"}[5m]))) > 0
+              unless min by (job, rule) (causeline_reported_age_seconds{assumes="something"}) > 360
+            or min by (job, rule) (causeline_reported_age_seconds{assumes="something"} unless on (job, instance) causeline_ready == 0) < 300
             or max by (job, rule) (causeline_reported_total{assumes="something"})
               > (max by (job, rule) (last_over_time(causeline_reported_total{assumes="something"}[1d] offset 5m)) or 0 * max by (job, rule) (causeline_reported_total{assumes="something"})))
             * on (job, rule) group_right () causeline:alerting_rule
@@ -60,6 +65,8 @@ groups:
         expr: |
           ((max by (job, rule) (increase(causeline_suspects_total[5m]) and on (job, instance) causeline:long_in_touch)
               or max by (job, rule) (increase(causeline_suspects_total[5m]))) > 0
+              unless min by (job, rule) (causeline_suspects_age_seconds) > 360
+            or min by (job, rule) (causeline_suspects_age_seconds unless on (job, instance) causeline_ready == 0) < 300
             or max by (job, rule) (causeline_suspects_total)
               > (max by (job, rule) (last_over_time(causeline_suspects_total[1d] offset 5m)) or 0 * max by (job, rule) (causeline_suspects_total)))
             * on (job, rule) group_right () causeline:alerting_rule

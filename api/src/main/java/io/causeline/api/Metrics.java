@@ -44,6 +44,7 @@ final class Metrics {
     Map<String, Meter> meters = new HashMap<>(view.meters());
     status.rules().forEach(rule -> meters.putIfAbsent(rule.name(), Meter.NONE));
     meters.forEach(metrics::addReports);
+    meters.forEach((rule, meter) -> metrics.addAges(rule, meter, status.now()));
     meters.keySet().forEach(rule -> metrics.addTags(rule, view.rules().tagsOf(rule)));
     status
         .rules()
@@ -133,6 +134,33 @@ final class Metrics {
                     "Reports that were ever stored, but for the quiet ones",
                     count.doubleValue(),
                     Labels.of("rule", rule, "assumes", assumes)));
+  }
+
+  /** A restore takes the counts back, so they alone cannot tell what is new. */
+  private void addAges(String rule, Meter meter, Instant now) {
+    Meter.Rises rises = meter.latestRises();
+    Labels name = Labels.of("rule", rule);
+    addAge(
+        "reported",
+        meter.plainReports(),
+        rises.plainReports(),
+        now,
+        name.add("assumes", "nothing"));
+    addAge(
+        "reported",
+        meter.assumingReports(),
+        rises.assumingReports(),
+        now,
+        name.add("assumes", "something"));
+    addAge("suspects", meter.counts().suspected(), rises.suspects(), now, name);
+  }
+
+  private void addAge(String counter, long count, long risenAt, Instant now, Labels labels) {
+    if (count > 0) {
+      double age =
+          risenAt == 0 ? Double.POSITIVE_INFINITY : secondsBetween(Times.instant(risenAt), now);
+      gauge(counter + "_age_seconds", "Time since that count last rose", age, labels);
+    }
   }
 
   private void addRule(Status.Rule rule, RuleCounts counts) {

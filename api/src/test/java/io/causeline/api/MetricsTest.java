@@ -111,6 +111,18 @@ class MetricsTest {
   }
 
   @Test
+  void aCountThatHasRisenHasAnAge() throws IOException {
+    assertThat(scrape())
+        .contains("causeline_suspects_age_seconds{rule=\"paid\"}")
+        .doesNotContain("causeline_reported_age_seconds");
+    monitor.store(Samples.reports(0, 1, "paid"));
+
+    assertThat(scrape())
+        .contains("causeline_reported_age_seconds{assumes=\"nothing\",rule=\"paid\"}")
+        .doesNotContain("causeline_reported_age_seconds{assumes=\"something\"");
+  }
+
+  @Test
   void noCounterFallsWhenATriggerIsCheckedLate() throws IOException {
     count(2, 8, 0);
 

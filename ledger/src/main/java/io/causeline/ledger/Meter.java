@@ -2,6 +2,7 @@ package io.causeline.ledger;
 
 import io.causeline.report.RuleCounts;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param quietReports those that alerted nobody when they were stored
  * @param reportedAt when the latest was stored, in microseconds of cluster time
  * @param undone the verdicts in {@code counts} that a takeover has yet to reach again
+ * @param rises null until one of those counts rises in an entry of format 8
  */
 public record Meter(
     RuleCounts counts,
@@ -21,10 +23,33 @@ public record Meter(
     long assumingReports,
     long quietReports,
     long reportedAt,
-    @Nullable Undone undone) {
-  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0, null);
+    @Nullable Undone undone,
+    @Nullable Rises rises) {
+  public static final Meter NONE = new Meter(RuleCounts.NONE, 0, 0, 0, 0, null, null);
 
   public record Undone(long held, long violated) {}
+
+  /** When each count that alerts last rose, in microseconds of cluster time, or 0 if unknown. */
+  public record Rises(long plainReports, long assumingReports, long suspects) {
+    private static final Rises UNKNOWN = new Rises(0, 0, 0);
+  }
+
+  public Rises latestRises() {
+    return Objects.requireNonNullElse(rises, Rises.UNKNOWN);
+  }
+
+  /** Notes the time for the counts that are higher than before. */
+  public Meter dated(Meter before, long now) {
+    Rises old = latestRises();
+    var next =
+        new Rises(
+            plainReports > before.plainReports ? now : old.plainReports,
+            assumingReports > before.assumingReports ? now : old.assumingReports,
+            counts.suspected() > before.counts.suspected() ? now : old.suspects);
+    return next.equals(old)
+        ? this
+        : new Meter(counts, plainReports, assumingReports, quietReports, reportedAt, undone, next);
+  }
 
   /** As {@link #plus}, but a late check that a takeover repeats adds nothing. */
   public Meter plusWhatIsNew(RuleCounts change) {
@@ -45,7 +70,7 @@ public record Meter(
     Undone left =
         held < 0 || violated < 0 ? new Undone(Math.max(0, -held), Math.max(0, -violated)) : null;
     return new Meter(
-        plus(fresh).counts, plainReports, assumingReports, quietReports, reportedAt, left);
+        plus(fresh).counts, plainReports, assumingReports, quietReports, reportedAt, left, rises);
   }
 
   public Meter plus(RuleCounts change) {
@@ -60,7 +85,7 @@ public record Meter(
             Math.max(0, change.assumed()),
             Math.max(0, change.suspected()));
     return new Meter(
-        counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt, undone);
+        counts.plus(gains), plainReports, assumingReports, quietReports, reportedAt, undone, rises);
   }
 
   public Meter plusReport(boolean assumes, long now) {
@@ -70,10 +95,11 @@ public record Meter(
         assumingReports + (assumes ? 1 : 0),
         quietReports,
         now,
-        undone);
+        undone,
+        rises);
   }
 
   public Meter plusQuietReport(long now) {
-    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now, undone);
+    return new Meter(counts, plainReports, assumingReports, quietReports + 1, now, undone, rises);
   }
 }

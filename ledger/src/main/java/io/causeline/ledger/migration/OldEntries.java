@@ -81,6 +81,11 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether a meter notes when its counts rise. */
+  public static boolean datesRises(int entryFormat) {
+    return entryFormat >= 8;
+  }
+
   /** Whether a replaced member without a vote stays until the leader removes it. */
   public static boolean keepsReplacedMembers(int entryFormat) {
     return entryFormat >= 8;

@@ -56,7 +56,7 @@ final class CountWriter {
                 !installedAt.containsKey(meter.getKey())
                     && meter.getValue().reportedAt() < head.time - METER_KEPT_MICROS);
     head.counts = Map.copyOf(counts);
-    head.meters = Map.copyOf(meters);
+    store(meters, head);
   }
 
   /** Call it when a report is first stored, and again if a quiet one comes to alert. */
@@ -66,6 +66,14 @@ final class CountWriter {
     meters.put(
         report.rule(),
         quiet ? meter.plusQuietReport(head.time) : meter.plusReport(report.assumes(), head.time));
+    store(meters, head);
+  }
+
+  private static void store(Map<String, Meter> meters, Head head) {
+    if (OldEntries.datesRises(head.entryFormat)) {
+      meters.replaceAll(
+          (rule, it) -> it.dated(head.meters.getOrDefault(rule, Meter.NONE), head.time));
+    }
     head.meters = Map.copyOf(meters);
   }
 
