@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int PAGE = 100;
   private static final int PAGES_AT_ONCE = 100;
-  private static final int TIMEOUT_SECONDS = 10;
+  static final int TIMEOUT_SECONDS = 10;
 
   /** With these a call stays under 1 MB, which is a common limit. */
   private static final int GAPS_PER_CALL = 400;
@@ -54,6 +54,8 @@ final class Backlog {
   private final List<News> waiting = new ArrayList<>();
   private final Deque<News> aside = new ArrayDeque<>();
   private final long reportsPosted;
+  private final AsideList reportsAside;
+  private final AsideList gapsAside;
   private long read;
   private long givenUp;
 
@@ -74,6 +76,8 @@ final class Backlog {
             cursors.getOrDefault(gapCursor, Long.MAX_VALUE),
             cursors.getOrDefault(cursor + GAPS_ASIDE, Long.MAX_VALUE));
     read = Math.min(gapsPosted, reportsPosted);
+    reportsAside = new AsideList(reportCursor, read, view);
+    gapsAside = new AsideList(gapCursor, read, view);
     givenUp = cursors.getOrDefault(cursor + GIVEN_UP, 0L);
   }
 
@@ -157,6 +161,11 @@ final class Backlog {
     // The count goes first, so that no crash leaves a thing passed and uncounted.
     if (givenUp > 0) {
       advance(reportCursor + GIVEN_UP, givenUp);
+    }
+    if (!isOutdated()) {
+      List<Long> changes = aside.stream().map(News::position).sorted().toList();
+      reportsAside.store(reports, changes, ledger);
+      gapsAside.store(gaps, changes, ledger);
     }
     advance(reportCursor + ASIDE, before(aside.stream().mapToLong(News::position), reports));
     advance(reportCursor + GAPS_ASIDE, before(aside.stream().mapToLong(News::position), gaps));

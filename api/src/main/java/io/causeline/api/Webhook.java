@@ -149,7 +149,10 @@ final class Webhook implements Runnable {
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     if (from.isDeleted(item)) {
       from.triedAside(true);
-      from.countGivenUp();
+      // The ledger counts the reports and gaps that it deletes.
+      if (!(item instanceof News.OfReport || item instanceof News.OfGap)) {
+        from.countGivenUp();
+      }
       return;
     }
     asideDueAt = nanos.getAsLong() + PAUSE_LONGEST.toNanos();

@@ -311,6 +311,24 @@ class WebhookTest {
     assertThat(webhook.isFailing()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsDeletedWhileSetAsideIsCountedThoughTheLeaderChanges(boolean isTakenFirst) {
+    int first = isTakenFirst ? 57_000 : 57_100;
+    status = body -> body.contains(Samples.id(first)) ? 500 : 204;
+    List<Report> reports = Samples.reports(first, 4, "deleted");
+    monitor.store(reports);
+    run(120);
+    webhook = newLeader("");
+    status = body -> 204;
+    run(isTakenFirst ? 60 : 0);
+    monitor.ledger().deleteReports(reports.stream().map(Report::id).toList()).join();
+    run(60);
+
+    assertThat(ids().stream().distinct()).hasSize(isTakenFirst ? 4 : 3);
+    assertThat(webhook.givenUp()).isEqualTo(isTakenFirst ? 0 : 1);
+  }
+
   @Test
   void aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing() {
     status = body -> body.contains("\"ids\"") ? 500 : 204;

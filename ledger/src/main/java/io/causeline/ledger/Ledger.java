@@ -115,6 +115,12 @@ public interface Ledger extends Changes, AutoCloseable {
   CompletableFuture<Void> advanceCursor(String consumer, long sequence);
 
   /**
+   * Says that of the changes up to {@code through}, a consumer still needs only these. Deleting one
+   * counts as missed, though the cursor has passed it.
+   */
+  CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes);
+
+  /**
    * Stores gaps for all that is unchecked up to a time, and that time with them. It goes ahead of
    * this monitor's writes that wait, so that no flood of reports delays it, and is never given up.
    *

@@ -268,6 +268,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes) {
+    return write(new Command.SetAside(consumer, through, changes));
+  }
+
+  @Override
   public CompletableFuture<Void> flag(List<Gap> gaps, long through) {
     return enqueue(Codec.write(new Command.Flag(gaps, through)), Urgency.FIRST)
         .thenApply(done -> null);

@@ -6,6 +6,7 @@ import io.causeline.ledger.store.Command;
 import io.causeline.ledger.store.OneStore;
 import io.causeline.ledger.store.SetHistory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +55,24 @@ class NamedSetsTest {
     store.apply(edit("docks", "again"));
     assertThat(store.view().rules().versionsBeside("payments"))
         .isEqualTo(Map.of("docks", SetHistory.KEPT + 2));
+  }
+
+  @Test
+  void aDeletedGapCountsAsMissedOnlyWhileItIsSetAside() {
+    List<Long> changes = new ArrayList<>();
+    List<String> ids = List.of("taken-later", "refused");
+    for (String id : ids) {
+      store.apply(
+          new Command.Submit(Samples.findings(List.of(), List.of(Samples.gap(id, Samples.START)))));
+      changes.add(store.view().sequence());
+    }
+    store.apply(new Command.SetAside("hook", changes.get(1), changes));
+    store.apply(new Command.AdvanceCursor("hook", changes.get(1)));
+    store.apply(new Command.SetAside("hook", changes.get(0), List.of()));
+
+    store.apply(new Command.Expire(List.of(), ids, List.of()));
+
+    assertThat(store.view().storage().missedBy("hook").gaps()).isEqualTo(1);
   }
 
   @Test

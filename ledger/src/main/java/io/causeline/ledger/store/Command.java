@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.SwitchFleet.class),
   @JsonSubTypes.Type(Command.DeleteReports.class),
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
+  @JsonSubTypes.Type(Command.SetAside.class),
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
   @JsonSubTypes.Type(Command.Reports.class),
@@ -122,6 +123,8 @@ public sealed interface Command {
   record DeleteReports(List<String> ids) implements Command {}
 
   record AdvanceCursor(String consumer, long sequence) implements Command {}
+
+  record SetAside(String consumer, long through, List<Long> changes) implements Command {}
 
   record Admit(Member monitor, @Nullable String replaces) implements Command {}
 

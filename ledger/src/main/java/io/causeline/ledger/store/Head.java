@@ -2,6 +2,7 @@ package io.causeline.ledger.store;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.causeline.ledger.Deletions;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Lineage;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,11 @@ public final class Head implements Cloneable {
   Map<String, Meter> meters = Map.of();
   public Map<String, Long> cursors = Map.of();
   Map<String, View.Missed> missed = Map.of();
+
+  /** By consumer, the changes that its cursor has passed, and that it still needs. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  Map<String, List<Long>> asideChanges = Map.of();
+
   Membership membership = Membership.NONE;
   List<String> workers = List.of();
 
@@ -138,7 +145,9 @@ public final class Head implements Cloneable {
     Map<String, View.Missed> now = new HashMap<>(missed);
     cursors.forEach(
         (consumer, read) -> {
-          if (read < change && isOwedTo.test(consumer)) {
+          boolean isUnread =
+              read < change || asideChanges.getOrDefault(consumer, List.of()).contains(change);
+          if (isUnread && isOwedTo.test(consumer)) {
             now.merge(consumer, one, View.Missed::plus);
           }
         });
@@ -149,6 +158,27 @@ public final class Head implements Cloneable {
     Map<String, Long> now = new HashMap<>(cursors);
     now.merge(cursor, to, Math::max);
     cursors = Map.copyOf(now);
+  }
+
+  void noteAside(Command.SetAside aside) {
+    Map<String, List<Long>> now = new HashMap<>(asideChanges);
+    Stream<Long> later =
+        now.getOrDefault(aside.consumer(), List.of()).stream().filter(it -> it > aside.through());
+    now.put(aside.consumer(), Stream.concat(later, aside.changes().stream()).distinct().toList());
+    now.values().removeIf(List::isEmpty);
+    asideChanges = Map.copyOf(now);
+  }
+
+  void dropConsumers(Predicate<String> isGone) {
+    cursors = without(isGone, cursors);
+    missed = without(isGone, missed);
+    asideChanges = without(isGone, asideChanges);
+  }
+
+  private static <T> Map<String, T> without(Predicate<String> isGone, Map<String, T> all) {
+    Map<String, T> left = new HashMap<>(all);
+    left.keySet().removeIf(isGone);
+    return Map.copyOf(left);
   }
 
   /** As {@link View#promisedThrough}. */

@@ -215,6 +215,10 @@ public final class State {
       deletions += Store.DELETIONS_WORTH_A_FLUSH;
       return new ReportWriter(rules, head, writing, gaps)
           .delete(doomed.ids(), webhooks.audiences());
+    } else if (command instanceof Command.SetAside aside) {
+      if (!webhooks.isOfRemoved(aside.consumer())) {
+        head.noteAside(aside);
+      }
     } else if (command instanceof Command.AdvanceCursor cursor) {
       if (!webhooks.isOfRemoved(cursor.consumer())) {
         head.advance(cursor.consumer(), cursor.sequence());
@@ -238,12 +242,7 @@ public final class State {
   }
 
   private void keep(WebhookList next, Database.Writing writing) {
-    Map<String, Long> cursors = new HashMap<>(head.cursors);
-    cursors.keySet().removeIf(next::isOfRemoved);
-    head.cursors = Map.copyOf(cursors);
-    Map<String, View.Missed> missed = new HashMap<>(head.missed);
-    missed.keySet().removeIf(next::isOfRemoved);
-    head.missed = Map.copyOf(missed);
+    head.dropConsumers(next::isOfRemoved);
     writing.put(Layout.WEBHOOKS, next);
     webhooks = next;
   }

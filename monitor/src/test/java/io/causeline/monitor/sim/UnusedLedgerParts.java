@@ -34,6 +34,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> setAside(String consumer, long through, List<Long> changes) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public StoredFindings archiveFromNow() {
     throw new UnsupportedOperationException();
   }
