@@ -132,12 +132,15 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Slow hops and step windows](decisions/slow-hops.md)
 - [Monitors that are starved of processor time](decisions/starved-monitors.md)
 - [Where open matches live](decisions/state-in-memory.md)
+- [Recorded limits of gaps, counts and assumptions](decisions/statements-that-stand.md)
 - [Suspects beside a lost machine](decisions/suspects.md)
 - [How monitors cover for each other](decisions/takeover-and-repair.md)
 - [Tapes: a load that the simulator cannot make](decisions/tapes.md)
 - [The engine judges by outcomes](decisions/tentative-steps-in-the-engine.md)
 - [The agent ships an undecided step as tentative (hooks-6d, hooks-6h, wary-5, public-4)](decisions/tentative-steps.md)
+- [Testing that an edit changes no alert](decisions/test-of-harmless-edits.md)
 - [Testing the agent's kinds of bug](decisions/tests-of-the-agents-kinds.md)
+- [What became of the agent's recorded limits](decisions/the-agents-recorded-limits.md)
 - [Three checks that were loosened, and are restored](decisions/three-checks-restored.md)
 - [The monitors' thresholds in 0.6.0](decisions/thresholds.md)
 - [Totals, less often](decisions/totals-less-often.md)
@@ -203,6 +206,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
 - [public-2: rules on events that are never recorded were judged](bugs/actors/public-2-unrecorded-events.md)
 - [public-6: a throw before a write was taken for a write that was left](bugs/actors/public-6-throw-before-a-write.md)
+- [relay-1: a message that passes `transformMessages` and is unstashed into a router is never received](bugs/actors/relay-1-stash-behind-an-interceptor.md)
+- [relay-2: a router inside `withMdc` with a fixed map counts as a receiver of each message](bugs/actors/relay-2-router-with-an-mdc.md)
+- [relay-4: once sharding buffers a command, rules on the sends of its fields' types give only suspects](bugs/actors/relay-4-buffered-command.md)
+- [relay-5: `caused by` is unchecked behind your own task, if its root package has no actor](bugs/actors/relay-5-task-in-another-package.md)
 - [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
 - [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
@@ -236,6 +243,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
+- [outside-8: an application in a loader that shares only the JDK's packages was a gap](bugs/agent/outside-8-closed-loader.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
@@ -261,12 +269,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
 - [clients-2 (rest): Prometheus counted a repeated late check twice](bugs/alerts/clients-2-repeated-late-check.md)
 - [clients-4: a reported violation never paged](bugs/alerts/clients-4-reports-that-never-paged.md)
+- [A webhook's loss went uncounted if the leader changed](bugs/alerts/deleted-while-set-aside.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
 - [edge-7 (rest): a monitor that caught up repeated a page](bugs/alerts/edge-7-catching-up-repeats-a-page.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
 - [post-2: two webhooks shared one cursor](bugs/alerts/post-2-two-webhooks-on-one-cursor.md)
+- [A restore paged for old reports, and could hide a new one](bugs/alerts/restore-pages-for-old-reports.md)
 - [store-2: a webhook posted a gap's open version after its closed one](bugs/alerts/store-2-webhook-reopens-a-gap.md)
 - [store-4: a webhook counted items that it had delivered as given up](bugs/alerts/store-4-webhook-counts-taken-as-lost.md)
 - [A webhook's success counted as a failure, because of its body](bugs/alerts/success-with-an-odd-body.md)
@@ -405,6 +415,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The witness ends a node as soon as the monitors are back (chore-6)](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
+- [A node's second peer with no agent can run on under no gap (core-4c-second, open)](bugs/gaps/core-4c-second-peer.md)
 - [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
@@ -416,6 +427,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [kept-4: a JVM that lives and is killed within a short outage left no gap](bugs/gaps/kept-4-killed-within-a-short-outage.md)
 - [A partition stopped for good after late checking (seed-166010001265)](bugs/gaps/late-pass-kept-its-stop.md)
 - [The witness ended a node before its successor could ship the records](bugs/gaps/libs-1-witness-ends-too-early.md)
+- [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
@@ -651,6 +663,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A time-out's response was no exit (outside-2)](bugs/services/outside-2-time-out-response.md)
 - [A listener on Guava's future belonged to no actor (outside-3)](bugs/services/outside-3-guava-futures.md)
 - [The later parts of a split batch lost their commit (outside-5)](bugs/services/outside-5-split-batch.md)
+- [relay-3: a node with no gRPC is a gap once it listens to a `Context` of grpc-context 1.27](bugs/services/relay-3-old-grpc-context.md)
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
@@ -678,6 +691,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K23: tests were left out of CI](bugs/tests/K23-tests-left-out.md)
 - [Checks that agreed with a wrong engine](bugs/tests/checks-that-agreed.md)
 - [Four checks of real runs passed on too little](bugs/tests/checks-that-passed-on-too-little.md)
+- [With early reads, the property test blurred every event's time](bugs/tests/early-reads-blurred-all-times.md)
 - [Four scripts lost their two hours](bugs/tests/review-5-scripts-lost-their-two-hours.md)
 - [The verifier called a true link false (soak-1)](bugs/tests/soak-1-verifier-skips-a-twin.md)
 
@@ -685,6 +699,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
+- [An old agent passes for complete (noted-20, open)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
 - [ops-1: two releases did different things for one entry of the ledger](bugs/upgrades/ops-1-one-format-two-meanings.md)
 - [store-3: an upgrade from 0.2.0 blinds the clauses that look far back](bugs/upgrades/store-3-upgrade-drops-state.md)
@@ -864,7 +879,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
-| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
+| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4c-second-peer](bugs/gaps/core-4c-second-peer.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
 | `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
@@ -881,9 +896,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-5` | [edge-5-page-under-a-retention](bugs/clients/edge-5-page-under-a-retention.md) |
 | `edge-6` | [edge-6-layout-and-never-matched](bugs/rules/edge-6-layout-and-never-matched.md) |
 | `edge-7` | [edge-7-alerts-and-a-monitor-out-of-touch](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md), [edge-7-catching-up-repeats-a-page](bugs/alerts/edge-7-catching-up-repeats-a-page.md) |
-| `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md) |
+| `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
-| `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
+| `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md), [test-of-harmless-edits](decisions/test-of-harmless-edits.md) |
 | `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
@@ -1013,6 +1028,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `libs-8` | [libs-8-upgrade-stops-a-third-monitor](bugs/ledger/libs-8-upgrade-stops-a-third-monitor.md) |
 | `libs-9` | [libs-9-witness-dead-watch](bugs/gaps/libs-9-witness-dead-watch.md) |
 | `libs-10` | [libs-10-torn-spool](bugs/agent/libs-10-torn-spool.md) |
+| `libs-11` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
+| `libs-12` | [libs-11-new-witness-forgets-an-end](bugs/gaps/libs-11-new-witness-forgets-an-end.md) |
 | `load-1` | [load-1-edit-flags-the-past](bugs/rules/load-1-edit-flags-the-past.md) |
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
@@ -1021,14 +1038,35 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-10` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-11` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-12` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-13` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-14` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-16` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-19` | [noted-19-a-tie-of-either](bugs/futures/noted-19-a-tie-of-either.md) |
+| `noted-20` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
 | `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
+| `noted-27` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
 | `noted-29` | [noted-29-second-time-as-a-shadow](bugs/alerts/noted-29-second-time-as-a-shadow.md) |
+| `noted-30` | [statements-that-stand](decisions/statements-that-stand.md) |
+| `noted-31` | [statements-that-stand](decisions/statements-that-stand.md) |
+| `noted-32` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-33` | [noted-33-agent-check-and-settings](bugs/agent/noted-33-agent-check-and-settings.md) |
+| `noted-35` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-36` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-37` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-38` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-39` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-40` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-41` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-42` | [noted-42-witness-was-an-admin](bugs/security/noted-42-witness-was-an-admin.md) |
-| `old-agents` | [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
+| `noted-43` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-44` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-45` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
 | `operator-1` | [operator-1-restore](bugs/recovery/operator-1-restore.md) |
@@ -1050,6 +1088,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `ops-4` | [ops-4-webhook-repeats-history](bugs/alerts/ops-4-webhook-repeats-history.md) |
 | `ops-5` | [ops-5-advice-on-cluster-time](bugs/clocks/ops-5-advice-on-cluster-time.md) |
 | `ops-6` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [ops-6b-removed-together](bugs/membership/ops-6b-removed-together.md) |
+| `oracle-1` | [cluster-time-starts-behind](bugs/clocks/cluster-time-starts-behind.md) |
 | `ordeal-1` | [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
 | `ordeal-2` | [ordeal-2-reopened-match-gets-no-gap](bugs/gaps/ordeal-2-reopened-match-gets-no-gap.md), [second-loss-rest](bugs/gaps/second-loss-rest.md) |
 | `ordeal-3` | [ordeal-3-copy-expires-with-another](bugs/gaps/ordeal-3-copy-expires-with-another.md), [ordeal-3-short-silence-expires-with-a-long-one](bugs/gaps/ordeal-3-short-silence-expires-with-a-long-one.md) |
@@ -1064,6 +1103,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-3` | [outside-3-guava-futures](bugs/services/outside-3-guava-futures.md) |
 | `outside-4` | [outside-4-enum-case](bugs/rules/outside-4-enum-case.md) |
 | `outside-5` | [outside-5-split-batch](bugs/services/outside-5-split-batch.md) |
+| `outside-8` | [outside-8-closed-loader](bugs/agent/outside-8-closed-loader.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
 | `page-2` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
@@ -1137,6 +1177,11 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `record-5` | [record-5-own-partner](bugs/order/record-5-own-partner.md) |
 | `record-6` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md) |
 | `record-7` | [K6b-what-a-report-takes-on-trust](bugs/order/K6b-what-a-report-takes-on-trust.md) |
+| `relay-1` | [relay-1-stash-behind-an-interceptor](bugs/actors/relay-1-stash-behind-an-interceptor.md) |
+| `relay-2` | [relay-2-router-with-an-mdc](bugs/actors/relay-2-router-with-an-mdc.md) |
+| `relay-3` | [relay-3-old-grpc-context](bugs/services/relay-3-old-grpc-context.md) |
+| `relay-4` | [relay-4-buffered-command](bugs/actors/relay-4-buffered-command.md) |
+| `relay-5` | [relay-5-task-in-another-package](bugs/actors/relay-5-task-in-another-package.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
 | `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
 | `retry-2` | [retry-2-cache-miss-before-a-stash](bugs/futures/retry-2-cache-miss-before-a-stash.md) |
@@ -1265,7 +1310,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-2` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-3` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-4` | [apps-5-interceptor-around-a-stash](bugs/actors/apps-5-interceptor-around-a-stash.md) |
-| `turns-5` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
+| `turns-5` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |

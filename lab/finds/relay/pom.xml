@@ -1,0 +1,9 @@
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>cases</groupId><artifactId>relay</artifactId><version>1</version>
+  <dependencies>
+    <dependency><groupId>org.scala-lang</groupId><artifactId>scala-compiler</artifactId><version>2.13.18</version></dependency>
+    <dependency><groupId>org.apache.pekko</groupId><artifactId>pekko-cluster-sharding-typed_2.13</artifactId><version>1.7.0</version></dependency>
+    <dependency><groupId>io.opencensus</groupId><artifactId>opencensus-api</artifactId><version>0.31.1</version></dependency>
+  </dependencies>
+</project>
