@@ -11,3 +11,15 @@
 **Tests.** `LateWithLittleRoomTest.copiesMakeRoomForALatePass`, seen failing, and `lab/finds/run spill-1`.
 
 **Cost.** The partitions whose copies were dropped are not checked late.
+
+## What is left, and open
+
+The script failed in five of five runs on crowded cores, and in one of one on 0.6.0. The audit of 0.6.0 had not run it.
+
+The first guess was that no turn had time to spare. A trace showed otherwise: each did, and the traced partition's copy was whole, on the heap.
+The open matches themselves had left 4.6% of the state's memory free. A late pass starts only beyond an eighth, and no copy lay in that memory to give way.
+
+| Option | |
+|---|---|
+| Let one pass start down to the thirty-second at which it is stopped | It would have fitted here, with 0.5 MB left. But with no distance between the two marks a pass can start and stop for ever, and a fuller state still has no room. Not built |
+| Have the present forget old matches until one pass fits | It trades triggers that are checked today for late ones. Not built |
