@@ -172,6 +172,12 @@ public final class KafkaApp {
     try (var producer = producer("enable.idempotence", "false")) {
       write(producer, "retried", "twice");
     }
+    broker.repeatNextAnswer("repeated", 2);
+    try (var producer = producer()) {
+      write(producer, new ProducerRecord<>("repeated", 0, 1L, null, "older"));
+      write(producer, new ProducerRecord<>("repeated", 0, 2L, null, "newer"));
+    }
+    Errand.run(system, "poll repeated", () -> poll("repeated").forEach(it -> read("", it)));
   }
 
   private void transaction() {

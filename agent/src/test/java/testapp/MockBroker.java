@@ -49,6 +49,7 @@ final class MockBroker {
   private final String clusterId;
   private final Set<String> failing = new HashSet<>();
   private final Set<String> narrow = new HashSet<>();
+  private final Map<String, Long> told = new HashMap<>();
   private long producers;
 
   MockBroker(String clusterId) throws IOException {
@@ -67,6 +68,14 @@ final class MockBroker {
   /** The topic's next batch is stored, but its producer is told to try again. */
   synchronized void failNextAnswer(String topic) {
     failing.add(topic);
+  }
+
+  /**
+   * The same, and the second attempt is answered as a duplicate: with the batch's one timestamp.
+   */
+  synchronized void repeatNextAnswer(String topic, long timestamp) {
+    failNextAnswer(topic);
+    told.put(topic, timestamp);
   }
 
   /** The topic's next batch is refused as too large. */
@@ -168,6 +177,8 @@ final class MockBroker {
       var stored = new ProduceResponseData.PartitionProduceResponse().setBaseOffset(next);
       if (narrow.remove(topic.name())) {
         stored.setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+      } else if (!log.isEmpty() && told.containsKey(topic.name())) {
+        stored.setBaseOffset(0).setLogAppendTimeMs(told.get(topic.name()));
       } else {
         log.add(batch);
         stored.setErrorCode(

@@ -21,7 +21,7 @@ final class ElementScenes(shared: Shared) {
   private val flow = Flow[Notes]
 
   def playAll(): Unit = {
-    for ((name, stages) <- followed; slow <- Seq(false, true)) {
+    for ((name, stages) <- followed ++ inSomeReleases; slow <- Seq(false, true)) {
       play(s"element-$name${if (slow) "-slowSink" else ""}")(exactly(sent(stages, slow)))
     }
     for ((name, stages) <- stateful) play(s"element-$name") {
@@ -107,6 +107,17 @@ final class ElementScenes(shared: Shared) {
       for (_ <- 1 to 2) balance ~> flow.map(identity).async ~> merge
       FlowShape(balance.in, merge.out)
     }))
+
+  private def inSomeReleases: Seq[(String, Stages)] = {
+    def wide(inner: Notes => Source[Notes, Any]) = flow.flatMapConcat(4, inner)
+    ifThereIs("stream.impl.fusing.FlattenConcat")(Seq(
+      "wideList" -> wide(it => Source(List(it, it))),
+      "wideSingle" -> wide(Source.single(_)),
+      "wideStream" -> wide(Source.single(_).mapAsync(1)(later)),
+      "wideFuture" -> wide(it => Source.future(later(it))),
+      "wideComplete" -> wide { it => val done = Promise[Notes](); try Source.future(done.future) finally done.success(it) })) ++
+    ifThereIs("kafka.ProducerSettings")(Seq("transactional" -> Transactions.flow[Notes](system).asScala))
+  }
 
   private def stateful: Seq[(String, Stages)] = Seq(
     "scan" -> flow.scan(Seq.empty[Note])(_.takeRight(1) ++ _).drop(1),

@@ -43,6 +43,10 @@ final class Shared(val system: ActorSystem) {
 
   def play(name: String)(script: => Unit): Unit = WaitScenes.play(name, () => script)
 
+  /** Leaves these out unless the framework has a class. */
+  def ifThereIs[T](name: String)(cases: => Seq[T]): Seq[T] =
+    if (Try(Class.forName(classOf[ActorSystem].getName.replace("actor.ActorSystem", name))).isSuccess) cases else Nil
+
   def mark(): Note = Claims.mark(sink)
 
   /** Runs this as the only step of a new actor. Its result comes back by a way that orders nothing. */

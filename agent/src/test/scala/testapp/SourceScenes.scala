@@ -36,6 +36,9 @@ final class SourceScenes(shared: Shared) {
       "publisher" -> JavaFlowSupport.Source.fromPublisher(publisher),
       "own" -> Source.fromGraph(Own),
       "nested" -> Source.single(1).flatMapConcat(_ => Source.fromGraph(Own)))
+    check(outside = true)(ifThereIs("stream.impl.fusing.FlattenConcat")(Seq(
+      "wideIterator" -> Source.single(1).flatMapConcat(2, (_: Int) => Source.fromIterator(() => Iterator(1))),
+      "wideJavaStream" -> Source.single(1).flatMapConcat(2, (_: Int) => Source.fromJavaStream(() => java.util.stream.IntStream.of(1))))): _*)
     check(outside = false)(
       "single" -> Source.single(1),
       "list" -> Source(List(1, 2)).async.map(identity),

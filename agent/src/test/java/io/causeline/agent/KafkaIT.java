@@ -63,6 +63,8 @@ class KafkaIT {
     "read by a new thread second, write second",
     "after the stash, write first",
     "read old, write old",
+    "read older, write older",
+    "read newer, write older + write newer",
     "read new, write new",
     "read far, write far"
   })
@@ -78,6 +80,7 @@ class KafkaIT {
     "eu.routed, ONCE, 1",
     "unacknowledged, UNKNOWN, 1",
     "retried, AT_LEAST_ONCE, 1",
+    "repeated, AT_LEAST_ONCE, 3",
     "refused, NEVER, 0"
   })
   void eachWriteIsToldWhereItWent(String topic, WriteOutcome outcome, int writes) {
@@ -85,7 +88,8 @@ class KafkaIT {
         .hasSize(writes)
         .allSatisfy(
             it -> assertThat(it.fields()).containsEntry("outcome", (long) outcome.ordinal()));
-    assertThat(run.marked(Mark.PLACED)).hasSameSizeAs(run.marked(Mark.WRITE));
+    // The older record of the repeated batch is placed with each of its two timestamps.
+    assertThat(run.marked(Mark.PLACED)).hasSize(run.marked(Mark.WRITE).size() + 1);
   }
 
   @ParameterizedTest

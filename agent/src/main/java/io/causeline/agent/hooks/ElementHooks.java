@@ -306,6 +306,19 @@ public final class ElementHooks {
     }
   }
 
+  @Hook(in = BUFFER, method = "peek")
+  public static final class Peek {
+    @OnMethodEnter
+    public static void enter(
+        @This StreamPart buffer,
+        @FieldValue("readIdx") long read,
+        @FieldValue("writeIdx") long written) {
+      if (buffer.causelineFollowed() instanceof BufferedElements known) {
+        known.peek(written - read);
+      }
+    }
+  }
+
   @Hook(in = BUFFER, method = "dropTail")
   public static final class DropLast {
     @OnMethodExit

@@ -12,6 +12,8 @@ import io.causeline.agent.trace.services.KafkaProducerState;
 import io.causeline.agent.trace.services.KafkaProducerState.Callbacks;
 import io.causeline.agent.trace.services.KafkaSend;
 import io.causeline.agent.trace.services.KafkaWrite;
+import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.AllArguments;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -89,11 +91,12 @@ public final class KafkaHooks {
   public static final class Append {
     @OnMethodExit
     public static void exit(
+        @Argument(0) long timestamp,
         @Argument(4) @Nullable Object callback,
         @FieldValue("topicPartition") Object partition,
         @Return @Nullable Object future) {
       if (future instanceof Holder result && callback instanceof Holder holder) {
-        KafkaSend.appended((String) Reflect.call(partition, "topic"), holder, result);
+        KafkaSend.appended((String) Reflect.call(partition, "topic"), timestamp, holder, result);
       }
     }
   }
@@ -325,6 +328,21 @@ public final class KafkaHooks {
     @OnMethodEnter
     public static void enter(@Argument(0) Object record) {
       Element.emit(record);
+    }
+  }
+
+  /** The stage has kept its first element until its producer was there. */
+  @Hook(
+      in = "kafka.internal.TransactionalProducerStageLogic",
+      method = "produceFirstMessage",
+      optional = true,
+      library = KAFKA)
+  public static final class ProduceFirst {
+    @OnMethodEnter
+    public static void enter(@This StreamPart logic) {
+      if (logic.causelineFollowed() instanceof StreamStage stage) {
+        stage.takeLatest();
+      }
     }
   }
 }

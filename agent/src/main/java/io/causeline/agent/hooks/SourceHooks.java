@@ -6,8 +6,11 @@ import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
+import io.causeline.agent.weave.Advice.OnMethodExit;
+import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import org.jspecify.annotations.Nullable;
 
 /** Marks the steps of a stream that has a source which may bring order from outside. */
 public final class SourceHooks {
@@ -30,6 +33,17 @@ public final class SourceHooks {
     public static void enter(@This Holder interpreter) {
       if (interpreter.causelineHeld() instanceof Interpreter known) {
         known.run();
+      }
+    }
+  }
+
+  /** A wide {@code flatMapConcat} runs no substream for a source that this finds. */
+  @Hook(in = "stream.impl.TraversalBuilder$", method = "getValuePresentedSource", optional = true)
+  public static final class InlineSource {
+    @OnMethodExit
+    public static void exit(@Return @Nullable Object source) throws ReflectiveOperationException {
+      if (source != null) {
+        Interpreter.inline(source);
       }
     }
   }

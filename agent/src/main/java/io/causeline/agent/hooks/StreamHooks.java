@@ -6,9 +6,11 @@ import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.streams.StreamActor;
 import io.causeline.agent.trace.streams.StreamPart;
+import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.trace.tasks.HandOvers;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.FieldValue;
+import io.causeline.agent.weave.Advice.MethodName;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
@@ -70,8 +72,12 @@ public final class StreamHooks {
       })
   public static final class FindResult {
     @OnMethodExit
-    public static void exit(@This Carrier result) {
+    public static void exit(@This Carrier result, @MethodName String method) {
       HandOvers.take(result);
+      StreamStage stage = method.equals("next") ? StreamStage.running() : null;
+      if (stage != null) {
+        stage.takeResult(result);
+      }
     }
   }
 

@@ -52,8 +52,15 @@ public final class KafkaAnswer {
     Placement placement =
         answer == null || metadata == null
             ? Placement.UNKNOWN
-            : answer.placement(write.topic, metadata);
+            : answer.placement(write.topic, metadata, timestampIn(metadata));
     KafkaWrite.place(write, placement);
+    if (answer != null
+        && metadata != null
+        && placement.outcome() == WriteOutcome.AT_LEAST_ONCE
+        && timestampIn(metadata) != write.timestamp) {
+      // A broker answers a duplicate with one timestamp, even if its records have kept their own.
+      KafkaWrite.place(write, answer.placement(write.topic, metadata, write.timestamp));
+    }
     if (write.transaction != null && metadata != null) {
       if (answer == null) {
         write.transaction.stored(write.topic, Placement.UNKNOWN);
@@ -73,7 +80,11 @@ public final class KafkaAnswer {
         first.outcome());
   }
 
-  private Placement placement(String topic, Object metadata) {
+  private static long timestampIn(Object metadata) {
+    return (Long) Reflect.call(metadata, "timestamp");
+  }
+
+  private Placement placement(String topic, Object metadata, long timestamp) {
     int partition = (Integer) Reflect.call(metadata, "partition");
     long position =
         KafkaCodes.position(cluster, topic, partition, (Long) Reflect.call(metadata, "offset"));
@@ -82,7 +93,7 @@ public final class KafkaAnswer {
     }
     long proof =
         KafkaCodes.proof(
-            (Long) Reflect.call(metadata, "timestamp"),
+            timestamp,
             (Integer) Reflect.call(metadata, "serializedKeySize"),
             (Integer) Reflect.call(metadata, "serializedValueSize"));
     return new Placement(position, proof, retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);

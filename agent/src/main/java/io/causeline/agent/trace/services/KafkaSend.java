@@ -41,14 +41,14 @@ public final class KafkaSend {
    * @param topic the batch's. An interceptor may have changed the one that the caller named
    * @param callback the client's own, which it will tell where the record went
    */
-  public static void appended(String topic, Holder callback, Holder future) {
+  public static void appended(String topic, long timestamp, Holder callback, Holder future) {
     KafkaSend send = CURRENT.get();
     if (send == null || send.appended) {
       return;
     }
     send.appended = true;
     if (send.exitedTo == null) {
-      KafkaWrite write = new KafkaWrite(topic, KafkaProducerState.of(send.producer));
+      KafkaWrite write = new KafkaWrite(topic, timestamp, KafkaProducerState.of(send.producer));
       callback.causelineHold(write);
       future.causelineHold(write);
     } else if (!send.exitedTo.equals(topic)) {

@@ -19,6 +19,7 @@ public final class KafkaWrite extends OwnCarrier {
   }
 
   final String topic;
+  final long timestamp;
   final @Nullable KafkaTransaction transaction;
 
   /** That of the callback, which runs the interceptors and the application's own. */
@@ -32,8 +33,9 @@ public final class KafkaWrite extends OwnCarrier {
   /** Null unless the callback has ended, and has sent or waited. */
   private volatile Pools.@Nullable Work callbackEnd;
 
-  KafkaWrite(String topic, KafkaProducerState producer) {
+  KafkaWrite(String topic, long timestamp, KafkaProducerState producer) {
     this.topic = topic;
+    this.timestamp = timestamp;
     transaction = producer.transaction;
     forFlush = producer.callbackEnds();
     Crossings.write(Frames.current().top(), Transport.KAFKA, topic, 0, this);

@@ -4,6 +4,7 @@ import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.tasks.Outcomes;
@@ -74,7 +75,16 @@ public final class AwaitedResult {
   }
 
   ElementCauses causesOf(@Nullable Object element) {
-    return causes(future != null && valueOf(future) == MessageClasses.valueOf(element));
+    return causes(
+        future != null
+            && (valueOf(future) == MessageClasses.valueOf(element) || holdsResult(element)));
+  }
+
+  /** A wide {@code flatMapConcat} buffers a complete future's result in one of these. */
+  private static boolean holdsResult(@Nullable Object element) {
+    return element != null
+        && Framework.isA(
+            element.getClass(), "stream.impl.fusing.FlattenConcat$InflightCompletedFutureSource");
   }
 
   private static @Nullable Object valueOf(Object future) {

@@ -3,9 +3,7 @@ package io.causeline.agent.trace.streams;
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
 import io.causeline.agent.trace.Carrier;
-import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.ElementCauses;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +43,17 @@ public final class BufferedElements {
       if (stage.result != null && element instanceof Carrier) {
         stage.result.takePlace();
       }
-      VarHandle.acquireFence();
-      // A future's callback has stamped the place where it left its result.
       actor.take(
-          stage.result != null && element instanceof Carrier place && !Stamps.isBlank(place)
-              ? actor.both(first, StreamActor.causesOf(place))
+          stage.result != null && element instanceof Carrier place
+              ? stage.withResult(first, place)
               : first);
+    }
+  }
+
+  /** Notes a look at the first of so many. */
+  public void peek(long used) {
+    if (stage.pushesFromBuffer() && used > 0) {
+      stage.take(causes.size() == used ? causes.peek() : UNKNOWN);
     }
   }
 

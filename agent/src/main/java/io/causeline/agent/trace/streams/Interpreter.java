@@ -7,7 +7,9 @@ import io.causeline.agent.trace.Holder;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.services.HttpConnection;
 import io.causeline.agent.trace.services.Loaders;
+import io.causeline.recorder.ElementCauses;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the agent keeps with the interpreter of one stream. An actor may run several. */
@@ -29,6 +31,17 @@ public final class Interpreter {
       Interpreter started = of(interpreter);
       started.fetchesForPlugin = StreamSources.fetchesForPlugin(stages);
       started.hasOutsideSource = !started.fetchesForPlugin;
+    }
+  }
+
+  /** Notes an inner source whose elements the running stage takes itself, with no substream. */
+  public static void inline(Object source) throws ReflectiveOperationException {
+    StreamStage stage = StreamStage.running();
+    if (stage != null && StreamSources.isOutsideUnrun(source)) {
+      stage.take(ElementCauses.UNKNOWN);
+      Interpreter own = of(Objects.requireNonNull(running(source)));
+      own.hasOutsideSource = true;
+      own.run();
     }
   }
 

@@ -38,9 +38,11 @@ enum StageKind {
   /** The same at its input's end, whose causes are not followed. */
   FOLDS("Fold Reduce"),
   /** It passes elements on, and waits for a future of each. */
-  AWAITS("MapAsync FlattenConcat"),
+  AWAITS("MapAsync"),
   /** The same, and each future's callback brings it the result. */
   AWAITS_CALLBACK("MapAsyncUnordered"),
+  /** It gives out the elements of the first source in its buffer, which may be a future. */
+  CONCATENATES("FlattenConcat"),
   /** A callback or a message brings it each element. */
   RECEIVES("QueueSource ActorRefSource ActorRefBackpressureSource SubSource MaybeSource"),
   /** It queues the elements that come over an asynchronous boundary. */
@@ -73,7 +75,7 @@ enum StageKind {
   }
 
   boolean readsFutures() {
-    return this == AWAITS || this == AWAITS_CALLBACK || this == FUTURE;
+    return this == AWAITS || this == CONCATENATES || this == AWAITS_CALLBACK || this == FUTURE;
   }
 
   boolean getsElementsByCallback() {

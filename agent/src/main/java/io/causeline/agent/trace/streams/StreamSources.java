@@ -118,6 +118,12 @@ final class StreamSources {
     };
   }
 
+  /** The same for a source whose elements a stage takes without running it. */
+  static boolean isOutsideUnrun(Object source) {
+    return nameOf(source).equals("stream.impl.JavaStreamSource")
+        || holds(source, "elements", StreamSources::makesIterator);
+  }
+
   private static boolean makesIterator(Object elements) {
     return nameOf(elements).startsWith("stream.scaladsl.Source$")
         && holds(elements, "f", maker -> !isKnownFunction(maker));

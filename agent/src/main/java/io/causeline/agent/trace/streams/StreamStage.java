@@ -2,8 +2,11 @@ package io.causeline.agent.trace.streams;
 
 import static io.causeline.recorder.ElementCauses.UNKNOWN;
 
+import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.recorder.ElementCauses;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +139,26 @@ public final class StreamStage {
   /** Notes that this now does so. */
   public void resume(StreamPart later) {
     take(StreamActor.takeFrom(later));
+  }
+
+  /** Notes that it goes on with the latest element that it has taken. */
+  public void takeLatest() {
+    take(held);
+  }
+
+  /** Notes that it gives out the result that a future's callback has left in this place. */
+  public void takeResult(Carrier place) {
+    take(withResult(actor.inHandOrUnknown(), place));
+  }
+
+  /** A future's callback has stamped the place where it left its result. */
+  ElementCauses withResult(ElementCauses causes, Carrier place) {
+    VarHandle.acquireFence();
+    return Stamps.isBlank(place) ? causes : actor.both(causes, StreamActor.causesOf(place));
+  }
+
+  boolean pushesFromBuffer() {
+    return kind == StageKind.CONCATENATES;
   }
 
   /** Notes that it gives an element to a substream. */

@@ -1,0 +1,12 @@
+# outside-7: the first record of a transactional stream lost its causes
+
+**Found by** the test of other libraries. The first record of each of three streams was unchecked.
+
+**Cause.** The connector's stage keeps that record in a field until its producer is there, and produces it in a callback.
+
+**Fix.** `produceFirstMessage` takes the stage's latest element in hand again. The stage asks for no other meanwhile.
+
+**Cost.** None to speak of: it runs once for each stream.
+
+**Tests.** `OrderIT`'s `element-transactional` failed without the fix. At first it hung now and then, with no agent too. The stream's end was not the reason, as was first guessed.
+Its elements have no offsets, and without those the connector never resumes after its commit timer. So the test sets that timer to an hour.
