@@ -8,5 +8,5 @@
 
 **Cost.** None to speak of: it runs once for each stream.
 
-**Tests.** `OrderIT`'s `element-transactional` failed without the fix. At first it hung now and then, with no agent too. The stream's end was not the reason, as was first guessed.
-Its elements have no offsets, and without those the connector never resumes after its commit timer. So the test sets that timer to an hour.
+**Tests.** `OrderIT`'s `element-transactional` failed without the fix. At first it hung now and then, with no agent too. The stream's end and its commit timer were wrong guesses.
+The connector suspends its demand for good if its producer is there at once, so the test holds the producer back.
