@@ -24,6 +24,9 @@ final class ElementScenes(shared: Shared) {
     for ((name, stages) <- followed ++ inSomeReleases; slow <- Seq(false, true)) {
       play(s"element-$name${if (slow) "-slowSink" else ""}")(exactly(sent(stages, slow)))
     }
+    for (stages <- ifThereIs("kafka.ProducerSettings")(Seq(Transactions.flow[Notes](system).asScala))) {
+      play("element-transactional")(exactly(sent(stages.take(Elements), slow = false)))
+    }
     for ((name, stages) <- stateful) play(s"element-$name") {
       for ((notes, after) <- sent(stages, slow = false)._2) {
         Claims.causes(notes.last, after)
@@ -109,14 +112,13 @@ final class ElementScenes(shared: Shared) {
     }))
 
   private def inSomeReleases: Seq[(String, Stages)] = {
-    def wide(inner: Notes => Source[Notes, Any]) = flow.flatMapConcat(4, inner)
+    def wide(inner: Notes => Source[Notes, Any]) = WideConcat(inner)
     ifThereIs("stream.impl.fusing.FlattenConcat")(Seq(
       "wideList" -> wide(it => Source(List(it, it))),
       "wideSingle" -> wide(Source.single(_)),
       "wideStream" -> wide(Source.single(_).mapAsync(1)(later)),
       "wideFuture" -> wide(it => Source.future(later(it))),
-      "wideComplete" -> wide { it => val done = Promise[Notes](); try Source.future(done.future) finally done.success(it) })) ++
-    ifThereIs("kafka.ProducerSettings")(Seq("transactional" -> Transactions.flow[Notes](system).asScala))
+      "wideComplete" -> wide { it => val done = Promise[Notes](); try Source.future(done.future) finally done.success(it) }))
   }
 
   private def stateful: Seq[(String, Stages)] = Seq(

@@ -37,8 +37,8 @@ final class SourceScenes(shared: Shared) {
       "own" -> Source.fromGraph(Own),
       "nested" -> Source.single(1).flatMapConcat(_ => Source.fromGraph(Own)))
     check(outside = true)(ifThereIs("stream.impl.fusing.FlattenConcat")(Seq(
-      "wideIterator" -> Source.single(1).flatMapConcat(2, (_: Int) => Source.fromIterator(() => Iterator(1))),
-      "wideJavaStream" -> Source.single(1).flatMapConcat(2, (_: Int) => Source.fromJavaStream(() => java.util.stream.IntStream.of(1))))): _*)
+      "wideIterator" -> Source.single(1).via(WideConcat((_: Int) => Source.fromIterator(() => Iterator(1)))),
+      "wideJavaStream" -> Source.single(1).via(WideConcat((_: Int) => Source.fromJavaStream(() => java.util.stream.IntStream.of(1)))))): _*)
     check(outside = false)(
       "single" -> Source.single(1),
       "list" -> Source(List(1, 2)).async.map(identity),
