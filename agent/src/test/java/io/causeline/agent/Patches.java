@@ -8,6 +8,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 
 /** Makes a library look like a release that the agent does not know. */
 final class Patches {
@@ -15,7 +16,6 @@ final class Patches {
 
   /** Writes a copy of a class into a folder, with another name for one method. */
   static void renameMethod(Path folder, String type, String method) throws IOException {
-    ClassWriter renamed = new ClassWriter(0);
     Remapper names =
         new Remapper(Opcodes.ASM9) {
           @Override
@@ -23,6 +23,16 @@ final class Patches {
             return owner.equals(type) && name.equals(method) ? "renamed" : name;
           }
         };
+    write(folder, type, names);
+  }
+
+  /** The same for a field. */
+  static void renameField(Path folder, String type, String field) throws IOException {
+    write(folder, type, new SimpleRemapper(Opcodes.ASM9, type + "." + field, "renamed"));
+  }
+
+  private static void write(Path folder, String type, Remapper names) throws IOException {
+    ClassWriter renamed = new ClassWriter(0);
     new ClassReader(type).accept(new ClassRemapper(renamed, names), 0);
     Files.createDirectories(folder.resolve(type).getParent());
     Files.write(folder.resolve(type + ".class"), renamed.toByteArray());

@@ -25,4 +25,17 @@ class UnknownLibraryIT {
       assertThat(errors).contains("this node is unchecked: grpc-java");
     }
   }
+
+  /** OpenCensus brings a release of gRPC's contexts whose listeners lack this field. */
+  @Test
+  void anOldContextOfGrpcIsNoLoss(@TempDir Path patches) throws Exception {
+    String type = "io.grpc.Context$ExecutableListener";
+    Patches.renameField(patches, type.replace('.', '/'), "context");
+    String classPath = patches + File.pathSeparator + App.classPath();
+    try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.PLAIN, FakeMonitor.Manner.KEEPS);
+        App app = new App(List.of(App.agent(monitor, "calls")), classPath, "LoadingApp", type)) {
+      assertThat(app.finish().errors()).doesNotContain("causeline");
+      assertThat(monitor.records().losses()).isEmpty();
+    }
+  }
 }

@@ -76,11 +76,8 @@ public final class GrpcCancelHooks {
   @Hook(in = LISTENER, method = Hook.CONSTRUCTOR, library = Library.GRPC)
   public static final class AddContextListener {
     @OnMethodExit
-    public static void exit(
-        @This Holder task,
-        @FieldValue("context") Object context,
-        @FieldValue("listener") Object listener) {
-      if (Calls.heldBy(context) != null && !listener.getClass().getName().startsWith("io.grpc.")) {
+    public static void exit(@This Holder task, @FieldValue("listener") Object listener) {
+      if (!listener.getClass().getName().startsWith("io.grpc.")) {
         task.causelineHold(Frames.current().top().pastSoFar());
       }
     }
