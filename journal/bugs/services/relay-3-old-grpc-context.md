@@ -6,4 +6,9 @@
 
 **Cause,** read from the code. `GrpcCancelHooks.AddContextListener` reads a field `context`, which that release lacks. The failure distrusts gRPC, though no call can be made.
 
-It is open, and no fix has been tried. `lab/finds/run relay-3` shows it.
+**Fix.** The hook no longer reads the listener's context. Each listener of the application's follows the code that added it, whether or not its context is a call's.
+The fix of wire-3 had been compared only with gRPC 1.67 and 1.85, though other libraries bring the contexts alone, in far older releases.
+
+**Cost.** Up to two records for each such listener.
+
+**Tests.** `UnknownLibraryIT.anOldContextOfGrpcIsNoLoss` failed without the fix.
