@@ -63,10 +63,8 @@ public final class Lookout implements WorkGuard {
       hand.look(gauges);
       isBusy |= hand.isBusy();
       stalled = stalled != null ? stalled : hand.stalledOn();
-      if (!hand.isBusy() && !hand.thread.isAlive()) {
-        hands.remove(hand.thread);
-      }
     }
+    hands.values().removeIf(hand -> !hand.isBusy() && !hand.thread.isAlive());
     long now = around.monotonic().getAsLong();
     if (stalled == null) {
       noneStalledAt = now;
