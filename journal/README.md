@@ -210,6 +210,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [relay-2: a router inside `withMdc` with a fixed map counts as a receiver of each message](bugs/actors/relay-2-router-with-an-mdc.md)
 - [relay-4: once sharding buffers a command, rules on the sends of its fields' types give only suspects](bugs/actors/relay-4-buffered-command.md)
 - [relay-5: `caused by` is unchecked behind your own task, if its root package has no actor](bugs/actors/relay-5-task-in-another-package.md)
+- [relay-6: a future that a handler makes and completes before `stash` loses its past for other readers](bugs/actors/relay-6-promise-before-a-stash.md)
+- [relay-7: a future that a handler makes and completes has an unknown past while that handler runs on](bugs/actors/relay-7-promise-of-a-busy-handler.md)
 - [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
 - [Actors got the wrong kind (rules-8, rules-9)](bugs/actors/rules-8-wrong-kinds.md)
 - [seen-2: a throw that the actor caught itself was a `fails`](bugs/actors/seen-2-caught-throw.md)
@@ -651,6 +653,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A record that came by the application's queue was not read (bridge-14, admitted-10)](bugs/services/bridge-14-records-by-a-queue.md)
 - [With `link-hosts`, a response lost its caller as a cause (bridge-15)](bugs/services/bridge-15-linked-response.md)
 - [A gRPC request did not follow its credentials (bridge-17)](bugs/services/bridge-17-call-credentials.md)
+- [bridge-18: the records of a retried Kafka batch were not linked](bugs/services/bridge-18-repeated-batch.md)
 - [A poll within a poll left the outer records unread (bridge-2)](bugs/services/bridge-2-poll-within-poll.md)
 - [A request that Play's client sent again had no past (bridge-3)](bugs/services/bridge-3-request-sent-again.md)
 - [What a blocking gRPC stub returned did not follow the response (bridge-4)](bugs/services/bridge-4-blocking-iterator.md)
@@ -659,10 +662,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
+- [noted-22: a Kafka read is linked to another record with its offset, timestamp and sizes](bugs/services/noted-22-record-with-the-same-proof.md)
+- [noted-7: a JVM with no agent gets no gap if only Kafka or calls reach it](bugs/services/noted-7-writer-with-no-agent.md)
+- [noted-8: correct flows are reported if their order passes by a transport that is not recorded](bugs/services/noted-8-unseen-transports.md)
+- [noted-9: correct flows are reported if only a Kafka record's value passes through the application's own queue](bugs/services/noted-9-value-in-own-queue.md)
 - [A wait for a Kafka send did not follow its callback (outside-1)](bugs/services/outside-1-waits-for-a-send.md)
 - [A time-out's response was no exit (outside-2)](bugs/services/outside-2-time-out-response.md)
 - [A listener on Guava's future belonged to no actor (outside-3)](bugs/services/outside-3-guava-futures.md)
 - [The later parts of a split batch lost their commit (outside-5)](bugs/services/outside-5-split-batch.md)
+- [outside-6: what came out of a `flatMapConcat` with a parallelism lost its causes](bugs/services/outside-6-wide-concat.md)
+- [outside-7: the first record of a transactional stream lost its causes](bugs/services/outside-7-first-transaction.md)
 - [relay-3: a node with no gRPC is a gap once it listens to a `Context` of grpc-context 1.27](bugs/services/relay-3-old-grpc-context.md)
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
@@ -830,6 +839,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-15` | [bridge-15-linked-response](bugs/services/bridge-15-linked-response.md) |
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
+| `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
 | `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
@@ -1038,6 +1048,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
+| `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
+| `noted-9` | [noted-9-value-in-own-queue](bugs/services/noted-9-value-in-own-queue.md) |
 | `noted-10` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-11` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-12` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
@@ -1047,6 +1060,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-19` | [noted-19-a-tie-of-either](bugs/futures/noted-19-a-tie-of-either.md) |
 | `noted-20` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
+| `noted-22` | [noted-22-record-with-the-same-proof](bugs/services/noted-22-record-with-the-same-proof.md) |
 | `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
 | `noted-27` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
@@ -1103,6 +1117,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `outside-3` | [outside-3-guava-futures](bugs/services/outside-3-guava-futures.md) |
 | `outside-4` | [outside-4-enum-case](bugs/rules/outside-4-enum-case.md) |
 | `outside-5` | [outside-5-split-batch](bugs/services/outside-5-split-batch.md) |
+| `outside-6` | [outside-6-wide-concat](bugs/services/outside-6-wide-concat.md) |
+| `outside-7` | [outside-7-first-transaction](bugs/services/outside-7-first-transaction.md) |
 | `outside-8` | [outside-8-closed-loader](bugs/agent/outside-8-closed-loader.md) |
 | `outside-9` | [bridge-7-rerouted-topic](bugs/services/bridge-7-rerouted-topic.md) |
 | `page-1` | [page-1-what-the-page-got-wrong](bugs/clients/page-1-what-the-page-got-wrong.md) |
@@ -1182,6 +1198,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `relay-3` | [relay-3-old-grpc-context](bugs/services/relay-3-old-grpc-context.md) |
 | `relay-4` | [relay-4-buffered-command](bugs/actors/relay-4-buffered-command.md) |
 | `relay-5` | [relay-5-task-in-another-package](bugs/actors/relay-5-task-in-another-package.md) |
+| `relay-6` | [relay-6-promise-before-a-stash](bugs/actors/relay-6-promise-before-a-stash.md) |
+| `relay-7` | [relay-7-promise-of-a-busy-handler](bugs/actors/relay-7-promise-of-a-busy-handler.md) |
 | `rest-1` | [rest-1-slow-monitor-stays-out](bugs/overload/rest-1-slow-monitor-stays-out.md) |
 | `retry-1` | [retry-1-stashed-kafka-record](bugs/services/retry-1-stashed-kafka-record.md) |
 | `retry-2` | [retry-2-cache-miss-before-a-stash](bugs/futures/retry-2-cache-miss-before-a-stash.md) |

@@ -14,8 +14,8 @@ class Scene(Crossings):
         return self.class_path(HERE / "pom.xml")
 
 
-def play(source, rules="../bridge/causes.rules"):
+def play(source, rules="../bridge/causes.rules", role=()):
     with Scene() as lab:
         lab.build(HERE / source)
         lab.monitor(HERE / rules)
-        conclude(lab.judge(lab.service("yard").await_line("done")))
+        conclude(lab.judge(lab.service("yard", *role).await_line("done")))
