@@ -12,6 +12,6 @@ If it exited first, it was [the last node that knew such a peer](core-4c-peer-ou
 
 **What was considered.** Ignoring all frames in that time is simpler. But a peer with no agent that sends only its handshake then would never be declared.
 
-**Cost.** None while a node is registered. A node that exits just after its very first registration can still leave such a gap, for a peer that it met before.
+**Cost.** None while a node is registered. [admitted-27](admitted-27-peer-heard-before-registering.md) has the like for a first registration.
 
 **Test.** `lab/finds/run tally-2`, which failed before. It depends on timing, so CI does not repeat it.

@@ -18,6 +18,7 @@ public final class MemoryNode {
 
   private KeyedHash hash = new KeyedHash(HASH_KEY);
   private final MeasuredClock clock;
+  private final Application application;
   private final Encoder encoder;
   private final Recorder recorder;
   private boolean closed;
@@ -34,7 +35,7 @@ public final class MemoryNode {
     setClock();
     RecordWriter recordWriter = new RecordWriter();
     Segment segment = Segment.onHeap(ringRecords);
-    Application application = new Application(recordWriter, segment, nanos);
+    application = new Application(recordWriter, segment, nanos);
     Identity identity = new Identity("", 0, 1, node, 0);
     encoder = new Encoder(segment, application, identity, 0, clock, 0, 1 << 30, batches);
     encoder.use(plan, hash, false);
@@ -65,6 +66,11 @@ public final class MemoryNode {
 
   public synchronized void use(CapturePlan plan, boolean off) {
     encoder.use(plan, hash, off);
+  }
+
+  /** It is as before its first registration, until the next {@link #use}. */
+  public void unregister() {
+    application.unassign();
   }
 
   /** From the next {@link #use} on, it sends nothing that the plan hashes. */

@@ -55,6 +55,8 @@ public final class RecordWriter {
 
   private volatile @Nullable Registration registration;
 
+  volatile Runnable afterRegistering = () -> {};
+
   @Nullable Registration registration() {
     return registration;
   }
@@ -73,6 +75,7 @@ public final class RecordWriter {
 
   void register(@Nullable Registration registration) {
     this.registration = registration;
+    afterRegistering.run();
   }
 
   public void use(@Nullable Recording recording) {

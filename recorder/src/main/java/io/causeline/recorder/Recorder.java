@@ -425,6 +425,11 @@ public final class Recorder implements AutoCloseable {
     return registration == null ? 0 : Long.hashCode(registration.cluster()) | 1;
   }
 
+  /** Has a task run whenever {@link #clusterTag} may have changed. It replaces any earlier one. */
+  public void afterRegistering(Runnable task) {
+    recordWriter.afterRegistering = task;
+  }
+
   /** Cluster time in microseconds; 0 until the node is registered. */
   public long now() {
     Registration registration = recordWriter.registration();

@@ -25,6 +25,11 @@ public final class Peer {
   private static final int UNHEARD = -1;
   private static final Map<Long, Peer> BY_UID = new ConcurrentHashMap<>();
 
+  /** What the frames of a peer have said of it before this node was registered. */
+  private record Claim(int tag, int node) {}
+
+  private static final Map<Peer, Claim> CLAIMS = new ConcurrentHashMap<>();
+
   private final long uid;
   private volatile int node = UNHEARD;
 
@@ -39,6 +44,7 @@ public final class Peer {
 
   private boolean reported;
   private boolean removedForGood;
+  private boolean wasLeft;
 
   private Peer(long uid) {
     this.uid = uid;
@@ -47,7 +53,7 @@ public final class Peer {
   /** Notes a frame from a peer, and puts its stamp on {@code envelope}. */
   public static void heard(
       @Nullable Object association, long uid, ByteBuffer frame, Carrier envelope) {
-    // Until this node is registered its tag is 0, and a new peer counts as unmonitored.
+    // Until this node is registered its tag is 0, and it can read no stamp.
     int tag = Node.recorder().clusterTag();
     int node = StampEntry.read(frame, tag, envelope);
     if (node == StampEntry.NO_NODE && frame.limit() > SURELY_ROOM_BYTES) {
@@ -59,13 +65,52 @@ public final class Peer {
                 && held.uid == uid
             ? held
             : BY_UID.computeIfAbsent(uid, Peer::new);
-    if (peer.node != node && !(tag == 0 && peer.isStillMonitored(frame))) {
-      if (node != StampEntry.NO_NODE) {
-        Links.named(uid, node);
+    if (tag == 0 && peer.node == UNHEARD && StampEntry.tagOf(frame) != 0) {
+      peer.awaitOwnTag(frame);
+    } else if (peer.node != node && !(tag == 0 && peer.isStillMonitored(frame))) {
+      peer.identify(tag, node);
+    }
+  }
+
+  private void identify(int ownTag, int asNode) {
+    if (asNode != StampEntry.NO_NODE) {
+      Links.named(uid, asNode);
+    }
+    tag = ownTag;
+    node = asNode;
+    report();
+  }
+
+  /** The peer has an agent. Only this node's tag will tell whether they share their monitors. */
+  private void awaitOwnTag(ByteBuffer frame) {
+    int theirs = StampEntry.tagOf(frame);
+    CLAIMS.put(this, new Claim(theirs, StampEntry.read(frame, theirs, new OwnCarrier())));
+    Node.recorder().afterRegistering(Peer::settleClaims);
+    settleClaims();
+  }
+
+  private static void settleClaims() {
+    int tag = Node.recorder().clusterTag();
+    if (tag == 0) {
+      return;
+    }
+    for (Peer peer : CLAIMS.keySet()) {
+      Claim claim = CLAIMS.remove(peer);
+      if (claim != null && peer.node == UNHEARD) {
+        peer.identify(tag, claim.tag == tag ? claim.node : StampEntry.NO_NODE);
+        peer.reportIfItWent();
       }
-      peer.tag = tag;
-      peer.node = node;
-      peer.report();
+    }
+  }
+
+  private synchronized void reportIfItWent() {
+    if (node == StampEntry.NO_NODE && name != null && !reported) {
+      Node.recorder().unmonitoredPeer(name, true);
+      if (wasLeft) {
+        Node.recorder().lostSightOfPeer(name);
+      } else {
+        Node.recorder().unmonitoredPeer(name, false);
+      }
     }
   }
 
@@ -129,7 +174,8 @@ public final class Peer {
 
   private synchronized void leave(Object system) {
     systems.remove(system);
-    if (!isPresent() && reported && name != null) {
+    wasLeft = !isPresent();
+    if (wasLeft && reported && name != null) {
       reported = false;
       Node.recorder().lostSightOfPeer(name);
     }

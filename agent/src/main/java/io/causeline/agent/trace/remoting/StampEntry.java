@@ -32,6 +32,7 @@ public final class StampEntry {
   /** The highest key, so that the entry belongs after any instrument's. */
   private static final int KEY = 31;
 
+  private static final int ABSENT = -1;
   private static final int FORMAT = 1;
   private static final int NODE_BITS = 24;
   private static final int BODY_BYTES = 24;
@@ -69,25 +70,42 @@ public final class StampEntry {
   }
 
   /** Puts the frame's stamp, or else a blank one, on {@code out}. Returns the node that sent it. */
-  public static int read(ByteBuffer frame, int clusterTag, Carrier out) {
-    if (frame.order() != ByteOrder.LITTLE_ENDIAN) {
-      // Akka 2.6.8 copies a handshake for each lane, and forgets its order.
-      return read(frame.duplicate().order(ByteOrder.LITTLE_ENDIAN), clusterTag, out);
+  public static int read(ByteBuffer anyFrame, int clusterTag, Carrier out) {
+    ByteBuffer frame = littleEndian(anyFrame);
+    int at = find(frame);
+    if (at == ABSENT || frame.getInt(at + 8) != clusterTag) {
+      out.causelineCarry(Stamp.NONE, 0, null);
+      return NO_NODE;
     }
-    out.causelineCarry(Stamp.NONE, 0, null);
+    out.causelineCarry(frame.getLong(at + 12), frame.getLong(at + 20), null);
+    return frame.getInt(at + 4) & ((1 << NODE_BITS) - 1);
+  }
+
+  /** The tag of whichever cluster's agent has stamped the frame, or 0. */
+  static int tagOf(ByteBuffer anyFrame) {
+    ByteBuffer frame = littleEndian(anyFrame);
+    int at = find(frame);
+    return at == ABSENT ? 0 : frame.getInt(at + 8);
+  }
+
+  /** Akka 2.6.8 copies a handshake for each lane, and forgets its order. */
+  private static ByteBuffer littleEndian(ByteBuffer frame) {
+    return frame.order() == ByteOrder.LITTLE_ENDIAN
+        ? frame
+        : frame.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int find(ByteBuffer frame) {
     int at = METADATA_AT + Integer.BYTES;
     int end = hasMetadata(frame) ? at + frame.getInt(METADATA_AT) : at;
     while (at < end) {
       int head = frame.getInt(at);
-      if (head == HEAD
-          && frame.getInt(at + 4) >>> NODE_BITS == FORMAT
-          && frame.getInt(at + 8) == clusterTag) {
-        out.causelineCarry(frame.getLong(at + 12), frame.getLong(at + 20), null);
-        return frame.getInt(at + 4) & ((1 << NODE_BITS) - 1);
+      if (head == HEAD && frame.getInt(at + 4) >>> NODE_BITS == FORMAT) {
+        return at;
       }
       at += Integer.BYTES + (head & ((1 << KEY_SHIFT) - 1));
     }
-    return NO_NODE;
+    return ABSENT;
   }
 
   private static boolean hasMetadata(ByteBuffer frame) {
