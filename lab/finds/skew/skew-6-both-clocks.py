@@ -8,5 +8,5 @@ sys.dont_write_bytecode = True
 from clocks import Clocks
 
 change = Clocks.change
-Clocks.change = lambda clocks, monotonic=0: change(clocks, monotonic, wall=monotonic)
+Clocks.change = lambda clocks, monotonic=0, wall=0: change(clocks, monotonic, wall + monotonic)
 importlib.import_module("skew-6-frozen-before-joining")
