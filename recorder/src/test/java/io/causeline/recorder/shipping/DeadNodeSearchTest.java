@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -227,8 +228,7 @@ class DeadNodeSearchTest {
         .anyMatch(it -> it instanceof Notice.Loss loss && loss.to() - loss.from() > 3_590_000_000L);
   }
 
-  @Test
-  void afterARebootTheNodeEndsAtOnce() throws Exception {
+  private KilledJvm killedByAReboot() throws Exception {
     KilledJvm jvm = killed(FEW_BATCHES);
     var label = new Label(jvm.node, "an earlier boot", RingFolders.beside(jvm.ring).ownPlace());
     replaced(jvm.memory);
@@ -236,6 +236,12 @@ class DeadNodeSearchTest {
     SpoolFile file = SpoolFile.create(jvm.disk, label);
     file.keep(jvm.batches, 0, jvm.clock);
     file.close();
+    return jvm;
+  }
+
+  @Test
+  void afterARebootTheNodeEndsAtOnce() throws Exception {
+    KilledJvm jvm = killedByAReboot();
     successorOf(jvm).look();
     assertThat(arrived(jvm)).isEqualTo(jvm.batched());
     assertThat(hasEnded(jvm)).isTrue();
@@ -446,5 +452,17 @@ class DeadNodeSearchTest {
     Arrays.fill(after, from, Math.min(after.length, from + PAGE), filling);
     Files.write(file, after);
     return !Arrays.equals(before, after);
+  }
+
+  /** The open find skew-4-reboot. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void afterARebootASpoolStatesHowLongItsClockMayHaveStoodStill() throws Exception {
+    KilledJvm jvm = killedByAReboot();
+    cluster.aheadMicros = 30_000_000;
+    successorOf(jvm).look();
+    assertThat(cluster.transcriptOf(jvm.node.node()).headers())
+        .hasSize(FEW_BATCHES)
+        .allMatch(header -> header.clockErrorMicros() > 29_000_000);
   }
 }

@@ -7,6 +7,7 @@ import io.causeline.agent.trace.OwnCarrier;
 import io.causeline.agent.trace.Reflect;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -94,7 +95,7 @@ public final class Peer {
     if (tag == 0) {
       return;
     }
-    for (Peer peer : CLAIMS.keySet()) {
+    for (Peer peer : List.copyOf(CLAIMS.keySet())) {
       Claim claim = CLAIMS.remove(peer);
       if (claim != null && peer.node == UNHEARD) {
         peer.identify(tag, claim.tag == tag ? claim.node : StampEntry.NO_NODE);
