@@ -9,7 +9,7 @@
 **Fix.** When sharding buffers one of the application's messages, each object in its fields counts as a possible content. A rule that names the send of one gets its gap at once.
 Dating the shard's gap from the send was rejected, unbuilt: the false report would be out by then.
 
-**Cost.** If a buffered message is no envelope, but has a field whose class a rule names as sent, that rule has a needless gap for that moment.
+**Cost.** If a buffered message is no envelope, but has a field whose class a rule names as sent, that rule has a needless gap for that moment. That proved too dear, and relay-4 narrowed the fix to known envelopes.
 
 **Still open (envelope-made).** An extractor may build its message, take it from deeper down, or from a field of a platform's type such as `String`. The agent may not run the extractor to find out,
 and a gap for every rule on a send would come with each shard's start.

@@ -25,10 +25,16 @@ object PublicWays {
       case "Collection"   => java.util.List.of(work)
       case _              => work
     }
-    val returned = call(pool, way, List(task))
-    // Such a task waits until something else wakes a worker.
-    if (way.getName == "lazySubmit") pool.execute(() => ())
+    val returned = if (way.getName == "lazySubmit") onBusyPool(call(_, way, List(task))) else call(pool, way, List(task))
     Option.unless(blocks(way))(if (task.isInstanceOf[Future[_]]) task else returned)
+  }
+
+  /** A lazy task wakes no worker, so it needs one that is awake. */
+  private def onBusyPool(give: ForkJoinPool => AnyRef): AnyRef = {
+    val (pool, submitted) = (new ForkJoinPool(1), new CountDownLatch(1))
+    pool.execute(() => submitted.await())
+    try give(pool)
+    finally submitted.countDown()
   }
 
   /** The ways that give the result of this future, which is complete. */

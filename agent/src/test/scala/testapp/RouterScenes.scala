@@ -21,6 +21,17 @@ final class RouterScenes(shared: Shared) {
       Routers.group(key)
     })
     play("supervisedPoolInSetUp")(routes(_ => KindsApp.underSupervisor(Routers.pool(2)(worker), SupervisorStrategy.restart)))
+    play("poolWithMdc")(routes(_ => Behaviors.withMdc[Note](Map("pool" -> "workers"))(Routers.pool(2)(worker))))
+    play("stashedBehindInterceptor") {
+      val stashing = Behaviors.withStash[Note](1)(stash => Behaviors.receiveMessage { job =>
+        if (stash.isFull) stash.unstashAll(Routers.pool(2)(worker)) else { stash.stash(job); Behaviors.same }
+      })
+      val order = Note.root("order")
+      val front = system.spawnAnonymous(stashing.transformMessages[Note] { case _ => Note.root("job") })
+      List(order, Note.root("open")).foreach(front ! _)
+      Claims.causes(order, take(marks))
+      Claims.received(order, 1)
+    }
     def transforming = Routers.pool(2)(worker).transformMessages[Note] { case job => audit(job) }
     play("transformedPool")(audits(system.spawn(transforming, _) ! Note.root("job")))
     play("transformedPoolInSetUp")(audits(system.spawn(Behaviors.setup[Note](_ => transforming), _) ! Note.root("job")))

@@ -26,6 +26,7 @@ object SideDoorsApp {
   final case class Wrapping(entity: String, item: Item)
   final case class Cargo(id: String)
   final case class Crate(cargo: Cargo)
+  final case class Command(cargo: Cargo)
   final case class Recipe(id: String)
   final case class Dish(id: String)
 
@@ -101,11 +102,12 @@ object SideDoorsApp {
 
   private def wrap(system: ActorSystem): Int = {
     val region = ClusterSharding(system).start(
-      "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item); case other => ("one", other) }, _ => "1")
+      "Berth", Props(new Berth), ClusterShardingSettings(system), { case Wrapping(entity, item) => (entity, item); case Crate(cargo) => ("one", cargo); case other => ("one", other) }, _ => "1")
     region ! "start the shard"
     require(done.tryAcquire(60, SECONDS))
     region ! Wrapping("one", Item("wrapped"))
-    1
+    region ! Crate(Cargo("delivered"))
+    2
   }
 
   private def count(system: ActorSystem): Int = {
@@ -145,9 +147,11 @@ object SideDoorsApp {
   private def holdBack(system: ActorSystem): Int = {
     val proxy = ClusterSharding(system).startProxy("Nowhere", None, {
       case Crate(cargo) => ("one", cargo)
+      case it: Command  => ("one", it)
       case Recipe(id)   => ("one", Dish(id))
     }, _ => "1")
     proxy ! Crate(Cargo("held"))
+    proxy ! Command(Cargo("left whole"))
     proxy ! Recipe("held")
     Await.result(Patterns.ask(proxy, Identify(0), 60000), 1.minute)
     0

@@ -55,6 +55,16 @@ final class StashScenes(shared: Shared) {
     play("stashAndUnstashOwn")(sendAfterUnstashing(3))
     play("lookAndStash")(lookAndStash())
     play("completeAndStash")(stashAfter { val own = new CompletableFuture[String]; own.complete(""); own.join() })
+    play("shareAndStash") {
+      val made = new LinkedBlockingQueue[CompletableFuture[String]]
+      val (early, open) = (Note.root("early"), Note.root("open"))
+      val gate = system.actorOf(Props(new Actor with Stash {
+        def receive: Receive = { case _ => val own = new CompletableFuture[String]; own.complete(""); made.add(own); stash() }
+      }))
+      step(List(early, open).foreach(gate ! _))
+      val (first, _) = (take(made), take(made))
+      Claims.before(early, step { first.join(); mark() })
+    }
     play("promiseAndStash")(stashAfter(Promise[String]().success("").future.value))
     for ((name, derive) <- List[(String, CompletableFuture[String] => CompletableFuture[String])]("Handle" -> identity, "Copy" -> (_.copy()))) play(s"completeAnd$name") {
       val made = new LinkedBlockingQueue[CompletableFuture[String]]

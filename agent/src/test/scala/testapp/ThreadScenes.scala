@@ -33,6 +33,7 @@ final class ThreadScenes(shared: Shared) {
     val ways = List[Runnable => Unit](
       Executors.newCachedThreadPool().submit(_), ForkJoinPool.commonPool.execute(_), system.dispatcher.execute, CompletableFuture.runAsync(_))
     play("librarysWrapper")(for (give <- ways) startedFor(work => give(testlibrary.Workers.wrap(work)))(Claims.causes))
+    play("taskInAnotherPackage")(startedFor(work => ways.head(testlibrary.Courier.delivery(Note.root("parcel"), _ => work.run())))(Claims.causes))
     play("librarysLoop") {
       val jobs = new LinkedBlockingQueue(List("job").asJava)
       for (give <- ways) startedFor(work => give(testlibrary.Workers.drain(jobs, _ => work.run())))(Claims.mayCause)

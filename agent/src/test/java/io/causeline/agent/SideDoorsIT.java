@@ -104,23 +104,23 @@ class SideDoorsIT {
 
   @Test
   void theSendOfWhatAnExtractorTakesOutIsOwnedUpTo() {
-    assertOwnedUpTo("Item");
+    assertOwnedUpTo("Item", 1);
   }
 
   @Test
   void soItIsWhileShardingHoldsItsEnvelopeBack() {
-    assertOwnedUpTo("Cargo");
+    assertOwnedUpTo("Cargo", 2);
   }
 
   @Test
   @EnabledIfSystemProperty(named = "open", matches = "true")
   void soIsThatOfAMessageThatTheExtractorWillMake() {
-    assertOwnedUpTo("Dish");
+    assertOwnedUpTo("Dish", 1);
   }
 
-  private static void assertOwnedUpTo(String type) {
+  private static void assertOwnedUpTo(String type, int times) {
     assertThat(records.of(RecordKind.ROOT))
         .filteredOn(entry -> requireNonNull(entry.shape()).types().contains(Shape.unrecorded(type)))
-        .hasSize(1);
+        .hasSize(times);
   }
 }

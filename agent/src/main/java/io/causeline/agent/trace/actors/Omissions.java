@@ -17,6 +17,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the recorder each event that may be {@link Unrecorded}, in case a rule names it. */
@@ -32,6 +33,10 @@ public final class Omissions {
 
   private static final ClassFacts<List<StoredField>> CONTENTS =
       ClassFacts.from(Omissions::contentsOf);
+
+  /** Whether an extractor in this JVM has taken another message out of one of this class. */
+  private static final ClassFacts<AtomicBoolean> IS_ENVELOPE =
+      ClassFacts.from(type -> new AtomicBoolean());
 
   private Omissions() {}
 
@@ -72,16 +77,19 @@ public final class Omissions {
   @DontInline
   public static void extracted(Frame relay, Object sent, Object message) {
     if (MessageClasses.isApplications(sent) && MessageClasses.isApplications(message)) {
+      IS_ENVELOPE.get(sent.getClass()).setRelease(true);
       Node.recorder().omitSendInside(relay.context, sent.getClass(), message.getClass());
     }
   }
 
   /**
-   * Notes that a relay holds a message back. If that is sharding, it may be an envelope, and a
-   * verdict on the send of its content cannot wait until the extractor has run.
+   * Notes that a relay holds a message back. If that is a known envelope, a verdict on the send of
+   * its content cannot wait until the extractor has run.
    */
   public static void heldBack(Frame relay, Object sent) {
-    if (relay.traced != null && relay.traced.doesSharding && MessageClasses.isApplications(sent)) {
+    if (relay.traced != null
+        && relay.traced.doesSharding
+        && IS_ENVELOPE.get(sent.getClass()).get()) {
       for (StoredField field : CONTENTS.get(sent.getClass())) {
         Object content = field.in(sent);
         if (content != null) {

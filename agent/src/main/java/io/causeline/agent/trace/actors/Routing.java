@@ -15,12 +15,13 @@ public final class Routing {
   private static final String FOR_ADAPTER =
       "actor.typed.internal.AdaptWithRegisteredMessageAdapter";
 
-  /** The interceptors that neither send nor call the application. */
+  /** The interceptors that neither send nor change a message. */
   private static final List<String> PASSIVE =
       List.of(
           "actor.typed.internal.AbstractSupervisor",
           "actor.typed.internal.LogMessagesInterceptor",
           "actor.typed.internal.PoisonPillInterceptor",
+          "actor.typed.internal.WithMdcBehaviorInterceptor",
           "actor.typed.internal.adapter.GuardianStopInterceptor");
 
   private static final ClassFacts<Boolean> ROUTES =
@@ -36,12 +37,12 @@ public final class Routing {
 
   /** Notes that the running actor puts an interceptor around its behavior. */
   public static void intercept(TracedActor actor, Object interceptor) {
-    if (actor.router != null && ACTS.get(interceptor.getClass())) {
-      actor.router = null;
-    } else if (!actor.recorded
-        && actor.typed
-        && routes(actor.frameworkClass)
-        && ACTS.get(interceptor.getClass())) {
+    if (actor.intercepted || !ACTS.get(interceptor.getClass())) {
+      return;
+    }
+    actor.intercepted = true;
+    actor.router = null;
+    if (!actor.recorded && actor.typed && routes(actor.frameworkClass)) {
       actor.becomeApplications(interceptor.getClass());
       Arrivals.identified(Frames.current().top(), actor);
     }

@@ -126,6 +126,9 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   /** The relay that takes this actor's messages, once its behavior is a router or a topic. */
   @Nullable TracedActor router;
 
+  /** Whether its messages pass an interceptor that makes each a step, whatever comes behind. */
+  boolean intercepted;
+
   /** For such a relay, the actor whose messages it takes. */
   private @Nullable TracedActor host;
 
@@ -302,7 +305,7 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
   private void beginRouting(Class<?> behavior) {
     if (host != null) {
       host.router = this;
-    } else if (role == Role.APPLICATION) {
+    } else if (role == Role.APPLICATION && !intercepted) {
       router = new TracedActor(this, behavior);
     }
   }

@@ -46,7 +46,7 @@ final class LibraryTasks {
 
   private static Work workOf(Object task, int depthLeft) {
     Layout layout = LAYOUTS.get(task.getClass());
-    if (!layout.isKnown && OwnCode.sharesRootPackage(task.getClass())) {
+    if (!layout.isKnown && OwnCode.isNamedBy(task.getClass())) {
       return Work.GIVERS;
     }
     Work found =

@@ -1,5 +1,6 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.wire.Stamp;
@@ -38,12 +39,14 @@ final class OwnFutures {
 
   /**
    * Puts the completion's record off until the step is settled, and says whether it did. Until
-   * then, anybody else who reads the future has an unknown past.
+   * then, anybody else who reads the future comes after the step's message, and after an unknown past.
    */
   static boolean completeLater(Frame frame, Noted future) {
-    Completion forNow = new Completion(Stamp.NONE, 0, frame.turn(), null, "", null);
+    // The message in hand has led to the result, even if it is then stashed.
+    Completion message = Stamps.hasNoPast(frame.record, frame.tick) ? null : new Completion(frame.record, frame.tick, 0, null, "", null);
+    Completion forNow = new Completion(Stamp.NONE, 0, frame.turn(), null, "", message);
     return frame.activation.postpone(
-            () -> future.causelineSwap(forNow, Completion.send(frame, null)))
+            () -> future.causelineSwap(forNow, Completion.both(Completion.send(frame, null), frame.activation.isInStep() ? null : message)))
         && future.causelineSwap(null, forNow);
   }
 }
