@@ -1,9 +1,13 @@
-# relay-1: a message that passes `transformMessages` and is unstashed into a router is never received
+# relay-1: a message that passed `transformMessages` and was unstashed into a router had no receive
 
-**Found by** the test of the agent's fixes for routers, tasks and calls.
+**Found by** the test of the fixes to routers, tasks and envelopes, one of which brought it.
 
-**How it showed.** 8 to 10 false reports of 10, with no assumption, and as many silent misses. The pool's half was right before 3c276898.
+**How it showed.** False reports with no assumption, and silent misses.
 
-**Cause,** read from the code. `TracedActor.beginRouting` sets the router although an interceptor is around it already. `Unstashing.resume` then relays the message, whose step the stash had withdrawn.
+**Cause.** An interceptor ended the routing only if it was made after the router.
 
-It is open, and no fix has been tried. `lab/finds/run relay-1` shows it.
+**Fix.** An actor remembers that it has one, and never becomes transport.
+
+**Cost.** One flag for each actor.
+
+**Test.** `stashedBehindInterceptor` in `OrderIT`, seen failing; `lab/finds/run relay-1`.

@@ -1,9 +1,13 @@
-# relay-2: a router inside `withMdc` with a fixed map counts as a receiver of each message
+# relay-2: a router inside `withMdc` received each job itself
 
-**Found by** the test of the agent's fixes for routers, tasks and calls.
+**Found by** the test of the fixes to routers, tasks and envelopes, one of which brought it.
 
-**How it showed.** 10 false reports of 10, with no assumption. There were none at 2ae7202a.
+**How it showed.** A rule against receiving a job twice gave 10 false reports of 10.
 
-**Cause,** read from the code. `Routing.PASSIVE` lacks the interceptor of `withMdc`, also where it calls no function of the application's.
+**Cause.** That interceptor was missing among the passive ones.
 
-It is open, and no fix has been tried. `lab/finds/run relay-2` shows it.
+**Fix.** It is among them.
+
+**Cost.** A send from the function that works out a message's logging context counts as the router's, as it did before wire-4.
+
+**Test.** `poolWithMdc` in `OrderIT`, seen failing; `lab/finds/run relay-2`.

@@ -1,8 +1,8 @@
 package io.causeline.agent.trace.tasks;
 
-import io.causeline.agent.trace.Stamps;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
+import io.causeline.agent.trace.Stamps;
 import io.causeline.wire.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +39,23 @@ final class OwnFutures {
 
   /**
    * Puts the completion's record off until the step is settled, and says whether it did. Until
-   * then, anybody else who reads the future comes after the step's message, and after an unknown past.
+   * then, anybody else who reads the future comes after the step's message, and after an unknown
+   * past.
    */
   static boolean completeLater(Frame frame, Noted future) {
     // The message in hand has led to the result, even if it is then stashed.
-    Completion message = Stamps.hasNoPast(frame.record, frame.tick) ? null : new Completion(frame.record, frame.tick, 0, null, "", null);
+    Completion message =
+        Stamps.hasNoPast(frame.record, frame.tick)
+            ? null
+            : new Completion(frame.record, frame.tick, 0, null, "", null);
     Completion forNow = new Completion(Stamp.NONE, 0, frame.turn(), null, "", message);
     return frame.activation.postpone(
-            () -> future.causelineSwap(forNow, Completion.both(Completion.send(frame, null), frame.activation.isInStep() ? null : message)))
+            () ->
+                future.causelineSwap(
+                    forNow,
+                    Completion.both(
+                        Completion.send(frame, null),
+                        frame.activation.isInStep() ? null : message)))
         && future.causelineSwap(null, forNow);
   }
 }
