@@ -8,6 +8,9 @@
 | `HeapIT` | Runs each chain and each gathering of futures with 500 and 5,000 parts. The larger may allocate 20 times as much | On 0.6.0, a failed `thenCombine` took 7 MB and 703 MB |
 
 The ways have a random generator of their own, since their number depends on the JDK.
+On JDK 21 the programs first hung. We took that for `lazySubmit`, which wakes no worker, and gave it a pool whose worker is awake.
+
+No test yet leaves out one completion hook at a time. A hook that cannot be placed makes its node a gap, but a complete future with no note still counts as having no past.
 
 ## The oracle for callbacks that run inside other code
 

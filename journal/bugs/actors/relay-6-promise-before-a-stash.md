@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. `OwnFutures.completeLater` records the completion when the step is settled. After a stash, that record seems not to follow the message's send.
 
-It is open, and no fix has been tried. `lab/finds/run relay-6` shows it.
+**Fix.** If the message is stashed, the completion also comes after that message's send.
+
+**Cost.** One small object for each such future.
+
+**Test.** `shareAndStash` in `OrderIT`, seen failing; `lab/finds/run relay-6`.

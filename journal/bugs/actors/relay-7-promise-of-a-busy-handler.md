@@ -6,4 +6,8 @@
 
 **Cause,** read from the code. `OwnFutures.wouldSettle` puts the record off until the step is settled, and other readers get an unknown past until then.
 
-It is open, and no fix has been tried. `lab/finds/run relay-7` shows it.
+**Fix.** Until the step is settled, the future's past has the send of the message in hand, beside what is unknown. So a verdict that needs only that order is decided.
+
+**Cost.** A verdict that needs the whole past of such an early reader is still a gap, since nobody knows yet whether the handler's step is one.
+
+**Test.** `lab/finds/run relay-7`. The build has no quick test of this half.
