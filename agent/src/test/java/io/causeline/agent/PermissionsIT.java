@@ -19,7 +19,10 @@ class PermissionsIT {
         Files.exists(Path.of(jdk, "lib/security/default.policy")), "JDK 24 has no such manager");
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       var options =
-          List.of(App.agent(monitor, "audited"), "-Djava.security.manager=testapp.Auditor");
+          List.of(
+              App.agent(monitor, "audited"),
+              "-Djava.security.manager=testapp.Auditor",
+              "-Djava.security.policy=" + App.TEST_CLASSES.resolve("mbeans.policy"));
       App.Result result = App.run(options, main);
       assertThat(result.output()).filteredOn(line -> line.startsWith("NEEDS ")).isEmpty();
       assertThat(result.errors()).doesNotContain("causeline");
