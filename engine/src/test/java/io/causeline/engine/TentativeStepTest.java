@@ -87,6 +87,11 @@ class TentativeStepTest {
 
       run.changeOwners();
       run.ends(outcome);
+      if (outcome == WITHDRAWN && rule.endsWith("steps")) {
+        assertThat(run.scene.suspects()).as("the window is open again").hasSize(1);
+        run.dock.sends("Done");
+        run.scene.pass(ofSeconds(2));
+      }
 
       assertThat(run.scene.suspects()).isEmpty();
       assertThat(run.scene.reports())

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.engine.state.SuspectedTriggers;
 import io.causeline.report.Event;
+import io.causeline.report.Report;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
 import io.causeline.wire.Keys;
@@ -41,6 +42,32 @@ class WithdrawnStepTest {
   @Test
   void itsSuspectIsClearedIfAnEarlierEventBindsAVariable() throws RuleException {
     assertSuspectIsCleared(RULE.formatted("Shop(shop)"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "must be followed by Dock(s) sends Done(shipment: s) within 1 step, true",
+    "must be followed by Dock(s) sends Done(shipment: s) within 1 step or 30s, true",
+    "must not be followed by Dock receives Load(shipment: s) within 30s, true",
+    "must not be followed by Dock receives Load(shipment: s) within 30s, false"
+  })
+  void itsSuspectStaysWhileTheMatchIsOpen(String clause, boolean stepsAgain) throws RuleException {
+    SlowDock run = new SlowDock("when Shop sends Load(shipment: s) " + clause).beginsSlowStep();
+    run.scene.pass(ofSeconds(10));
+    List<String> suspect = run.scene.suspects().stream().map(Report::id).toList();
+    assertThat(suspect).hasSize(1);
+
+    run.ends(WITHDRAWN);
+    assertThat(run.scene.suspects()).as("the suspects of the open match").hasSize(1);
+    run.changeOwners();
+    if (stepsAgain) {
+      run.dock.receives(RecordKind.STEP, "Load", run.shop.last);
+    }
+    run.scene.pass(ofSeconds(25));
+
+    assertThat(run.scene.suspects()).isEmpty();
+    assertThat(run.scene.reports()).map(Report::id).isEqualTo(stepsAgain ? suspect : List.of());
+    assertThat(run.scene.counts("r").unchecked()).isZero();
   }
 
   @Test

@@ -10,8 +10,11 @@ import io.causeline.engine.state.Rows;
 import io.causeline.report.Report;
 import io.causeline.wire.Slices;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,11 @@ final class OutcomeWait {
   private boolean restsOnOutcome;
   private boolean holdsBack;
   private boolean isInDoubt;
+  private boolean hadSuspects;
+  private boolean mayBeBroken;
+
+  /** The ids that the trigger at hand may yet report, if it has suspects. */
+  private final Set<String> mayReport = new HashSet<>();
 
   OutcomeWait(Key key) {
     this.key = key;
@@ -79,6 +87,9 @@ final class OutcomeWait {
     restsOnOutcome = false;
     holdsBack = false;
     isInDoubt = false;
+    hadSuspects = !row.notes.isEmpty() && get(check, use, 1) != Notes.ABSENT;
+    mayBeBroken = false;
+    mayReport.clear();
   }
 
   private @Nullable Doubt undecidedHistory(Check check, int trigger) {
@@ -108,8 +119,21 @@ final class OutcomeWait {
   }
 
   /** Whether the trigger at hand has waited for an outcome, and is in no doubt any more. */
-  boolean hasDecided() {
-    return noted != Notes.ABSENT && !isInDoubt;
+  private boolean hasDecided() {
+    return (noted != Notes.ABSENT || hadSuspects) && !isInDoubt;
+  }
+
+  /** Whether the trigger at hand has waited for an outcome, and has proved to hold. */
+  boolean hasHeld() {
+    return hasDecided() && !mayBeBroken;
+  }
+
+  /** Says that a match is open, or that its report is held up. Its suspect must stay. */
+  void mayYetReport(Supplier<String> id) {
+    mayBeBroken = true;
+    if (hadSuspects) {
+      mayReport.add(id.get());
+    }
   }
 
   /** Takes a doubt of the trigger, and returns whether its gap can wait for an outcome. */
@@ -140,9 +164,9 @@ final class OutcomeWait {
   /** Call it when a trigger has been judged. It takes and returns the time at which that is due. */
   long end(Check check, int use, long due) {
     if (hasDecided()) {
-      clearSuspects(check, use);
+      clearRefutedSuspects(check, use);
     } else if (noted != Notes.ABSENT && !looksAgain) {
-      takeSuspects(check, use);
+      takeSuspects(check, use).forEach(key.scope.keptSuspects::remove);
     }
     if (!looksAgain) {
       if (noted != Notes.ABSENT) {
@@ -167,23 +191,41 @@ final class OutcomeWait {
   void keepSuspect(Trial trial, Report suspect, long grounds) {
     if (looksAgain) {
       key.scope.keptSuspects.add(suspect, grounds);
-      String id = suspect.id();
-      int at = 1;
-      while (get(trial.check, trial.use, at) != Notes.ABSENT) {
-        at += 2;
+      noteSuspect(trial.check, trial.use, suspect.id());
+    }
+  }
+
+  private void noteSuspect(Check check, int use, String id) {
+    int at = 1;
+    while (get(check, use, at) != Notes.ABSENT) {
+      at += 2;
+    }
+    put(check, use, at, HexFormat.fromHexDigitsToLong(id, 0, ID_DIGITS_IN_A_NOTE));
+    put(check, use, at + 1, HexFormat.fromHexDigitsToLong(id, ID_DIGITS_IN_A_NOTE, id.length()));
+  }
+
+  /** For a trigger that proves to be no event. */
+  void clearSuspects(Check check, int use) {
+    takeSuspects(check, use).forEach(this::clear);
+  }
+
+  private void clearRefutedSuspects(Check check, int use) {
+    for (String id : takeSuspects(check, use)) {
+      if (!mayReport.contains(id)) {
+        clear(id);
+        continue;
       }
-      put(trial.check, trial.use, at, HexFormat.fromHexDigitsToLong(id, 0, ID_DIGITS_IN_A_NOTE));
-      put(
-          trial.check,
-          trial.use,
-          at + 1,
-          HexFormat.fromHexDigitsToLong(id, ID_DIGITS_IN_A_NOTE, id.length()));
+      noteSuspect(check, use, id);
+      if (!looksAgain) {
+        key.scope.keptSuspects.remove(id);
+      }
     }
   }
 
   /** Clearing one that has become a report does nothing. */
-  void clearSuspects(Check check, int use) {
-    key.scope.output.cleared.addAll(takeSuspects(check, use));
+  private void clear(String id) {
+    key.scope.keptSuspects.remove(id);
+    key.scope.output.cleared.add(id);
   }
 
   private List<String> takeSuspects(Check check, int use) {
@@ -193,7 +235,6 @@ final class OutcomeWait {
       ids.add(hex.toHexDigits(get(check, use, at)) + hex.toHexDigits(get(check, use, at + 1)));
       put(check, use, at, Notes.ABSENT);
     }
-    ids.forEach(key.scope.keptSuspects::remove);
     return ids;
   }
 

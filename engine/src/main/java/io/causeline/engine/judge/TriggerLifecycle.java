@@ -282,7 +282,9 @@ final class TriggerLifecycle {
     Check check = trial.check;
     if (check.relation == Relation.CONCURRENT_WITH) {
       for (int partner : ruling.counted.toIntArray()) {
-        report(trial, partner);
+        if (!report(trial, partner)) {
+          mayYetReport(trial, partner);
+        }
       }
       for (int at = 0; at < ruling.notConcurrent.size(); at++) {
         clearSuspect(trial, ruling.notConcurrent.getInt(at));
@@ -295,12 +297,17 @@ final class TriggerLifecycle {
     }
     if (ruling.verdict == Ruling.Verdict.VIOLATED) {
       boolean reported = report(trial, Row.NO_CELL);
+      if (!reported) {
+        mayYetReport(trial, Row.NO_CELL);
+      }
       long growsUntil = reported ? evidence.growsUntil(trials.withValues(trial), ruling) : 0;
       return reported && check.clause.needsMatch() && growsUntil > key.moment.frontier()
           ? growsUntil
           : DONE;
     } else if (ruling.verdict == Ruling.Verdict.HELD) {
       clearSuspect(trial, Row.NO_CELL);
+    } else if (ruling.verdict == Ruling.Verdict.OPEN) {
+      mayYetReport(trial, Row.NO_CELL);
     } else if (ruling.verdict == Ruling.Verdict.IN_DOUBT
         && doubt != null
         && !outcomes.putsOff(doubt)) {
@@ -308,6 +315,10 @@ final class TriggerLifecycle {
     }
     long keptUntil = suspicion.keptUntil(trial, ruling);
     return keptUntil != 0 ? keptUntil : judge.dueAt(trial, ruling);
+  }
+
+  private void mayYetReport(Trial trial, int partner) {
+    outcomes.mayYetReport(() -> evidence.reportId(trials.withValues(trial), partner));
   }
 
   private void flagInDoubt(Trial trial, Doubt doubt) {
@@ -346,7 +357,7 @@ final class TriggerLifecycle {
     TriggerState state = TriggerState.of(row.use(use));
     if (state == TriggerState.OPEN) {
       count(settledAt, check, Counts.Kind.HELD);
-    } else if (state == TriggerState.UNCHECKED && outcomes.hasDecided()) {
+    } else if (state == TriggerState.UNCHECKED && outcomes.hasHeld()) {
       key.scope.output.counts.decideUnchecked(settledAt, check, Counts.Kind.HELD);
     }
   }

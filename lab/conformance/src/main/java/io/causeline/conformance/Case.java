@@ -5,6 +5,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
+import io.causeline.report.Times;
 import io.causeline.rules.Pattern;
 import io.causeline.rules.Rule;
 import io.causeline.rules.RuleException;
@@ -163,7 +164,10 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
       faults.addAll(miscounts(ruleSet, outcome, monitors.ledger));
     }
     if (Twist.areHarmlessButForStuckSteps(twists)) {
-      monitors.ledger.suspectsLeft().forEach(id -> faults.add("still a suspect: " + id));
+      monitors.ledger.suspectsLeft().stream()
+          .filter(
+              suspect -> verdicts.stream().noneMatch(it -> isOpenMatchOf(suspect, it, tolerance)))
+          .forEach(suspect -> faults.add("still a suspect: " + suspect.id()));
     }
     new Owed(twists, ruleSet, truth, agents, claims).firstUnpaid(verdicts).ifPresent(faults::add);
     LostMachine.firstUnpaid(twists, ruleSet, agents, recording, verdicts).ifPresent(faults::add);
@@ -173,6 +177,22 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         .limit(1)
         .forEach(gap -> faults.add("needless gap: " + gap.withSuspects(List.of())));
     return new Result(outcome, faults, claims);
+  }
+
+  /** A match that is open when the run ends may yet be broken, so its suspect must stay. */
+  private static boolean isOpenMatchOf(Report suspect, Verdict verdict, Duration tolerance) {
+    var trigger =
+        suspect.events().stream()
+            .filter(it -> it.id().equals(suspect.trigger()))
+            .findAny()
+            .orElseThrow();
+    Duration apart = Duration.between(trigger.time(), Times.instant(verdict.micros())).abs();
+    return verdict instanceof Verdict.Unchecked match
+        && match.isStillOpen()
+        && match.rule().equals(suspect.rule())
+        && match.clause() == suspect.clause()
+        && match.node().equals(trigger.node())
+        && apart.compareTo(tolerance) <= 0;
   }
 
   /** The verifier takes a clause that it does not know for an edited one, and so passes it. */

@@ -18,7 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,7 +33,7 @@ final class Ledger {
   final long[] checkedThrough = new long[Keys.PARTITIONS];
   final CountBook counts = new CountBook();
 
-  private final Set<String> suspects = new TreeSet<>();
+  private final Map<String, Report> suspects = new TreeMap<>();
   final Set<String> cleared = new HashSet<>();
   private OpenSince openSince = OpenSince.UNKNOWN;
 
@@ -62,6 +62,11 @@ final class Ledger {
         faults.add(
             "checkedThrough ran ahead: to %s, of report %s at %s"
                 .formatted(Times.instant(allCheckedThrough()), report.id(), Times.instant(now)));
+      }
+      if (suspects.containsKey(report.id())
+          && cleared.contains(report.id())
+          && !reports.containsKey(report.id())) {
+        faults.add("cleared and then reported: " + report.id());
       }
       Report stored = reports.merge(report.id(), report, Report::grownWhileStored);
       sightings.add(Sighting.of(now, stored));
@@ -111,15 +116,15 @@ final class Ledger {
   }
 
   /** The ids of those that waited for an outcome, and have been neither cleared nor reported. */
-  List<String> suspectsLeft() {
-    return suspects.stream()
-        .filter(id -> !cleared.contains(id) && !reports.containsKey(id))
+  List<Report> suspectsLeft() {
+    return suspects.values().stream()
+        .filter(it -> !cleared.contains(it.id()) && !reports.containsKey(it.id()))
         .toList();
   }
 
   void store(Gap gap, long now) {
     if (gap.cause() == Cause.UNDECIDED) {
-      gap.suspects().forEach(suspect -> suspects.add(suspect.id()));
+      gap.suspects().forEach(suspect -> suspects.putIfAbsent(suspect.id(), suspect));
     }
     sightings.add(Sighting.of(now, gaps.merge(gap.id(), gap, Gap::mergedWith)));
   }

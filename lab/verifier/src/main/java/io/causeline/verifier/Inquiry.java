@@ -159,6 +159,23 @@ final class Inquiry {
     return events;
   }
 
+  boolean isStillOpen() {
+    return clause.relation().forward()
+        && window.closedAt() == Window.NEVER
+        && unitsThatMayCount() < clause.count();
+  }
+
+  private long unitsThatMayCount() {
+    return plan.targets()
+        .matching(trigger.bindings(), window.earliest, window.latest)
+        .intStream()
+        .filter(this::mayCount)
+        .boxed()
+        .flatMap(event -> matches(event).stream().map(match -> unit(event, match)))
+        .distinct()
+        .count();
+  }
+
   /** When a forward window closed, or its first match came if that was sooner. */
   long openUntil() {
     long closedAt = window.closedAt();

@@ -211,11 +211,13 @@ final class RuleAudit {
       verdicts.accept(
           new Verdict.Unchecked(
               rule.name(),
+              clause.number(),
               trigger.named(rule),
               desk.run().nodeName(trigger.event()),
               time,
               inquiry.plan.ends() == null ? time : inquiry.openUntil(),
-              listed));
+              listed,
+              inquiry.isStillOpen()));
     }
     return true;
   }

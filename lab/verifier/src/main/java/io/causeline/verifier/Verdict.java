@@ -48,13 +48,16 @@ public sealed interface Verdict {
    *
    * @param openUntil when its window closed, or a match decided it
    * @param listedByKey whether a gap that covers it lists its key
+   * @param isStillOpen whether the run ended with too few matches, and before the window did
    */
   record Unchecked(
       String rule,
+      int clause,
       Map<String, Object> bindings,
       String node,
       long micros,
       long openUntil,
-      boolean listedByKey)
+      boolean listedByKey,
+      boolean isStillOpen)
       implements Verdict {}
 }
