@@ -14,5 +14,5 @@
 | seed-140010085852, and probably 140030051405 and 140030085038 | A trigger's waits follow each other with no break, and together pass the limit of one | Open. A later start for the wait would let `checkedThrough` move, and needs the earliest record that is awaited, where only the latest is kept |
 | seed-140010059774, 150010075301 | Where orders are unknown a report shows the three nearest that may be unordered, the three nearest that surely are, and three late ones | Open. With fewer it can lack one that the contract asks for |
 | seed-150010015207 | `through` beside threads gives a gap in a case with no exit | Open, not traced |
-| seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | Open. The gap is there |
-| seed-150010040817, 150010059722, 166010000833, 166015000847, 770450 | A violation beside a node that was cut off or killed has a gap and no suspect | Open, not traced |
+| seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | [Fixed](missing-suspects.md), and 166015000847 with them |
+| seed-166010000833, 150010059722, 770450, seed-150010040817 | A violation beside a node that was cut off or killed has a gap and no suspect | Open, not traced. In the first, the trigger has a suspect, but one of its races has none. In the second, the node is silent for 400 s. The last passes now, and we did not find out which change did that |

@@ -39,7 +39,7 @@ final class Suspicion {
     }
     ruling.isPresumed =
         !ruling.possible.isEmpty()
-            && culprit(trial, doubt) != null
+            && isBesideLoss(trial, doubt)
             && count(trial, ruling, ruling.possible, ruling.possibleWith);
     return ruling.isPresumed;
   }
@@ -47,7 +47,7 @@ final class Suspicion {
   /** The events that seem to be concurrent with the trigger. */
   int[] partners(Trial trial, Ruling ruling, Doubt doubt) {
     ruling.isPresumed =
-        ruling.possible.size() > ruling.undecided.size() && culprit(trial, doubt) != null;
+        ruling.possible.size() > ruling.undecided.size() && isBesideLoss(trial, doubt);
     return (ruling.isPresumed ? ruling.possible : ruling.undecided).toIntArray();
   }
 
@@ -111,6 +111,19 @@ final class Suspicion {
     return culprit != null
         && culprit.to() < trial.clock - Timing.PROMISE
         && key.coverage.lacksState(culprit.to() + Timing.PROMISE, trial.clock);
+  }
+
+  /**
+   * Whether an unknown order is presumed, for a suspect. A search names only one of its doubts, so
+   * that of a crossing may hide that of a loss.
+   */
+  boolean isBesideLoss(Trial trial, Doubt doubt) {
+    return culprit(trial, doubt == Doubt.CROSSING ? Doubt.ORDER : doubt) != null;
+  }
+
+  /** No loss is to blame for a running handler, but one may have hidden it from the first pass. */
+  boolean awaitsOutcomeBesideLoss(Trial trial, Doubt doubt) {
+    return doubt == Doubt.UNDECIDED && culprit(trial, Doubt.NO_OUTCOME) != null;
   }
 
   /** The latest loss that could be the reason for a trigger's doubt, or null. */

@@ -234,7 +234,7 @@ final class TriggerLifecycle {
   private void addSequencesThatLossesHide(List<Trial> all) {
     for (Trial trial : trials.unordered()) {
       Doubt doubt = Objects.requireNonNull(trial.sequenceDoubt);
-      if (suspicion.culprit(trial, doubt) != null && !awaitsLateCheck(trial, doubt)) {
+      if (suspicion.isBesideLoss(trial, doubt) && !awaitsLateCheck(trial, doubt)) {
         all.add(trial);
       }
     }
@@ -636,7 +636,10 @@ final class TriggerLifecycle {
     if (suspect != null || !TriggerState.of(row.use(trial.use)).isUnderGap()) {
       Loss culprit = suspicion.culprit(trial, doubt);
       // The first pass may have put this trigger aside, or have left its suspect to the late one.
-      boolean isNews = key.scope.isLate && culprit != null;
+      boolean isNews =
+          key.scope.isLate
+              && (culprit != null
+                  || (suspect != null && suspicion.awaitsOutcomeBesideLoss(trial, doubt)));
       key.scope.output.unchecked.add(
           new Unchecked(
               trial.check.rule.name(),

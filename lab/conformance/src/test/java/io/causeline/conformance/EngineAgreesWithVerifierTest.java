@@ -173,4 +173,10 @@ class EngineAgreesWithVerifierTest {
   void onRareBusyKeysThatOnceFailed(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100000002512L, 100000007465L, 100000008579L, 166012000057L})
+  void onViolationsThatOnceHadNoSuspect(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
+  }
 }
