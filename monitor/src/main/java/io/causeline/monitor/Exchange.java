@@ -58,6 +58,7 @@ public final class Exchange {
   private final Outages outages;
   private final WholeCopies wholeCopies;
   private final Resignation resignation;
+  private final DiskProbe diskProbe;
   private long ticks;
   private long starvedAt;
   private long touchWasAtRiskAt;
@@ -84,6 +85,7 @@ public final class Exchange {
     wholeCopies = new WholeCopies(around.ledger());
     around.ledger().askBeforeOneLeaves(stages.old::canSpare);
     outages = new Outages(around.ledger(), clock);
+    diskProbe = new DiskProbe(machine::syncDisk);
     resignation = new Resignation(around.ledger(), machine.monotonic());
   }
 
@@ -135,6 +137,8 @@ public final class Exchange {
     }
     keepTime(view, leads);
     stages.rulebook.follow(view);
+    diskProbe.tick(
+        clock.known() && !Surroundings.isIdle(view) ? clock.now() - view.rosterTime() : 0);
     standing = stand(view);
     Map<String, MonitorState> live = new HashMap<>(Map.of(peers.self(), standing));
     peers.live().forEach(peer -> live.put(peer.name(), peer.standing()));
@@ -218,6 +222,7 @@ public final class Exchange {
         storing,
         able,
         stages.keeper.diskFails(),
+        diskProbe.stalls(),
         stages.hasItsShare(),
         stages.loadPercent(),
         peers.longUnheard(),

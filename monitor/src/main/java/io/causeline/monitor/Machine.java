@@ -7,6 +7,7 @@ import io.causeline.monitor.runaway.Lookout;
 import io.causeline.monitor.runaway.WarningStore;
 import io.causeline.monitor.store.SegmentFiles;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -39,6 +40,9 @@ public interface Machine {
   ChainFiles chainFiles();
 
   WarningStore warningStore();
+
+  /** Begins a small write, which ends, well or not, when the disk has answered. */
+  CompletableFuture<?> syncDisk();
 
   /** Call it once the cluster is known. */
   ArchiveFiles archiveFiles(long cluster);

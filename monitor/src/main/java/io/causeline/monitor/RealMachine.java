@@ -15,8 +15,12 @@ import io.causeline.monitor.store.DiskSegments;
 import io.causeline.monitor.store.SegmentFiles;
 import io.causeline.report.Times;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,7 @@ final class RealMachine implements Machine, AutoCloseable {
   private final Executor exchange;
   private final Executor reader;
   private final Executor compiler;
+  private final Executor prober;
   private final Executor judges;
   private final Executor linkers;
   private final LongSupplier wallClock;
@@ -58,6 +63,7 @@ final class RealMachine implements Machine, AutoCloseable {
     this.figures = figures;
     reader = workers.droppingWhenBehind("log-reader", 256);
     compiler = workers.pool("rules", 1);
+    prober = workers.pool("disk-probe", 1);
     judges = workers.growingPool("judging");
     linkers = workers.growingPool("linking");
     segments = new DiskSegments(config.dir().resolve("log"));
@@ -128,6 +134,23 @@ final class RealMachine implements Machine, AutoCloseable {
   @Override
   public WarningStore warningStore() {
     return warnings;
+  }
+
+  @Override
+  public CompletableFuture<?> syncDisk() {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            Files.write(
+                config.dir().resolve("probe"),
+                new byte[1],
+                StandardOpenOption.CREATE,
+                StandardOpenOption.SYNC);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        prober);
   }
 
   @Override

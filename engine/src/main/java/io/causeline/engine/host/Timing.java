@@ -19,6 +19,9 @@ public final class Timing {
   /** If a skip is coming anyway it does so by now, which leaves 5 s for the leader's death. */
   public static final long OVERDUE_BEFORE_A_SKIP = PROMISE / 2;
 
+  /** While most disks stall it does so at once, since its write may wait for two stalls. */
+  public static final long OVERDUE_WHILE_DISKS_STALL = PROMISE * 30 / 100;
+
   /** A partition that is this late, and does not catch up, puts the time in between aside. */
   public static final long OVERLOADED = PROMISE * 75 / 100;
 

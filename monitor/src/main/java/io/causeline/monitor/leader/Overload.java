@@ -23,6 +23,7 @@ public final class Overload {
   private long saturatedAt;
   private long ledgerWasSlowAt;
   private long takeoverAt;
+  private long disksStalledAt;
   private boolean skipping;
   private long lagMax = Long.MAX_VALUE;
 
@@ -54,7 +55,14 @@ public final class Overload {
       ledgerWasSlowAt = now;
     }
     double growth = lagTrend.lagGrowth(now, workers.stream().map(MonitorState::judging).toList());
-    if (!overloaded) {
+    // Two disks may fail at no cost.
+    if (live.values().stream().filter(MonitorState::diskStalls).count()
+        >= Math.min(MonitorState.COPIES, view.members().size() / 2 + 1)) {
+      disksStalledAt = now;
+    }
+    if (now - disksStalledAt < REMEMBERED_MICROS) {
+      lagMax = Timing.OVERDUE_WHILE_DISKS_STALL;
+    } else if (!overloaded) {
       lagMax = Long.MAX_VALUE;
     } else if (skipping) {
       lagMax = Timing.OVERDUE_BEFORE_A_SKIP;

@@ -52,7 +52,7 @@ class WatchdogTest {
     store.flag(List.of(), BORN + 100 * SECOND, BORN + 100 * SECOND);
     var busy =
         new MonitorState(
-            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
+            true, true, false, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
     long now = BORN + 107 * SECOND;
 
     watchAt(now, now, rulebook.current().rules(), Map.of("a", busy));
@@ -72,7 +72,7 @@ class WatchdogTest {
     rulebook.follow(store.view());
     var busy =
         new MonitorState(
-            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
+            true, true, false, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
     var watchdog = new Watchdog(ledger());
     long now = BORN + 108 * SECOND;
     store.flag(List.of(), BORN + 100 * SECOND, now);
@@ -92,7 +92,7 @@ class WatchdogTest {
     store.found(false, BORN);
     var busy =
         new MonitorState(
-            true, true, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
+            true, true, false, false, true, 100, List.of(), MonitorState.Judging.NONE, List.of());
     var overload = new Overload();
     List<Long> dueAt = new ArrayList<>();
     for (long now = BORN; now <= BORN + 3 * SECOND; now += SECOND) {

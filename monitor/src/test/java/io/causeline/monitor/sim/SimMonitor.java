@@ -20,6 +20,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -63,6 +64,9 @@ final class SimMonitor {
 
   /** Its disk does not answer, so the thread for checkpoints takes no turn. */
   boolean checkpointsHang;
+
+  /** Until this time a sync of its disk does not return. */
+  long diskStallsUntil;
 
   /** Its writes wait, though it sees those of the others. */
   boolean writesHang;
@@ -201,6 +205,17 @@ final class SimMonitor {
     @Override
     public WarningStore warningStore() {
       return disk;
+    }
+
+    @Override
+    public CompletableFuture<?> syncDisk() {
+      var synced = new CompletableFuture<Boolean>();
+      if (timeline.now() < diskStallsUntil) {
+        timeline.at(diskStallsUntil, () -> synced.complete(true));
+      } else {
+        synced.complete(true);
+      }
+      return synced;
     }
 
     @Override
