@@ -44,6 +44,7 @@ final class RunningStages implements AutoCloseable {
   private final Stages stages;
   private final StatusPage statusPage;
   private final Stories stories;
+  private Runnable leave = () -> {};
 
   RunningStages(
       MonitorConfig config,
@@ -93,6 +94,7 @@ final class RunningStages implements AutoCloseable {
           });
       Runnable stopListening = ledger.onChange(view -> stages.ledgerChanged());
       opened.push(stopListening::run);
+      leave = stages.runaways::leave;
       Gauges gauges = Gauges.ofThisProcess();
       workers.loop("lookout").start(() -> stages.lookout.look(gauges));
       stages.start();
@@ -124,6 +126,7 @@ final class RunningStages implements AutoCloseable {
 
   @Override
   public void close() {
+    leave.run();
     workers.stopLoops();
     Monitor.closeAll(opened, counters);
     workers.close();

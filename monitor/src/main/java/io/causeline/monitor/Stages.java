@@ -76,7 +76,7 @@ public final class Stages {
   final KeyStage keys;
   final Keeper keeper;
   final Lookout lookout;
-  private final Runaways runaways;
+  final Runaways runaways;
 
   private final Machine machine;
   private final Exchange exchange;

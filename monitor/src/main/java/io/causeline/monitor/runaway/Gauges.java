@@ -2,13 +2,16 @@ package io.causeline.monitor.runaway;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /**
  * What the {@link Lookout} reads of its process.
  *
- * @param freeBytes of the heap. Garbage does not count as free
+ * @param freeBytes of the heap. Young objects count as free, since most are garbage
  * @param allocatedBytes by a thread so far
  * @param cpuMicros of a thread so far
  */
@@ -21,9 +24,13 @@ public record Gauges(
   public static Gauges ofThisProcess() {
     Runtime runtime = Runtime.getRuntime();
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    List<MemoryPoolMXBean> lasting =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(it -> it.getType() == MemoryType.HEAP && it.isUsageThresholdSupported())
+            .toList();
     return new Gauges(
         runtime.maxMemory(),
-        () -> runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory(),
+        () -> runtime.maxMemory() - lasting.stream().mapToLong(it -> it.getUsage().getUsed()).sum(),
         thread -> threads.getThreadAllocatedBytes(thread.getId()),
         thread -> threads.getThreadCpuTime(thread.getId()) / 1_000);
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +44,15 @@ public final class Runaways {
   private final WarningStore store;
   private final long process = ThreadLocalRandom.current().nextLong();
 
-  /** By monitor, the process that was heard last. */
-  private final Map<String, Long> processes = new ConcurrentHashMap<>();
+  /** What a monitor's process last said of itself, and when. Nobody stores or repeats it. */
+  private record Word(long process, List<Work> slow, long at) {}
+
+  private final Map<String, Word> words = new ConcurrentHashMap<>();
+  private final List<Work> ownSlow = new ArrayList<>();
 
   private Warnings own;
   private long toldAt;
+  private boolean isLeaving;
   private volatile List<Warnings> all = List.of();
   private volatile Set<Long> subjects = Set.of();
 
@@ -55,7 +60,7 @@ public final class Runaways {
     this.around = around;
     this.store = store;
     own = new Warnings(process, around.peers().self(), 0, List.of(), List.of());
-    processes.put(own.monitor(), process);
+
     toldAt = around.monotonic().getAsLong();
     byte[] stored = store.load();
     try {
@@ -68,7 +73,7 @@ public final class Runaways {
   /** Takes a message of {@link Topic#WARNINGS}. */
   public synchronized void received(String peer, byte[] body) {
     ByteReader in = new ByteReader(body);
-    processes.put(peer, in.int64());
+    words.put(peer, new Word(in.int64(), in.list(Work::read), around.monotonic().getAsLong()));
     if (merge(in.list(Warnings::read))) {
       store.save(withAll(new ByteWriter()));
     }
@@ -76,7 +81,8 @@ public final class Runaways {
 
   /** Call it often. It repeats the warnings for monitors that have missed or lost them. */
   public synchronized void tick() {
-    if (!all.isEmpty() && around.monotonic().getAsLong() - toldAt >= Timing.RETRY) {
+    if (!(all.isEmpty() && ownSlow.isEmpty())
+        && around.monotonic().getAsLong() - toldAt >= Timing.RETRY) {
       tell();
     }
   }
@@ -96,21 +102,47 @@ public final class Runaways {
     return !known.isEmpty() && known.contains(subject);
   }
 
-  /** How often such work has failed, or has run away in another process and not ended. */
+  /** How often such work has failed, or fills the heap of another process, or holds one up. */
   long stops(Predicate<Work> such) {
-    long stops = 0;
-    for (Warnings warnings : all) {
-      stops += warnings.failed().stream().filter(such).count();
-      stops += warnings.process() != process && warnings.running().stream().anyMatch(such) ? 1 : 0;
-    }
-    return stops;
+    Set<Long> others = new HashSet<>();
+    all.stream()
+        .filter(it -> it.process() != process && it.running().stream().anyMatch(such))
+        .forEach(it -> others.add(it.process()));
+    slowOfLivePeers()
+        .map(Map.Entry::getValue)
+        .filter(it -> it.slow.stream().anyMatch(such))
+        .forEach(it -> others.add(it.process));
+    return others.size() + all.stream().flatMap(it -> it.failed().stream()).filter(such).count();
   }
 
   /** Whether another monitor may be about to halt for a stall, and has the first turn. */
   boolean anotherMayHaltFirst() {
-    return all.stream()
-        .filter(it -> !isGone(it) && it.monitor().compareTo(around.peers().self()) < 0)
-        .anyMatch(it -> !it.running().stream().allMatch(Work::isForStory));
+    return slowOfLivePeers().anyMatch(it -> it.getKey().compareTo(around.peers().self()) < 0);
+  }
+
+  synchronized void setSlow(Work work, boolean isSlow) {
+    if (isSlow) {
+      ownSlow.add(work);
+    } else {
+      ownSlow.remove(work);
+    }
+    tell();
+  }
+
+  /** Says that this process ends of its own accord, so that its work is not to blame. */
+  public synchronized void leave() {
+    isLeaving = true;
+    if (!own.running().isEmpty()) {
+      change(List.of(), own.failed());
+    }
+  }
+
+  /** Slow work ends no process, so one that has gone was stopped by something else. */
+  private Stream<Map.Entry<String, Word>> slowOfLivePeers() {
+    long since = around.monotonic().getAsLong() - 3 * Timing.RETRY;
+    return words.entrySet().stream()
+        .filter(it -> !it.getValue().slow.isEmpty() && it.getValue().at > since)
+        .filter(it -> around.peers().live(it.getKey()) != null);
   }
 
   synchronized void warnOf(Work work) {
@@ -131,7 +163,7 @@ public final class Runaways {
 
   private void change(List<Work> running, List<Work> failed) {
     long at = Math.max(own.changedAt() + 1, around.clock().now());
-    own = new Warnings(process, own.monitor(), at, running, failed);
+    own = new Warnings(process, own.monitor(), at, isLeaving ? List.of() : running, failed);
     merge(List.of(own));
     tell();
     store.save(withAll(new ByteWriter()));
@@ -145,13 +177,20 @@ public final class Runaways {
         .forEachOrdered(warnings -> byProcess.putIfAbsent(warnings.process(), warnings));
     List<Warnings> before = all;
     all = byProcess.values().stream().sorted(NEWEST_FIRST).limit(PROCESSES_MAX).toList();
-    subjects = all.stream().flatMap(Warnings::all).map(Work::subject).collect(toUnmodifiableSet());
+    subjects =
+        Stream.concat(
+                all.stream().flatMap(Warnings::all),
+                words.values().stream().flatMap(it -> it.slow.stream()))
+            .map(Work::subject)
+            .collect(toUnmodifiableSet());
     return !all.equals(before);
   }
 
   private void tell() {
     toldAt = around.monotonic().getAsLong();
-    byte[] message = withAll(new ByteWriter().int64(process));
+    ByteWriter out = new ByteWriter().int64(process).varint(ownSlow.size());
+    ownSlow.forEach(work -> work.write(out));
+    byte[] message = withAll(out);
     for (String member : around.peers().members()) {
       if (!member.equals(own.monitor())) {
         around.links().send(member, Topic.WARNINGS, message);
@@ -173,9 +212,9 @@ public final class Runaways {
   }
 
   private boolean isGone(Warnings warnings) {
+    Word word = words.get(warnings.monitor());
     return warnings.process() != process
         && (around.peers().live(warnings.monitor()) == null
-            || processes.getOrDefault(warnings.monitor(), warnings.process())
-                != warnings.process());
+            || (word != null && word.process != warnings.process()));
   }
 }

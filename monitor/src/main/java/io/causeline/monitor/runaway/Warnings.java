@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  *
  * @param process drawn at random when it starts
  * @param changedAt cluster time, which rises with each change
- * @param running the work that has run away, and has not ended
+ * @param running the work that fills its heap, and has not ended
  * @param failed the work that has thrown, once for each time, or has stalled for good, twice
  */
 record Warnings(

@@ -17,15 +17,15 @@ final class WatchedHand implements WorkGuard.Hand {
   private static final Logger LOG = LoggerFactory.getLogger(WatchedHand.class);
 
   /** Processor time, so that a pause, a busy machine or a slow disk counts for nothing. */
-  private static final long RUNAWAY_CPU_MICROS = Timing.RETRY;
+  private static final long SLOW_CPU_MICROS = Timing.RETRY;
 
   /** Several times as much as the budgets allow. */
   private static final long STALLED_CPU_MICROS = 2 * Timing.PROMISE;
 
-  /** Work that has allocated less than this share of the heap is not what fills it. */
-  private static final double RUNAWAY_SHARE_OF_HEAP = 1.0 / 32;
+  /** The budgets allow one piece of work nearly this share of the heap. */
+  private static final double RUNAWAY_SHARE_OF_HEAP = 0.3;
 
-  private static final double RUNAWAY_SHARE_OF_FREE = 1.0 / 4;
+  private static final double RUNAWAY_SHARE_OF_FREE = 0.5;
 
   final Thread thread = Thread.currentThread();
   private final Runaways runaways;
@@ -47,7 +47,8 @@ final class WatchedHand implements WorkGuard.Hand {
     final long allocatedBytes;
     final long cpuMicros;
     long mostFreeBytes;
-    boolean hasRunAway;
+    boolean fillsHeap;
+    boolean isSlow;
     boolean hasStalled;
 
     Sighting(long serial, Work work, long allocatedBytes, long cpuMicros) {
@@ -92,8 +93,11 @@ final class WatchedHand implements WorkGuard.Hand {
   void look(Gauges gauges) {
     long now = serial.get();
     if (seen != null && seen.serial != now) {
-      if (seen.hasRunAway) {
+      if (seen.fillsHeap) {
         runaways.takeBack(seen.work);
+      }
+      if (seen.isSlow) {
+        runaways.setSlow(seen.work, false);
       }
       seen = null;
     }
@@ -113,14 +117,22 @@ final class WatchedHand implements WorkGuard.Hand {
 
   private void judge(Sighting it, long allocated, long cpu, long free, long heap) {
     it.mostFreeBytes = Math.max(it.mostFreeBytes, free);
-    boolean fillsHeap =
-        allocated >= heap * RUNAWAY_SHARE_OF_HEAP
-            && it.mostFreeBytes - free >= it.mostFreeBytes * RUNAWAY_SHARE_OF_FREE;
+    long taken = Math.min(allocated, it.mostFreeBytes - free);
+    if (!it.fillsHeap
+        && taken
+            >= Math.max(it.mostFreeBytes * RUNAWAY_SHARE_OF_FREE, heap * RUNAWAY_SHARE_OF_HEAP)) {
+      it.fillsHeap = true;
+      runaways.warnOf(it.work);
+    } else if (it.fillsHeap && taken < it.mostFreeBytes * RUNAWAY_SHARE_OF_FREE / 2) {
+      // It was garbage.
+      it.fillsHeap = false;
+      runaways.takeBack(it.work);
+    }
     // A story may take long, and holds up no checking.
     long stall = it.work.isForStory() ? 0 : cpu;
-    if (!it.hasRunAway && (fillsHeap || stall >= RUNAWAY_CPU_MICROS)) {
-      it.hasRunAway = true;
-      runaways.warnOf(it.work);
+    if (!it.isSlow && stall >= SLOW_CPU_MICROS) {
+      it.isSlow = true;
+      runaways.setSlow(it.work, true);
     }
     if (!it.hasStalled && stall >= STALLED_CPU_MICROS) {
       it.hasStalled = true;

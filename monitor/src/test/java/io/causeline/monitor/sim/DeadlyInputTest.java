@@ -22,7 +22,7 @@ class DeadlyInputTest {
   enum Harm {
     FILLS_THE_HEAP,
     THROWS,
-    /** The work is healthy, and the first two monitors are killed in the middle of it. */
+    /** The work is heavy but within the budgets, and the first two monitors are killed in it. */
     NONE
   }
 
@@ -129,12 +129,14 @@ class DeadlyInputTest {
         throw new IllegalStateException("planted");
       }
       look(0);
-      look(harm == Harm.FILLS_THE_HEAP ? HEAP / 2 : HEAP / 100);
+      look(harm == Harm.FILLS_THE_HEAP ? HEAP / 2 : HEAP / 4);
       monitor.kill();
     }
 
     private void look(long taken) {
-      lookout.look(new Gauges(HEAP, () -> HEAP - taken, thread -> taken, thread -> 0));
+      lookout.look(
+          new Gauges(
+              HEAP, () -> HEAP - taken, thread -> taken, thread -> taken == 0 ? 0 : 3 * SECOND));
     }
 
     @Override
