@@ -25,7 +25,7 @@ final class WatchedHand implements WorkGuard.Hand {
   /** The budgets allow one piece of work nearly this share of the heap. */
   private static final double RUNAWAY_SHARE_OF_HEAP = 0.3;
 
-  private static final double RUNAWAY_SHARE_OF_FREE = 0.5;
+  private static final double RUNAWAY_SHARE_OF_FREE = 0.4;
 
   final Thread thread = Thread.currentThread();
   private final Runaways runaways;
@@ -130,7 +130,7 @@ final class WatchedHand implements WorkGuard.Hand {
     }
     // A story may take long, and holds up no checking.
     long stall = it.work.isForStory() ? 0 : cpu;
-    if (!it.isSlow && stall >= SLOW_CPU_MICROS) {
+    if (!it.isSlow && stall >= SLOW_CPU_MICROS && it.work.isHandedOn()) {
       it.isSlow = true;
       runaways.setSlow(it.work, true);
     }

@@ -6,6 +6,11 @@ import io.causeline.wire.ByteWriter;
 
 /** One piece of work, as {@link io.causeline.engine.host.WorkGuard.Hand#begin} names it. */
 record Work(Kind kind, long subject, long slice) {
+  /** Whether a second monitor gets it only once the first has failed at it. */
+  boolean isHandedOn() {
+    return kind == Kind.SLICE || kind == Kind.KEY;
+  }
+
   boolean isForStory() {
     return kind == Kind.TELLING || kind == Kind.READING;
   }

@@ -95,10 +95,13 @@ final class StoryPost {
     }
   }
 
-  /** One message must not kill a majority at once, so the voters take turns, before the rest. */
+  /**
+   * One message must not kill a majority at once, so the voters take turns, before the rest. Their
+   * order is the same for all tellers.
+   */
   private List<String> nextToRead(Set<String> left, long subject) {
     List<String> voters =
-        left.stream().filter(around.ledger().view().health().voters()::contains).toList();
+        left.stream().filter(around.ledger().view().health().voters()::contains).sorted().toList();
     return voters.isEmpty()
         ? List.copyOf(left)
         : voters.stream().limit(runaways.monitorsToRisk(subject)).toList();
