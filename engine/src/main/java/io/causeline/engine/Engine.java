@@ -403,6 +403,11 @@ public final class Engine {
     return monitors.stream().mapToInt(monitor -> monitor.keys.typesHeld()).sum();
   }
 
+  /** The highest {@link KeyOwner#mostFetchedBytes}. */
+  public long mostFetchedBytes() {
+    return monitors.stream().mapToLong(monitor -> monitor.keys.mostFetchedBytes()).max().orElse(0);
+  }
+
   /** How many clauses, ended ones too, its key owners have numbers for. */
   public int checksHeld() {
     return monitors.stream().mapToInt(monitor -> monitor.keys.checksHeld()).sum();

@@ -170,13 +170,14 @@ final class RealMachine implements Machine, AutoCloseable {
     settings.archiveMicros = config.archiveAge().toMillis() * 1_000;
     settings.threads = config.threads();
     settings.sliceCellBytesMax = memory.sliceCellBytes();
+    settings.chainBytesMax = memory.chainBytes();
     settings.stopwatch = this::monotonic;
     settings.judgingMicros = workers::judgingMicros;
     settings.executor = forKeys ? judges : this::link;
     settings.indexMemory = longs -> hasDiskToSpare() ? indexes.allocate(longs) : null;
     if (forKeys) {
       settings.stateMemory = state.emptied();
-      settings.chainBytesMax = memory.chainBytes();
+
       settings.keysMax = memory.keys();
       settings.partitionBytesMax = memory.partitionBytes();
     }

@@ -96,7 +96,8 @@ public final class EngineConfig {
 
   /**
    * The most heap that the records take which waiting keys have fetched, and likewise the chains
-   * that are not stored yet. Further triggers are put off under a gap.
+   * that are not stored yet. Further triggers are put off under a gap. It also bounds the answers
+   * that are made at once.
    */
   public long chainBytesMax = Long.MAX_VALUE;
 

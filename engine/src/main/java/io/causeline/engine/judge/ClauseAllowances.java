@@ -45,8 +45,7 @@ public final class ClauseAllowances {
   /** How many ended histories one partition may remember. Each takes about 16 bytes of heap. */
   final int endedHistoriesMax;
 
-  /** As {@link EngineConfig#chainBytesMax}. */
-  final long chainBytesMax;
+  public final SearchRoom searchRoom;
 
   public final WitnessMisses misses;
 
@@ -163,7 +162,7 @@ public final class ClauseAllowances {
     misses = new WitnessMisses(config.missesTolerated);
     judgesQuickly = config.judgesQuickly;
     stopwatch = config.stopwatch;
-    chainBytesMax = config.chainBytesMax;
+    searchRoom = new SearchRoom(config.chainBytesMax);
     endedHistoriesMax = (int) Math.max(10_000, Math.min(1 << 26, config.sliceBytes / 512));
     postponedMicrosMax = config.searchMicros * 3 / 4;
     chainEventsPerSecond = config.chainEventsPerSecond;

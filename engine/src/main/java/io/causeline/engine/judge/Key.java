@@ -72,6 +72,8 @@ final class Key {
   /** Whether this visit goes on with the answers to an earlier one's questions. */
   boolean hasWaited;
 
+  private long bytesAtBegin;
+
   /** The clock of the latest undecided record that the trigger at hand has met, or 0. */
   long undecidedSince;
 
@@ -140,6 +142,7 @@ final class Key {
     }
     graph = fetched;
     hasWaited = fetched != null;
+    bytesAtBegin = expectedBytes();
     if (fetched != null) {
       fetched.pairBudget = budget::spendOnPairs;
     }
@@ -183,6 +186,11 @@ final class Key {
   /** It only grows during a visit. */
   long work() {
     return work + (graph == null ? 0 : graph.work());
+  }
+
+  /** What this visit has added to {@link #expectedBytes}. */
+  long addedBytes() {
+    return expectedBytes() - bytesAtBegin;
   }
 
   /** As {@link Graph#expectedBytes}. */

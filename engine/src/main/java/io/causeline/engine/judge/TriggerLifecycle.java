@@ -93,11 +93,10 @@ final class TriggerLifecycle {
     }
     // No gap could say that a report lacks the matches that it should have gained.
     boolean mayGiveWay = !state.isReported() || !check.clause.needsMatch();
-    // The searches that a key begins need room to grow.
+    long bytesBefore = key.expectedBytes();
     boolean isFull =
-        key.hasWaited
-            ? key.expectedBytes() / 2 > limits.chainBytesMax
-            : key.expectedBytes() > limits.chainBytesMax / 2;
+        limits.searchRoom.isFull(bytesBefore, key.hasWaited)
+            || limits.searchRoom.isCrowded(key.addedBytes());
     if (mayGiveWay && (isFull || effort.mustNotJudge())) {
       return giveWay(check, use, Doubt.COSTLY);
     }
@@ -127,6 +126,7 @@ final class TriggerLifecycle {
       return over.mayPass ? giveWay(check, use, Doubt.COSTLY) : abandon(check, use, Doubt.BUDGET);
     } finally {
       limits.elementWork.spend(key.budget.end());
+      limits.searchRoom.take(key.expectedBytes() - bytesBefore);
       effort.spend(work() - workBefore, begunAt, key.hasWaited);
     }
   }

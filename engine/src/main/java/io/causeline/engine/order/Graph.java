@@ -101,6 +101,7 @@ public final class Graph {
   private long work;
   private long fetchedBytes;
   private long searchBytes;
+  private long arrivedBytes;
   private int rounds;
   private int archiveRounds;
   private boolean unanswered;
@@ -173,6 +174,7 @@ public final class Graph {
    */
   public void answered(boolean all) {
     unanswered |= !all;
+    arrivedBytes = 0;
     rounds++;
     archiveRounds += open.stream().anyMatch(lookup -> lookup.ofArchives) ? 1 : 0;
     open.removeIf(lookup -> take(lookup, all));
@@ -291,13 +293,24 @@ public final class Graph {
     return fetchedBytes;
   }
 
+  /** Counts the records of a reply until {@link #answered} takes them in. */
+  public void noteArrived(long bytes) {
+    arrivedBytes += bytes;
+  }
+
+  /** Lets go of the replies that have come, and returns an empty graph to use in its place. */
+  public Graph abandon() {
+    open.forEach(lookup -> lookup.reply.records.clear());
+    return new Graph(directory, roster, coverage, moment, budget, extensions);
+  }
+
   void noteReached() {
     searchBytes += BYTES_PER_REACHED;
   }
 
   /** The heap that it takes with all its searches, of which a busy key can have thousands. */
   public long heapBytes() {
-    return fetchedBytes + searchBytes;
+    return fetchedBytes + searchBytes + arrivedBytes;
   }
 
   /** About what it will take once its open questions are answered. */

@@ -1,6 +1,7 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.order.Graph;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -8,22 +9,28 @@ import java.util.stream.Stream;
 
 /** Bounds the heap that the records take which a monitor's waiting keys have fetched. */
 final class FetchedRoom {
-  private FetchedRoom() {}
+  private final Collection<Partition> partitions;
+  private final long bytesMax;
+  private long bytes;
+
+  /** The most that the keys have ever held. */
+  long mostBytes;
+
+  FetchedRoom(Collection<Partition> partitions, long bytesMax) {
+    this.partitions = partitions;
+    this.bytesMax = Math.min(bytesMax, Long.MAX_VALUE / 4);
+  }
 
   /**
-   * The keys that hold the most must ask no further. One may exceed the room by as much again, so
-   * that a single large search is finished.
+   * Call it before each turn. The keys that hold the most must ask no further. One may exceed the
+   * room by as much again, so that a single large search is finished. Returns what is left of that.
    */
-  static void bound(List<Partition> all, long bytesMax) {
-    List<Graph> graphs =
-        all.stream()
-            .flatMap(partition -> Stream.of(partition.pass, partition.latePass))
-            .filter(Objects::nonNull)
-            .flatMap(Pass::waitingGraphs)
-            .toList();
-    if (graphs.stream().mapToLong(Graph::heapBytes).sum() <= bytesMax) {
+  long bound() {
+    List<Graph> graphs = waiting().map(key -> key.graph).toList();
+    bytes = graphs.stream().mapToLong(Graph::heapBytes).sum();
+    if (bytes <= bytesMax) {
       graphs.forEach(graph -> graph.isCrowdedOut = false);
-      return;
+      return 2 * bytesMax - bytes;
     }
     long left = bytesMax;
     for (Graph graph :
@@ -31,5 +38,35 @@ final class FetchedRoom {
       graph.isCrowdedOut = left <= 0 || graph.heapBytes() > left + bytesMax;
       left -= graph.heapBytes();
     }
+    return 2 * bytesMax - bytes;
+  }
+
+  /**
+   * Counts an answer. Its size was unknown when it was asked for, so beyond twice the room the keys
+   * that hold the most lose their records at once.
+   */
+  void add(Waiting asker, long answerBytes) {
+    asker.graph.noteArrived(answerBytes);
+    bytes += answerBytes;
+    mostBytes = Math.max(mostBytes, bytes);
+    if (bytes <= 2 * bytesMax) {
+      return;
+    }
+    bytes = waiting().mapToLong(key -> key.graph.heapBytes()).sum();
+    for (Waiting key :
+        waiting().sorted(Comparator.comparingLong(it -> -it.graph.heapBytes())).toList()) {
+      if (bytes <= bytesMax * 3 / 2) {
+        return;
+      }
+      bytes -= key.graph.heapBytes();
+      key.dropRecords();
+    }
+  }
+
+  private Stream<Waiting> waiting() {
+    return partitions.stream()
+        .flatMap(partition -> Stream.of(partition.pass, partition.latePass))
+        .filter(Objects::nonNull)
+        .flatMap(Pass::waiting);
   }
 }

@@ -22,6 +22,7 @@ final class Flood {
 
   private final ClauseAllowances limits;
   private final long chainBytesMax;
+  private final FetchedRoom fetched;
   private long room = Integer.MAX_VALUE;
   private long free = room;
   private long floodedUntil;
@@ -33,7 +34,8 @@ final class Flood {
   private boolean holdsBack;
   private boolean flooding;
 
-  Flood(ClauseAllowances limits, long chainBytesMax) {
+  Flood(ClauseAllowances limits, long chainBytesMax, FetchedRoom fetched) {
+    this.fetched = fetched;
     this.chainBytesMax = chainBytesMax;
     this.limits = limits;
   }
@@ -67,10 +69,10 @@ final class Flood {
   }
 
   /** Call it before each turn, also where time is simulated. */
-  void boundHeap(List<Partition> all) {
+  void boundHeap() {
     long beyondRoom = Math.max(0, -room) * ChainSize.EVENTS_USUAL * ChainSize.EVENT_BYTES;
     limits.chainRoom.beginTurn(chainBytesMax - beyondRoom);
-    FetchedRoom.bound(all, chainBytesMax);
+    limits.searchRoom.beginTurn(fetched.bound());
   }
 
   boolean mayGiveWay() {

@@ -62,6 +62,7 @@ public final class KeyOwner {
   private final Tally tally = new Tally(plan);
   private final Letters toSlices = new Letters();
   private final Letters toKeys = new Letters();
+  private final FetchedRoom fetched;
   private final Questions questions;
   private final RecentStates states;
   private final StateLoans loans;
@@ -91,14 +92,15 @@ public final class KeyOwner {
     this.config = config;
     this.post = post;
     this.states = states;
-    questions = new Questions(directory, toSlices, toKeys, config.slicesMove);
+    fetched = new FetchedRoom(partitions.values(), config.chainBytesMax);
+    questions = new Questions(directory, fetched, toSlices, toKeys, config.slicesMove);
     loans = new StateLoans(states, toKeys);
     writers = new JournalWriters(config, plan, roster, questions, states, loans);
     var memory = new Chunks(config.stateMemory);
     var room = new LateRoom(config, memory);
     passes = new Passes(config, roster, new Snapshots(plan, types), memory, room);
     limits = new ClauseAllowances(config);
-    pacing = new Pacing(config, plan, limits, questions, toKeys, this::skip);
+    pacing = new Pacing(config, plan, limits, questions, fetched, toKeys, this::skip);
     keptCells = new KeptCells(config, memory, plan, roster, this::readCells);
     lateChecking = new LateChecking(config, plan, roster, passes, room, pacing, keptCells);
     lateStep = new LateStep(config, toKeys);
@@ -451,6 +453,11 @@ public final class KeyOwner {
   /** For each rule that is on: its time and questions since the last call, and its state now. */
   public Map<String, RuleCost> takeCosts(long now) {
     return costs.take(partitions.values(), jobs.eventSamples(), now);
+  }
+
+  /** The most heap that its keys have held at once in fetched records and searches. */
+  public long mostFetchedBytes() {
+    return fetched.mostBytes;
   }
 
   /** How many types of record it has numbers for. */

@@ -70,6 +70,7 @@ final class Pacing {
       Plan plan,
       ClauseAllowances limits,
       Questions questions,
+      FetchedRoom fetched,
       Letters toKeys,
       ObjLongConsumer<Partition> skip) {
     timeIsReal = config.skipsWhenLate;
@@ -80,12 +81,12 @@ final class Pacing {
     this.skip = skip;
     stored = new StoredProgress(toKeys);
 
-    flood = new Flood(limits, config.chainBytesMax);
+    flood = new Flood(limits, config.chainBytesMax, fetched);
   }
 
   /** Call it before each turn. */
   void review(List<Partition> all, Situation situation) {
-    flood.boundHeap(all);
+    flood.boundHeap();
     if (!timeIsReal) {
       return;
     }

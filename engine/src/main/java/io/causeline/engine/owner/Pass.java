@@ -183,8 +183,8 @@ final class Pass {
     return waiting.size();
   }
 
-  Stream<Graph> waitingGraphs() {
-    return waiting.values().stream().map(key -> key.graph);
+  Stream<Waiting> waiting() {
+    return waiting.values().stream();
   }
 
   boolean canTake() {
@@ -283,7 +283,7 @@ final class Pass {
         return;
       }
       Waiting key = ready.get(at);
-      key.graph.answered(key.allAnswered);
+      key.takeAnswers();
       rows.load(key.key, worker.visit.row);
       boolean waits =
           worker.judge(scope, key.moment, key.reasons, key.graph, moment.lastSlice()) != null;

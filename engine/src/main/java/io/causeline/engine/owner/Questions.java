@@ -89,6 +89,7 @@ final class Questions {
   }
 
   private final Directory directory;
+  private final FetchedRoom room;
   private final Letters toSlices;
   private final Letters toKeys;
   private final boolean slicesMove;
@@ -109,9 +110,11 @@ final class Questions {
   /** How long this monitor has taken no turns. No answer could be read then, so none is late. */
   private long stoodStill;
 
-  Questions(Directory directory, Letters toSlices, Letters toKeys, boolean slicesMove) {
+  Questions(
+      Directory directory, FetchedRoom room, Letters toSlices, Letters toKeys, boolean slicesMove) {
     this.slicesMove = slicesMove;
     this.directory = directory;
+    this.room = room;
     this.toSlices = toSlices;
     this.toKeys = toKeys;
   }
@@ -213,7 +216,11 @@ final class Questions {
       return;
     }
     Part part = byTicket.remove(ticket);
-    (part == null ? new Reply() : part.lookup.reply).read(in, vertices);
+    if (part == null || part.waiting.lacksRoom || part.waiting.pass.isClosed()) {
+      new Reply().read(in, vertices);
+    } else {
+      room.add(part.waiting, part.lookup.reply.read(in, vertices));
+    }
     if (part != null) {
       latestAnswers.put(part.monitor, new Answered(ticket, now - stoodStill));
       settle(part.waiting);

@@ -11,7 +11,7 @@ final class Waiting {
   final long key;
   final Moment moment;
   final int reasons;
-  final Graph graph;
+  Graph graph;
 
   /** The time of the key's first event. */
   final long since;
@@ -33,6 +33,9 @@ final class Waiting {
   /** All its triggers have a gap, so it holds nothing up while it waits on for their verdicts. */
   boolean underGap;
 
+  /** Whether the answers of this round are thrown away, for want of room. */
+  boolean lacksRoom;
+
   Waiting(Pass pass, long key, Moment moment, int reasons, Graph graph, long since) {
     this.pass = pass;
     this.key = key;
@@ -40,6 +43,18 @@ final class Waiting {
     this.reasons = reasons;
     this.graph = graph;
     this.since = since;
+  }
+
+  /** Its triggers give way once this round has ended, and are judged afresh later. */
+  void dropRecords() {
+    graph = graph.abandon();
+    lacksRoom = true;
+  }
+
+  void takeAnswers() {
+    graph.answered(allAnswered);
+    graph.isCrowdedOut |= lacksRoom;
+    lacksRoom = false;
   }
 
   /** Whether it holds its partition up for too long. */

@@ -38,7 +38,12 @@ public final class Reply {
   public final boolean isForStory;
 
   public Reply() {
-    room = new AnswerRoom(Long.MAX_VALUE);
+    this(Long.MAX_VALUE);
+  }
+
+  /** A reply for a search, whose records may take so much heap. */
+  public Reply(long bytesMax) {
+    room = new AnswerRoom(bytesMax);
     isForStory = false;
   }
 
@@ -57,8 +62,8 @@ public final class Reply {
     records.forEach(record -> vertices.write(out, record));
   }
 
-  /** Adds one owner's part. */
-  public void read(ByteReader in, VertexReader vertices) {
+  /** Adds one owner's part, and returns the heap that its records take. */
+  public long read(ByteReader in, VertexReader vertices) {
     lacking.addAll(Messages.nodes(in));
     for (int left = in.count(); left > 0; left--) {
       long record = in.int64();
@@ -69,8 +74,12 @@ public final class Reply {
     partial |= in.int8() != 0;
     long cut = in.varint();
     cutAt = cut == 0 ? cutAt : Math.min(cutAt, cut);
+    long bytes = 0;
     for (int left = in.count(); left > 0; left--) {
-      records.add(vertices.read(in));
+      Vertex record = vertices.read(in);
+      records.add(record);
+      bytes += record.heapBytes();
     }
+    return bytes;
   }
 }

@@ -126,7 +126,7 @@ final class Answerer {
       while (!open.isEmpty() && seen.size() < question.limit() && reply.room.hasSpare()) {
         Vertex record = open.remove();
         offerFollowers(index, record.id);
-        record.followedIn = slice.number();
+        record.followedIn = reply.room.isFull() ? record.followedIn : slice.number();
       }
     }
 

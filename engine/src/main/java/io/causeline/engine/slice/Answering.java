@@ -25,7 +25,7 @@ final class Answering {
   /** A question whose slices are all at hand. */
   static final class Task {
     final List<KeptSlice> slices;
-    final Reply reply = new Reply();
+    final Reply reply;
     private final Question question;
 
     /** Tidying may take the index from a slice whose turn has not come. */
@@ -33,7 +33,8 @@ final class Answering {
 
     private int searched;
 
-    Task(Question question, List<KeptSlice> slices) {
+    Task(Question question, List<KeptSlice> slices, long bytesMax) {
+      reply = new Reply(bytesMax);
       this.question = question;
       this.slices = slices;
       slices.forEach(slice -> indexes.add(slice.index));

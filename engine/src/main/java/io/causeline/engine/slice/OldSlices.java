@@ -342,7 +342,7 @@ public final class OldSlices {
   }
 
   private void answer(@Nullable Opened open, Ticket ticket, Asked asked) {
-    Reply reply = new Reply();
+    Reply reply = new Reply(config.chainBytesMax);
     long subject = LongStream.of(asked.question.subjects()).reduce(0, Keys::combine);
     WorkGuard.Hand hand = config.guard.hand();
     hand.begin(WorkGuard.Kind.ARCHIVE_SEARCH, subject, Slices.of(now));

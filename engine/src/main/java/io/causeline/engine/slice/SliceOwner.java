@@ -273,6 +273,8 @@ public final class SliceOwner {
    */
   private boolean answerQuestions(Situation situation) {
     long began = config.stopwatch.getAsLong();
+    // Their askers have given up, and a backlog would otherwise grow for as long as it lasts.
+    questions.removeIf(asked -> situation.now() - asked.at > Timing.ANSWER_AWAITED);
     int left = questions.size();
     for (long spent = 0; left > 0 && spent < ANSWERING_MICROS_MAX; ) {
       List<Asked> some =
@@ -284,23 +286,32 @@ public final class SliceOwner {
     return left > 0;
   }
 
+  /** They share the room for one answer. One that outgrows its share is answered again, alone. */
   private void answer(List<Asked> all, boolean areSlow, Situation situation) {
     List<Answering.@Nullable Task> tasks = new ArrayList<>();
-    all.forEach(asked -> tasks.add(taskFor(asked, situation)));
+    all.forEach(asked -> tasks.add(taskFor(asked, config.chainBytesMax / all.size(), situation)));
     answering.answer(tasks.stream().filter(Objects::nonNull).toList(), areSlow, situation.now());
+    List<Asked> large = new ArrayList<>();
     for (int at = 0; at < all.size(); at++) {
       Asked asked = all.get(at);
       Answering.Task task = tasks.get(at);
-      if (task != null && !task.slices.removeIf(this::dropIfPieceIsLost)) {
+      if (task != null && all.size() > 1 && task.reply.room.isFull()) {
+        large.add(asked);
+      } else if (task != null && !task.slices.removeIf(this::dropIfPieceIsLost)) {
         letters.reply(asked.by, asked.ticket, task.reply);
       } else if (situation.now() - asked.at <= WANTED_MICROS) {
         questions.add(asked);
       }
     }
+    tasks.clear();
+    for (Asked asked : large) {
+      answer(List.of(asked), false, situation);
+      letters.send(post::toKeyOwner);
+    }
   }
 
   /** Null until all the question's slices are at hand. */
-  private Answering.@Nullable Task taskFor(Asked asked, Situation situation) {
+  private Answering.@Nullable Task taskFor(Asked asked, long bytesMax, Situation situation) {
     List<KeptSlice> slices = new ArrayList<>(asked.question.slices().length);
     int left = 0;
     for (long number : asked.question.slices()) {
@@ -318,7 +329,7 @@ public final class SliceOwner {
     if (slices.size() + left < asked.question.slices().length) {
       return null;
     }
-    var task = new Answering.Task(asked.question, slices);
+    var task = new Answering.Task(asked.question, slices, bytesMax);
     task.reply.partial = left > 0;
     return task;
   }
