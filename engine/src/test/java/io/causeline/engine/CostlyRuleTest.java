@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.engine.Freight.Release;
 import io.causeline.engine.Scene.Entity;
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.report.Gap;
 import io.causeline.rules.RuleException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** A rule whose searches take more time than the monitors have. */
 class CostlyRuleTest {
@@ -115,6 +117,17 @@ class CostlyRuleTest {
     run(2, 0);
 
     assertThat(scene.gaps()).isEmpty();
+  }
+
+  /** noted-58. Answers take long, but no monitor has anything to do meanwhile. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void doesNotGiveWayOnIdleMonitorsWhoseAnswersAreSlow() {
+    scene.delayMessages(ofMillis(700));
+    run(10, 0);
+
+    assertThat(scene.gaps().stream().map(Gap::reason).distinct())
+        .noneMatch(reason -> reason.contains("its share"));
   }
 
   /** Messages queue behind the questions. Returns the greatest age of checkedThrough. */

@@ -3,6 +3,7 @@ package io.causeline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class MemoryPlanTest {
   private static final long GB = 1 << 30;
@@ -19,6 +20,17 @@ class MemoryPlanTest {
 
     assertThat(least.sliceBytes() + 6 * least.bufferBytes() + 200 * least.pieces())
         .isLessThan(GB / 4 - (110 << 20));
+  }
+
+  /** heap-sum. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void allBudgetsCanBeFullAtOnce() {
+    MemoryPlan plan = new MemoryPlan(GB / 4, 8 * GB);
+    long slices = plan.sliceBytes() + 5 * plan.sliceCellBytes() + 200 * plan.pieces();
+    long keys = 48 * plan.keys() + 6 * plan.partitionBytes() + 4 * plan.chainBytes();
+
+    assertThat(slices + keys + 6 * plan.bufferBytes()).isLessThan(GB / 4 - (96 << 20));
   }
 
   @Test

@@ -23,6 +23,7 @@ public final class Lookout implements WorkGuard {
   private final Map<Thread, WatchedHand> hands = new ConcurrentHashMap<>();
   private final Set<Long> logged = ConcurrentHashMap.newKeySet();
   private long noneStalledAt;
+  private long free;
 
   public Lookout(Surroundings around, Runaways runaways) {
     this.around = around;
@@ -57,10 +58,12 @@ public final class Lookout implements WorkGuard {
 
   /** Takes one turn, and returns the microseconds until the next is due. */
   public long look(Gauges gauges) {
+    long freeBefore = free;
+    free = gauges.freeBytes().getAsLong();
     boolean isBusy = false;
     Work stalled = null;
     for (WatchedHand hand : hands.values()) {
-      hand.look(gauges);
+      hand.look(gauges, freeBefore, free);
       isBusy |= hand.isBusy();
       stalled = stalled != null ? stalled : hand.stalledOn();
     }

@@ -37,10 +37,11 @@ final class WatchedHand implements WorkGuard.Hand {
   private long subject;
   private long slice;
 
-  /** Only the lookout's thread uses it. */
+  // Only the lookout's thread uses these two.
   private @Nullable Sighting seen;
+  private long allocated;
 
-  /** A piece of work, with the gauges' readings from when the lookout first saw it. */
+  /** A piece of work, with the gauges' readings from about its start. */
   private static final class Sighting {
     final long serial;
     final Work work;
@@ -90,8 +91,10 @@ final class WatchedHand implements WorkGuard.Hand {
   }
 
   /** Warns of the work at hand if it runs away, and takes that back once it has ended. */
-  void look(Gauges gauges) {
+  void look(Gauges gauges, long freeBefore, long free) {
     long now = serial.get();
+    long allocatedBefore = allocated;
+    allocated = gauges.allocatedBytes().applyAsLong(thread);
     if (seen != null && seen.serial != now) {
       if (seen.fillsHeap) {
         runaways.takeBack(seen.work);
@@ -105,18 +108,20 @@ final class WatchedHand implements WorkGuard.Hand {
       return;
     }
     var work = new Work(kind, subject, slice);
-    long allocated = gauges.allocatedBytes().applyAsLong(thread);
+
     long cpu = gauges.cpuMicros().applyAsLong(thread);
-    long free = gauges.freeBytes().getAsLong();
+
     VarHandle.acquireFence();
     if (serial.get() == now) {
-      seen = seen != null ? seen : new Sighting(now, work, allocated, cpu);
+      // Work can take a fifth of a small heap before it is first seen.
+      seen = seen != null ? seen : new Sighting(now, work, allocatedBefore, cpu);
+      seen.mostFreeBytes = Math.max(seen.mostFreeBytes, freeBefore);
       judge(seen, allocated - seen.allocatedBytes, cpu - seen.cpuMicros, free, gauges.heapBytes());
     }
   }
 
   private void judge(Sighting it, long allocated, long cpu, long free, long heap) {
-    it.mostFreeBytes = Math.max(it.mostFreeBytes, free);
+
     long taken = Math.min(allocated, it.mostFreeBytes - free);
     if (!it.fillsHeap
         && taken

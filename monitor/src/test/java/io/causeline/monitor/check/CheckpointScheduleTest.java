@@ -2,18 +2,28 @@ package io.causeline.monitor.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.host.Timing;
 import io.causeline.wire.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class CheckpointScheduleTest {
   private static final long SECOND = 1_000_000;
 
   private static final CheckpointSchedule.Pace USUAL =
       CheckpointSchedule.Pace.of(false, false, false, 0, 26);
+
+  /** noted-56. A takeover that must replay more than this skips. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aBurstLeavesACheckpointThatATakeoverCanReplayFrom() {
+    assertThat(CheckpointSchedule.Pace.of(false, true, false, 150 << 20, 50).putOff())
+        .isLessThan(Timing.OVERLOADED);
+  }
 
   @Test
   void largeOnesGatherIntoGroupsAndNoneWaitsOverThreeSeconds() {
