@@ -5,7 +5,7 @@ It must be given up before the third. But two monitors that are merely killed mu
 a JVM that runs out of heap exits at once.
 
 **The choice.** Evidence that comes before the death. Each thread notes its slice, key or story with a few plain stores. A thread of its own looks every 10 ms,
-and warns all monitors of work that has taken a quarter of the free heap, or a second of processor time. It takes that back when the work ends.
+and warns all monitors of work that has taken 40% of the free heap, or a second of processor time. [Lower thresholds failed](../bugs/overload/blame-1-harmless-work-given-up.md). It takes that back when the work ends.
 Work under two warnings is not begun again. An exception is a warning that stays.
 
 No agreement is needed: giving up is always safe, since whoever gives up states the gap. So each monitor stores and repeats all warnings, and the ledger is not involved.
