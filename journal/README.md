@@ -206,10 +206,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [public-1: a fatal error was no `fails`](bugs/actors/public-1-fatal-errors.md)
 - [public-2: rules on events that are never recorded were judged](bugs/actors/public-2-unrecorded-events.md)
 - [public-6: a throw before a write was taken for a write that was left](bugs/actors/public-6-throw-before-a-write.md)
-- [relay-1: a message that passes `transformMessages` and is unstashed into a router is never received](bugs/actors/relay-1-stash-behind-an-interceptor.md)
-- [relay-2: a router inside `withMdc` with a fixed map counts as a receiver of each message](bugs/actors/relay-2-router-with-an-mdc.md)
-- [relay-4: once sharding buffers a command, rules on the sends of its fields' types give only suspects](bugs/actors/relay-4-buffered-command.md)
-- [relay-5: `caused by` is unchecked behind your own task, if its root package has no actor](bugs/actors/relay-5-task-in-another-package.md)
+- [relay-1: a message that passed `transformMessages` and was unstashed into a router had no receive](bugs/actors/relay-1-stash-behind-an-interceptor.md)
+- [relay-2: a router inside `withMdc` received each job itself](bugs/actors/relay-2-router-with-an-mdc.md)
+- [relay-4: a buffered command that was no envelope turned reports into suspects](bugs/actors/relay-4-buffered-command.md)
+- [relay-5: the application's own task was in doubt if its root package had no actor](bugs/actors/relay-5-task-in-another-package.md)
 - [relay-6: a future that a handler makes and completes before `stash` loses its past for other readers](bugs/actors/relay-6-promise-before-a-stash.md)
 - [relay-7: a future that a handler makes and completes has an unknown past while that handler runs on](bugs/actors/relay-7-promise-of-a-busy-handler.md)
 - [`sends Object` matched an actor's traffic with its journal (rules-12)](bugs/actors/rules-12-framework-traffic.md)
@@ -408,6 +408,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A silence that outlasted the log was called checked (admin-12)](bugs/gaps/admin-12-silence-longer-than-the-log.md)
 - [A story says `held` once its node is deleted (admin-5)](bugs/gaps/admin-5-story-of-a-deleted-node.md)
 - [A story shows no loss once its gap is deleted (admin-6)](bugs/gaps/admin-6-story-of-deleted-gaps.md)
+- [A member that exited just after it registered left an open gap about a monitored peer (admitted-27)](bugs/gaps/admitted-27-peer-heard-before-registering.md)
 - [A JVM that never reached the monitors left no gap](bugs/gaps/admitted-32-run-that-never-joined.md)
 - [A story has no loss for time in which a JVM ran unheard (api-6)](bugs/gaps/api-6-story-hides-unheard-time.md)
 - [After a takeover, triggers beside a lost node were called checked (chaos-1)](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md)
@@ -421,6 +422,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
+- [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
@@ -432,6 +434,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [libs-11: a new witness does not know the end of a pod that is deleted](bugs/gaps/libs-11-new-witness-forgets-an-end.md)
 - [The witness was blind on a dead connection (libs-9)](bugs/gaps/libs-9-witness-dead-watch.md)
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
+- [Violations beside a lost node had a gap and no suspect](bugs/gaps/missing-suspects.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
@@ -543,13 +546,16 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [K17 and K19: which is a defect, and which is capacity](bugs/overload/K19-defect-or-capacity.md)
 - [K19: the slower checking was, the more rarely the open gap narrowed](bugs/overload/K19-open-gap-narrowed-too-rarely.md)
 - [K3: counts were off by a few under overload](bugs/overload/K3-counts-under-overload.md)
+- [blame-1, blame-3: harmless work was given up after two kills](bugs/overload/blame-1-harmless-work-given-up.md)
 - [Two kills or pauses give up a harmless slice (blame-1)](bugs/overload/blame-1-two-kills-give-up-a-slice.md)
 - [Two restarts have a harmless story refused for an hour (blame-3)](bugs/overload/blame-3-two-restarts-refuse-a-story.md)
 - [press-2: the chains of three failed batches kept all rules under gaps](bugs/overload/chains-of-a-failed-batch.md)
 - [Large partitions with high numbers got no checkpoints](bugs/overload/checkpoints-starved.md)
 - [press-1: one batch of collections ran three monitors out of heap](bugs/overload/collections-crowd-a-slice.md)
+- [Hangs, leaks and late answers that were on record](bugs/overload/hangs-and-late-answers.md)
 - [press-3: beside rules with many literals, each edit stopped all checking](bugs/overload/lists-of-literals.md)
 - [guest-1: one actor's retry loop ran a monitor out of heap](bugs/overload/loop-on-one-key.md)
+- [Searches that each fitted the heap did not fit it together](bugs/overload/many-searches-at-once.md)
 - [judge-4: three messages stalled four monitors](bugs/overload/one-trigger-stalls-a-monitor.md)
 - [rest-1: a monitor that was slow stayed out for two minutes](bugs/overload/rest-1-slow-monitor-stays-out.md)
 - [Triggers that a restore had no room for stayed open in the counts](bugs/overload/restore-with-no-room.md)
@@ -583,6 +589,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
+- [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
@@ -676,6 +683,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [retry-1: a message is received twice if its handler looks into a Kafka record and then stashes it](bugs/services/retry-1-stashed-kafka-record.md)
 - [Calls as exits and entrances (services-1)](bugs/services/services-1-calls.md)
 - [A report behind a stream named no assumption (services-2)](bugs/services/services-2-stream-sources.md)
+- [Three chains in 40,000 cases with spoilt crossings](bugs/services/spoilt-crossings-campaign.md)
 - [A crossing whose partner was not known passed for a root](bugs/services/unknown-partner-passed-for-a-root.md)
 - [wire-1: the error that a gRPC caller gets does not follow the handler that threw it](bugs/services/wire-1-grpc-handler-throws.md)
 - [wire-2: a gRPC call that the channel retries does not follow its first attempt](bugs/services/wire-2-grpc-retry.md)
@@ -758,6 +766,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-24` | [admitted-24-story-of-another-element](bugs/rules/admitted-24-story-of-another-element.md) |
 | `admitted-25` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
 | `admitted-26` | [admitted-26-unknown-parameter](bugs/clients/admitted-26-unknown-parameter.md) |
+| `admitted-27` | [admitted-27-peer-heard-before-registering](bugs/gaps/admitted-27-peer-heard-before-registering.md) |
 | `admitted-28` | [admitted-28-given-up-count-restarts](bugs/alerts/admitted-28-given-up-count-restarts.md) |
 | `admitted-29` | [admitted-29-changing-refusals](bugs/alerts/admitted-29-changing-refusals.md) |
 | `admitted-30` | [admitted-30-long-outage](bugs/clocks/admitted-30-long-outage.md) |
@@ -819,9 +828,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `audit-1` | [K18-dead-node](bugs/gaps/K18-dead-node.md), [audit-of-0.5.0](decisions/audit-of-0.5.0.md) |
 | `audit-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `audit-3` | [audit-3-two-slow-disks](bugs/ledger/audit-3-two-slow-disks.md) |
-| `blame-1` | [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
+| `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
-| `blame-3` | [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
+| `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -909,11 +918,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edge-8` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md), [tasks-that-reach-a-pool-unseen](bugs/futures/tasks-that-reach-a-pool-unseen.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `edge-9` | [default-executor-on-two-cores](bugs/futures/default-executor-on-two-cores.md) |
 | `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md), [test-of-harmless-edits](decisions/test-of-harmless-edits.md) |
-| `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md) |
+| `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
+| `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
+| `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md), [relay-4-buffered-command](bugs/actors/relay-4-buffered-command.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
+| `fleet-growth` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `fleet-host` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-long-window` | [fleet-day](decisions/fleet-day.md), [killed-containers](decisions/killed-containers.md) |
 | `fleet-paused` | [second-loss](bugs/gaps/second-loss.md) |
@@ -939,6 +951,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `guest-8` | [guest-8-found-gone-and-stashed](bugs/actors/guest-8-found-gone-and-stashed.md) |
 | `guest-9` | [a-count-that-gossip-lowers](bugs/actors/a-count-that-gossip-lowers.md), [guest-9-mediators-last-recipient-gone](bugs/actors/guest-9-mediators-last-recipient-gone.md) |
 | `guest-10` | [guest-10-entries-that-never-existed](bugs/actors/guest-10-entries-that-never-existed.md) |
+| `heap-sum` | [many-searches-at-once](bugs/overload/many-searches-at-once.md) |
 | `history-1` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [history-1-late-changes](bugs/ledger/history-1-late-changes.md) |
 | `history-2` | [history-2-old-orders](bugs/ledger/history-2-old-orders.md) |
 | `history-3` | [history-3-votes-given-up](bugs/ledger/history-3-votes-given-up.md) |
@@ -1080,6 +1093,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-43` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-44` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-45` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-49` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-50` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-51` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-52` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-53` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-54` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-56` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
+| `noted-58` | [hangs-and-late-answers](bugs/overload/hangs-and-late-answers.md) |
 | `old-agents` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md), [old-agents-collections-passed-over](bugs/upgrades/old-agents-collections-passed-over.md) |
 | `old-jdk` | [containers-and-old-jdks](decisions/containers-and-old-jdks.md) |
 | `old-wait-busy` | [waits-in-chains](decisions/waits-in-chains.md) |
@@ -1229,9 +1250,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-100000002512` | [three-checks-restored](decisions/three-checks-restored.md) |
-| `seed-100000007465` | [three-checks-restored](decisions/three-checks-restored.md) |
-| `seed-100000008579` | [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000002512` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000007465` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
+| `seed-100000008579` | [missing-suspects](bugs/gaps/missing-suspects.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-100000008863` | [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-140010059774` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-140010066681` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1242,9 +1263,13 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-166010000833` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
-| `seed-166012000057` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
+| `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
+| `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-7180100001391` | [count-that-waits-beside-another](bugs/rules/count-that-waits-beside-another.md) |
 | `seen-1` | [seen-1-folds-under-through](bugs/futures/seen-1-folds-under-through.md) |
 | `seen-2` | [seen-2-caught-throw](bugs/actors/seen-2-caught-throw.md) |
