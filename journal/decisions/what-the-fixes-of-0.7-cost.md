@@ -16,7 +16,15 @@ No run had a false report, a miss, a late answer or a gap. The host held back th
 The medians differ by less than the runs of either commit do. Without that first run, the means suggest a loss of about 2%, which three runs cannot show.
 The threads that judge keys took 458 to 497 ns a message, against 442 and 464.
 
-The bounds on the heap of searches and of linking came after c0cea2a1, and are not in these figures.
+The same ran again once searches and linking had bounds on their heap, and a thread watched for [runaway work](runaway-work.md):
+
+| Messages a monitor core-second | Run 1 | 2 | 3 | Median | Delay, p99 |
+|---|---|---|---|---|---|
+| 84ec952b | 482,189 | 594,741 | 582,771 | 582,771 | 1.7 to 2.0 s |
+| b88baaf8 | 555,729 | 532,493 | 591,249 | 555,729 | 1.8 to 2.0 s |
+
+Again nothing was false, missed, late or under a gap. The median is 5% lower, within the spread. The watching thread takes 15 ns a message, or 1%.
+The host held back the processors for 256 s during the second run of b88baaf8. The bounds on many hot keys and on simultaneous answers came later.
 
 ## The agent
 

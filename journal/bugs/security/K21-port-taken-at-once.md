@@ -12,3 +12,6 @@ connection, once. It reaches Ratis's channels through gRPC's registry of configu
 **Test.** It takes a second user, and so root: `lab/finds/security/port-taken-at-once.py`.
 
 **Cost.** One look-up, of about 5 ms, for each new connection without TLS.
+
+**Why the script can show nothing.** It waits 90 s for five cold monitors. With two such clusters on two crowded cores, their logs showed them still starting at that time, and moving on.
+It has given no result only where other work shared its cores.
