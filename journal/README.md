@@ -274,6 +274,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A webhook's loss went uncounted if the leader changed](bugs/alerts/deleted-while-set-aside.md)
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
 - [edge-7 (rest): a monitor that caught up repeated a page](bugs/alerts/edge-7-catching-up-repeats-a-page.md)
+- [`groups reopen` forgets that another bug was resolved (hush-2)](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
@@ -715,6 +716,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 ### Upgrades
 
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
+- [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
 - [An old agent passes for complete (noted-20, open)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
@@ -967,6 +969,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hooks-4` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-5` | [agent-2-futures-keep-their-sources](bugs/agent/agent-2-futures-keep-their-sources.md) |
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
+| `hush-1` | [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
+| `hush-2` | [hush-2-reopen-ends-another-groups-mark](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
