@@ -49,6 +49,7 @@ def restored(trial: Trial) -> None:
     trial.outages.append((trial.began + 10, trial.recorder.now()))
     trial.recorder.start()
     wait_until(lambda: live_nodes(cluster) == NODES + 1, "every JVM has joined anew")
+    cluster.run("nodes", "all-back")
     trial.fault(0, trial.recorder.now() - trial.began)
     cluster.run("monitors", "add", cluster.addresses[5])
     cluster.members.append(5)

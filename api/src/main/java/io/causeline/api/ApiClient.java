@@ -369,6 +369,10 @@ public final class ApiClient {
     write("/api/v1/nodes/gone", new Requests.Named(name));
   }
 
+  public void allNodesAreBack() {
+    write("/api/v1/nodes/all-back", new Requests.Nothing());
+  }
+
   public void runGone(int id) {
     write("/api/v1/nodes/ended", new Requests.Run(id));
   }

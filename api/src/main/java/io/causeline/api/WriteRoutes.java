@@ -64,6 +64,7 @@ final class WriteRoutes {
     change(routes, "retention", Retention.class, (it, to) -> to.retain(it));
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     change(routes, "nodes/gone", Requests.Named.class, (it, to) -> backend.nodeGone(it.name(), to));
+    change(routes, "nodes/all-back", Requests.Nothing.class, (it, to) -> to.declareAllBack());
     change(routes, "nodes/ended", Requests.Run.class, (it, to) -> backend.runGone(it.id(), to));
     change(
         routes, "monitors/add", Requests.Named.class, (it, to) -> to.addMonitor(member(it.name())));

@@ -20,4 +20,13 @@ final class NodesCommand {
     Out.line("Node " + name + " is gone");
     return Exit.OK;
   }
+
+  @Command(
+      name = "all-back",
+      description = "Declare that every JVM that ran through a restore has joined again, or ended.")
+  int allBack(@Mixin ClusterOptions cluster) throws IOException {
+    cluster.client().allNodesAreBack();
+    Out.line("The list of nodes is complete");
+    return Exit.OK;
+  }
 }

@@ -59,6 +59,11 @@ abstract class ChangeCommands implements Changes {
   }
 
   @Override
+  public CompletableFuture<Void> declareAllBack() {
+    return make("all back", new Command.AllBack());
+  }
+
+  @Override
   public CompletableFuture<Long> deleteReports(List<String> ids) {
     // No deletion undoes another, so each list is a subject of its own.
     return change("reports " + Codec.digest(Codec.write(ids)), new Command.DeleteReports(ids))

@@ -43,6 +43,9 @@ public interface Changes {
   /** Ends these silent runs of a node as of a time, unless one has been heard from since. */
   CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since);
 
+  /** Says that the roster lacks no running JVM, which a recovery leaves in doubt. */
+  CompletableFuture<Void> declareAllBack();
+
   /** Deletes reports, and gives the number that existed. */
   CompletableFuture<Long> deleteReports(List<String> ids);
 

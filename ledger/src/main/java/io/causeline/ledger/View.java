@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
@@ -65,6 +66,24 @@ public record View(
 
   /** The cursor that holds {@link #underOpenGapThrough}. */
   static final String UNDER_OPEN_GAP = "overload";
+
+  /** The cursor that holds the end of the time in which a recovered roster may lack a node. */
+  public static final String UNLISTED_UNTIL = "unlisted";
+
+  /** Whether a JVM that joined in a lost history may run on, with nobody waiting for it. */
+  public boolean mayLackNodes() {
+    return cursors.getOrDefault(UNLISTED_UNTIL, 0L) == Long.MAX_VALUE;
+  }
+
+  /** The times in which a JVM may have run that the roster does not list. */
+  public List<Outage> unheardTimes() {
+    Long until = cursors.get(UNLISTED_UNTIL);
+    if (until == null) {
+      return storage.outages();
+    }
+    var afterRecovery = new Outage(lineage().lostThrough() - Outage.MARGIN_MICROS, until);
+    return Stream.concat(Stream.of(afterRecovery), storage.outages().stream()).toList();
+  }
 
   /** The leader has put whatever was unchecked by this time under a gap; 0 if it never had to. */
   public long flaggedThrough() {

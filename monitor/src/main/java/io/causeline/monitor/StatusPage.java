@@ -106,6 +106,10 @@ final class StatusPage {
             stages.rulebook.problem(),
             view.health().warning(),
             idlers(view),
+            view.mayLackNodes()
+                ? "the restored list of nodes may lack some, so verdicts across calls, topics and"
+                    + " journals stay unchecked until you run `causeline nodes all-back`"
+                : null,
             shortage != null ? shortage : replacements())
         .filter(Objects::nonNull)
         .reduce((one, other) -> one + "; " + other)

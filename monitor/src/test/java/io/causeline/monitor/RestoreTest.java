@@ -88,6 +88,10 @@ class RestoreTest extends WithMonitors {
           .as("the gaps of the nodes that joined anew")
           .isNotEmpty()
           .allMatch(gap -> gap.from().isAfter(lost));
+
+      assertThat(client.status().warning()).contains("nodes all-back");
+      client.allNodesAreBack();
+      eventually().until(() -> !String.valueOf(client.status().warning()).contains("all-back"));
     }
   }
 

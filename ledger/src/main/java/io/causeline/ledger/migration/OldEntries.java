@@ -27,6 +27,11 @@ public final class OldEntries {
     return entry.format() >= 6;
   }
 
+  /** Whether a recovery leaves the list of nodes in doubt. */
+  public static boolean doubtsRestoredRoster(Command.Entry entry) {
+    return entry.format() >= 8;
+  }
+
   public static boolean skipsPositionsOfAnOutage(Command.Entry entry) {
     return entry.format() >= 7;
   }

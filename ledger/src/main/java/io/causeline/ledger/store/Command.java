@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.DeleteReports.class),
   @JsonSubTypes.Type(Command.AdvanceCursor.class),
   @JsonSubTypes.Type(Command.SetAside.class),
+  @JsonSubTypes.Type(Command.AllBack.class),
   @JsonSubTypes.Type(Command.Admit.class),
   @JsonSubTypes.Type(Command.Dismiss.class),
   @JsonSubTypes.Type(Command.Reports.class),
@@ -125,6 +126,9 @@ public sealed interface Command {
   record AdvanceCursor(String consumer, long sequence) implements Command {}
 
   record SetAside(String consumer, long through, List<Long> changes) implements Command {}
+
+  /** The operator's word that every JVM that ran through a recovery has joined again. */
+  record AllBack() implements Command {}
 
   record Admit(Member monitor, @Nullable String replaces) implements Command {}
 

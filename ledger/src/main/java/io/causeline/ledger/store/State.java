@@ -184,6 +184,8 @@ public final class State {
       roster.setStatus(change.node(), change.status(), since, head, writing);
     } else if (command instanceof Command.DeclareGone gone) {
       roster.declareGone(gone.silent(), gone.since(), head, writing);
+    } else if (command instanceof Command.AllBack) {
+      UnheardTime.noteAllBack(head);
     } else if (command instanceof Command.NameClauses file) {
       if (rules.current().texts().equals(Map.of(NamedSet.DEFAULT, file.text()))) {
         edit(SetEdit.ofOnlySet(file.text(), file.rules()), gaps, writing);

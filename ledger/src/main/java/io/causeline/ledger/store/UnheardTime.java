@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.HashMap;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
@@ -82,7 +83,16 @@ final class UnheardTime {
     if (head.losingTime) {
       head.lineage = new Lineage(head.lineage.generation(), entry.time());
       head.losingTime = false;
+      if (OldEntries.doubtsRestoredRoster(entry)) {
+        head.advance(View.UNLISTED_UNTIL, Long.MAX_VALUE);
+      }
     }
+  }
+
+  static void noteAllBack(Head head) {
+    Map<String, Long> cursors = new HashMap<>(head.cursors);
+    cursors.computeIfPresent(View.UNLISTED_UNTIL, (cursor, until) -> Math.min(until, head.time));
+    head.cursors = Map.copyOf(cursors);
   }
 
   private static boolean showsOutage(Command.Entry entry, Head head) {

@@ -119,6 +119,24 @@ class UnheardTimeTest {
   }
 
   @Test
+  void afterEachSuchRecoveryAJvmMayRunUnlistedUntilTheOperatorSaysThatAllAreBack() {
+    apply(START, new Command.AllBack());
+    assertThat(view().unheardTimes()).isEmpty();
+    for (int generation = 2; generation <= 3; generation++) {
+      long at = START + generation * 60 * SECOND;
+      found(generation, true);
+      apply(at, new Command.Assign(List.of()));
+      assertThat(view().unheardTimes()).anyMatch(it -> it.overlaps(2 * at, 2 * at));
+
+      apply(at + 5 * SECOND, new Command.AllBack());
+      apply(at + 9 * SECOND, new Command.AllBack());
+      assertThat(view().unheardTimes())
+          .anyMatch(it -> it.overlaps(at + 4 * SECOND, at + 4 * SECOND))
+          .noneMatch(it -> it.overlaps(at + 6 * SECOND, 2 * at));
+    }
+  }
+
+  @Test
   void progressFromTheLostHistoryIsNotStored() {
     found(2, true);
     apply(START + 4 * SECOND, progress(START + 3 * SECOND));

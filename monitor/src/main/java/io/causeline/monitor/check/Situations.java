@@ -49,7 +49,7 @@ public final class Situations {
         rosterTime,
         view.roster(),
         view.storage().forgottenNodes(),
-        view.storage().outages(),
+        view.unheardTimes(),
         rules,
         view.checkedThrough(),
         view.flaggedThrough(),

@@ -155,6 +155,11 @@ abstract class UnusedLedgerParts implements Ledger {
   }
 
   @Override
+  public CompletableFuture<Void> declareAllBack() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since) {
     throw new UnsupportedOperationException();
   }
