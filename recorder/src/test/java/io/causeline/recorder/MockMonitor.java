@@ -47,6 +47,8 @@ public final class MockMonitor implements AutoCloseable {
     /** Raising this is what a node sees when its machine is frozen with its clock. */
     public volatile long aheadMicros;
 
+    public volatile long lostThrough;
+
     public long now() {
       return 1_800_000_000_000_000L + aheadMicros + System.nanoTime() / 1000;
     }
@@ -155,7 +157,8 @@ public final class MockMonitor implements AutoCloseable {
     synchronized (this) {
       send(
           socket,
-          new AgentMessage.Welcome(cluster.id, node, cluster.now(), 0, wanted, cluster.members));
+          new AgentMessage.Welcome(
+              cluster.id, node, cluster.now(), cluster.lostThrough, wanted, cluster.members));
       send(socket, cluster.plan);
       if (wanted > 0) {
         send(socket, new AgentMessage.Ack(wanted - 1));

@@ -51,6 +51,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   private final RecorderConfig config;
   private final RemainsFinder finder;
   private final UnheardRuns unheardRuns;
+  private final KnownHistory history;
   private final Dialer dialer;
   private final List<DeadNode> shipping = new ArrayList<>();
   private final Map<Found, Attempts> attempts = new HashMap<>();
@@ -58,10 +59,6 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   private List<String> members = List.of();
   private long wantedCluster;
 
-  /** The cluster that the monitors are known to be; {@link #ANY_CLUSTER} until then. */
-  private long monitorsCluster;
-
-  private @Nullable Moment recoveredAt;
   private long searchedAt;
   private long searchAt = System.nanoTime();
   private boolean holdsDeadMemory;
@@ -71,19 +68,20 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     this.dialer = dialer;
     finder = new RemainsFinder(config, rings, this);
     unheardRuns = new UnheardRuns(dialer);
+    history = new KnownHistory(() -> config.withMembers(members), dialer);
   }
 
   void membersAre(List<String> latest) {
     members = latest;
   }
 
-  void monitorsWereRecoveredAt(Moment moment) {
-    recoveredAt = moment;
+  void monitorsWereRecoveredAt(@Nullable Moment moment) {
+    history.recoveredAt = moment;
   }
 
   void work(long now, long cluster) {
     wantedCluster = cluster;
-    monitorsCluster = cluster == ANY_CLUSTER ? monitorsCluster : cluster;
+    history.cluster = cluster == ANY_CLUSTER ? history.cluster : cluster;
     if (now - searchAt >= 0) {
       search(now);
     }
@@ -93,10 +91,11 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     var unused = goOnTelling();
   }
 
-  /** Works for the node that tells of an unheard run, and returns false once there is none. */
+  /** Works for each {@link StandIn}, and returns false once there is none. */
   boolean goOnTelling() {
     try {
-      return unheardRuns.work();
+      history.work();
+      return unheardRuns.work() || history.isAsking();
     } catch (IOException e) {
       cannotShip(e.toString());
       return false;
@@ -129,16 +128,18 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
 
   @Override
   public boolean serves(Identity node) {
-    return wantedCluster == ANY_CLUSTER || wantedCluster == node.cluster();
+    return wantedCluster == ANY_CLUSTER
+        ? !history.mayHaveLost(node.cluster())
+        : wantedCluster == node.cluster();
   }
 
   /** That JVM may have run on past the recovery, whose own gap ends there, and never found it. */
   @Override
   public boolean takeForeign(LeftSpool spool, Identity node) {
-    return recoveredAt != null
+    return history.recoveredAt != null
         && unheardRuns.tellOfSpool(
             spool,
-            new UnheardNote(node.name(), node.token() ^ wantedCluster, recoveredAt),
+            new UnheardNote(node.name(), node.token() ^ history.cluster, history.recoveredAt),
             config.withMembers(members));
   }
 
@@ -187,7 +188,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   private long conclude(DeadNode node, DeadNode.@Nullable Outcome before) throws IOException {
     if (!node.members().isEmpty()) {
       members = node.members();
-      monitorsCluster = node.identity().cluster();
+      history.cluster = node.identity().cluster();
     }
     return switch (Objects.requireNonNull(node.outcome())) {
       case ENDED -> {
@@ -200,9 +201,14 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
       }
       case UNREACHABLE -> RETRY_AFTER;
       case DISOWNED -> {
-        if (node.identity().cluster() != monitorsCluster && before != DeadNode.Outcome.DISOWNED) {
+        if (wantedCluster == ANY_CLUSTER && before != DeadNode.Outcome.DISOWNED) {
+          history.askAbout(node.identity().cluster());
+        }
+        if (node.identity().cluster() != history.cluster && before != DeadNode.Outcome.DISOWNED) {
           // Another cluster's monitors may still want them.
           yield LeftRing.KEPT.toNanos();
+        } else if (history.isAsking() || !serves(node.identity())) {
+          yield RETRY_AFTER;
         }
         Log.warn(
             "removing the files of the killed node "
@@ -218,6 +224,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   void end() {
     shipping.forEach(this::letGo);
     shipping.clear();
+    history.end();
     try {
       unheardRuns.end();
     } catch (IOException e) {

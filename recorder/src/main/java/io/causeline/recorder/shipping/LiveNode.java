@@ -311,11 +311,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
         losses.takeGone();
       }
       predecessor = null;
-      if (lostThrough != 0) {
-        long local = clock.localNanos();
-        deadNodes.monitorsWereRecoveredAt(
-            Moment.at(local - (clock.now() - lostThrough) * 1000, local));
-      }
+      deadNodes.monitorsWereRecoveredAt(recoveredAt());
       segment.noteUnconfirmedSince(wantedSince.earliest(clock.localNanos()));
       segment.noteNode(identity);
       if (segment.saved != null && folder != null) {
@@ -333,6 +329,15 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
               this::store);
       encoder.use(plan, hashOfPlan, off);
     }
+  }
+
+  /** When its monitors were recovered from older data; null if never, or before its welcome. */
+  @Nullable Moment recoveredAt() {
+    if (clock == null || lostThrough == 0) {
+      return null;
+    }
+    long local = clock.localNanos();
+    return Moment.at(local - (clock.now() - lostThrough) * 1000, local);
   }
 
   /** After a recovery, what the last node did is either checked or in the recovery's own gap. */

@@ -1,12 +1,6 @@
 package io.causeline.recorder.shipping;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.causeline.recorder.RecorderConfig;
-import io.causeline.recorder.ring.Losses;
-import io.causeline.recorder.ring.RecordingOrder;
-import io.causeline.recorder.ring.Ring;
-import io.causeline.recorder.ring.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -18,24 +12,6 @@ import org.jspecify.annotations.Nullable;
  * UnheardNote} a node of that name joins, declares all the time since that start lost, and exits.
  */
 final class UnheardRuns {
-  private static final long ATTEMPT_MAX = SECONDS.toNanos(15);
-
-  /** Stands for the application, which has ended. */
-  private record Ended(Segment segment) implements RecordingOrder.Follower {
-    @Override
-    public void follow(RecordingOrder assignment) {
-      segment.noteFollowed(assignment.number());
-    }
-
-    @Override
-    public void unassign() {}
-
-    @Override
-    public void stop() {
-      segment.noteExit();
-    }
-  }
-
   private record Attempt(LeftSpool file, boolean isNote, long token, LiveNode node) {}
 
   private final Dialer dialer;
@@ -95,29 +71,7 @@ final class UnheardRuns {
   }
 
   private void begin(LeftSpool file, UnheardNote note, boolean isNote, RecorderConfig config) {
-    attempt = new Attempt(file, isNote, note.token(), standIn(note, config));
-  }
-
-  private LiveNode standIn(UnheardNote note, RecorderConfig own) {
-    var config =
-        new RecorderConfig(
-            note.name(),
-            own.monitors(),
-            own.credentials(),
-            own.hashKey(),
-            /* spoolFolder= */ null,
-            Ring.RECORDS_MIN,
-            Spool.BYTES_MIN,
-            own.clockSkewMicros(),
-            /* container= */ null);
-    Segment segment = Segment.onHeap(Ring.RECORDS_MIN);
-    new Losses(segment.memory).missed();
-    long since = note.start().earliest(config.localNanos().getAsLong());
-    var node = new LiveNode(config, segment, new Ended(segment), since, RingFolders.NONE, dialer);
-    node.registerWith(note.token());
-    node.waitToBeHeard();
-    node.beginClosing(System.nanoTime() + ATTEMPT_MAX);
-    return node;
+    attempt = new Attempt(file, isNote, note.token(), StandIn.forRun(note, config, dialer));
   }
 
   /** Returns whether an attempt is under way. */

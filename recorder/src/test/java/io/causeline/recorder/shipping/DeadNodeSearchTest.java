@@ -195,6 +195,28 @@ class DeadNodeSearchTest {
     assertThat(jvm.spool).exists();
   }
 
+  @ParameterizedTest(name = "it knew the earlier history: {0}")
+  @ValueSource(booleans = {false, true})
+  void theHostsCommandTellsOfSuchARunToo(boolean ranBefore) throws Exception {
+    KilledJvm earlier = killed(FEW_BATCHES);
+    KilledJvm jvm = killed(FEW_BATCHES);
+    var finder = new Finder(Kind.HOSTS_COMMAND, root, earlier.disk, key, true);
+    (ranBefore ? finder : successorOf(earlier)).look();
+    Path spool = Files.move(jvm.spool, earlier.disk.resolve(jvm.spool.getFileName()));
+    cluster.id = jvm.node.cluster() + 1;
+    cluster.lostThrough = cluster.now() - 3_600_000_000L;
+
+    for (int looks = 0; looks < 3; looks++) {
+      finder.lookAfter(Duration.ofNanos(DeadNodeSearch.RETRY_AFTER));
+    }
+
+    assertThat(spool).exists();
+    assertThat(cluster.transcriptOf(jvm.node.node() + 1).notices())
+        .as("of the node that only asked")
+        .noneMatch(Notice.Loss.class::isInstance);
+    assertHasLostAnHour(jvm.node.node() + 2);
+  }
+
   @ParameterizedTest(name = "emptied: {0}")
   @ValueSource(booleans = {false, true})
   void aNoteIsToldByOneNodeThoughItsFirstFinderExits(boolean emptied) throws Exception {
