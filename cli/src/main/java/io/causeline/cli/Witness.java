@@ -50,6 +50,11 @@ final class Witness {
     return due;
   }
 
+  /** No successor can ship while the monitors are away, so each gets its whole time afterwards. */
+  void noteOutage() {
+    waits = Map.of();
+  }
+
   private Fate fateOf(Status.Node node) {
     String text = node.origin();
     Origin origin = text == null || !node.state().equals("silent") ? null : Origin.parse(text);

@@ -56,6 +56,9 @@ final class WitnessCommand implements Callable<Integer> {
 
   private @Nullable ApiClient monitors;
 
+  /** It leaves out the time within calls, in which the monitors may have been paused. */
+  private long waitedNanos;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (waitSeconds < 0 || !"https".equals(server.getScheme())) {
@@ -86,9 +89,17 @@ final class WitnessCommand implements Callable<Integer> {
 
   /** A client that fails is dropped, since the credentials may have been renewed. */
   void declareEnded(Witness witness) throws IOException {
+    if (monitors == null) {
+      witness.noteOutage();
+    }
     ApiClient client = monitors != null ? monitors : cluster.client();
     monitors = null;
-    for (Status.Node node : witness.due(client.status().nodes(), System.nanoTime())) {
+    Status status = client.status();
+    if (status.problem() != null) {
+      throw Refusal.unavailable(status.problem());
+    }
+    waitedNanos += LOOK_EVERY.toNanos();
+    for (Status.Node node : witness.due(status.nodes(), waitedNanos)) {
       client.runGone(node.id());
       Out.line("Node " + node.name() + " (" + node.id() + ") is gone");
     }

@@ -36,6 +36,15 @@ class WitnessTest {
   }
 
   @Test
+  void anOutageOfTheMonitorsBeginsThatTimeAgain() {
+    notePod("uid-1", "name: app, state: {running: {}}, lastState: " + ENDED);
+    assertThat(isDue("silent", 0)).isFalse();
+    witness.noteOutage();
+    assertThat(isDue("silent", 100)).isFalse();
+    assertThat(isDue("silent", 130)).isTrue();
+  }
+
+  @Test
   void noOtherContainersEndCounts() {
     notePod("uid-2", "name: app, state: " + ENDED);
     notePod("uid-1", "name: proxy, state: " + ENDED);

@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.NodeState;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

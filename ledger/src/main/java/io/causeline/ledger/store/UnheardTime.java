@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.util.HashMap;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
@@ -10,6 +9,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.Outage;
 import io.causeline.report.Times;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
