@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.ledger.View;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
