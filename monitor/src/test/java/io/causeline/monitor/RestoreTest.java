@@ -175,6 +175,44 @@ class RestoreTest extends WithMonitors {
   }
 
   @Test
+  void aDeadNodeThatARollbackHasLostIsAGapSinceThen() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", RULES);
+    monitors.get(0).close();
+    copy(config(0).dir(), folder.resolve("backup"));
+    Instant longEnoughForAnOutage = Instant.now().plusSeconds(3);
+    monitors.set(0, Monitor.start(config(0)));
+    var welcome =
+        (AgentMessage.Welcome) answerTo(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
+    eventually().until(() -> Instant.now().isAfter(longEnoughForAnOutage));
+    monitors.get(0).close();
+    Files.move(config(0).dir(), folder.resolve("lost"));
+    copy(folder.resolve("backup"), config(0).dir());
+    Instant rolledBack = Instant.now();
+    monitors.set(0, Monitor.start(config(0)));
+
+    var found = new AgentMessage.Hello("app", 1, welcome.cluster(), welcome.node(), 0, 0, 0, 0, 0);
+    assertThat(answerTo(found)).isInstanceOf(AgentMessage.Refused.class);
+
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(client.gaps())
+                    .anyMatch(
+                        gap ->
+                            List.of("app").equals(gap.nodes()) && gap.from().isBefore(rolledBack)));
+  }
+
+  private AgentMessage answerTo(AgentMessage.Hello hello) {
+    return eventually()
+        .until(
+            () -> ask(addresses.get(0).agentPort(), Access.AGENT, AgentMessages.encode(hello)),
+            answer ->
+                !(answer instanceof AgentMessage.Refused refused)
+                    || refused.reason() != AgentMessage.Reason.UNAVAILABLE);
+  }
+
+  @Test
   void aNodeWithALostPlanOfThePresentNumberIsToldToJoinAnew() throws IOException {
     start(1).applyRules("test.rules", RULES);
     int port = addresses.get(0).agentPort();

@@ -3,6 +3,10 @@ package io.causeline.recorder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.MockMonitor.Fault;
+import io.causeline.recorder.ring.Ring;
+import io.causeline.recorder.ring.Segment;
+import io.causeline.recorder.shipping.LiveNode;
+import io.causeline.recorder.shipping.RingFolders;
 import io.causeline.recorder.shipping.Sender;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
@@ -112,6 +116,26 @@ class RecoveryTest {
         .isBetween(loss.from() - first.clockErrorMicros(), loss.to() + first.clockErrorMicros());
     Await.until("only the live node's spool is left", () -> folder.toFile().list().length == 1);
     assertThat(cluster.nodesByToken).hasSize(2);
+  }
+
+  @Test
+  void aNodeThatIsDisownedAsItClosesLeavesItsFile() throws IOException {
+    Segment segment = Segment.onHeap(Ring.RECORDS_MIN);
+    var config = RecorderConfig.parse(options());
+    var application = new Application(new RecordWriter(), segment, config.localNanos());
+    LiveNode node =
+        sender.attach(config, segment, application, System.nanoTime(), RingFolders.NONE);
+    Await.until("it has joined", () -> node.id() == 1);
+    Path file = first();
+    monitor.fault = Fault.ISOLATED;
+    node.beginClosing(System.nanoTime() + PATIENCE.toNanos());
+
+    cluster.id++;
+    monitor.sendToAll(new AgentMessage.Refused(AgentMessage.Reason.UNKNOWN_NODE, "restored"));
+    monitor.fault = Fault.NONE;
+
+    Await.until("it has ended", node::hasEnded);
+    assertThat(file).exists();
   }
 
   @Test

@@ -11,6 +11,9 @@ public record Outage(long from, long to) {
   /** An idle ledger is written to more often than this, and no monitor restarts as quickly. */
   public static final long STANDSTILL_MICROS = 1_500_000;
 
+  /** The ledger keeps this many. A leader reads each at once, unless the next comes first. */
+  public static final int KEPT = 4;
+
   /** The end of a peer's unseen run. The peer's own gap covers all that came before. */
   public static Outage endOfPeer(long at) {
     return new Outage(at, at);

@@ -1,9 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.ledger.View;
 import io.causeline.ledger.Lineage;
 import io.causeline.ledger.RaftLedger;
 import io.causeline.ledger.StoredRules;
+import io.causeline.ledger.View;
 import io.causeline.ledger.migration.OldEntries;
 import io.causeline.report.Cause;
 import io.causeline.report.Findings;
@@ -28,9 +28,6 @@ final class UnheardTime {
 
   /** An agent that has been trying in vain finds a monitor that is back within this time. */
   private static final long AGENT_ARRIVES_MICROS = 3_000_000;
-
-  /** A leader reads each at once, unless the next outage comes first. */
-  private static final int OUTAGES_KEPT = 4;
 
   private UnheardTime() {}
 
@@ -121,7 +118,7 @@ final class UnheardTime {
 
   private static void keep(Outage outage, Head head) {
     head.outages =
-        Stream.concat(Stream.of(outage), head.outages.stream()).limit(OUTAGES_KEPT).toList();
+        Stream.concat(Stream.of(outage), head.outages.stream()).limit(Outage.KEPT).toList();
   }
 
   /**

@@ -323,12 +323,31 @@ public final class Intake implements FetchServer.Spools {
   }
 
   private void resume(Session session, AgentMessage.Hello hello) {
-    NodeState node = nodeOf(hello, around.ledger().view());
-    if (node == null) {
-      refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
-    } else {
+    View view = around.ledger().view();
+    NodeState node = nodeOf(hello, view);
+    if (node != null) {
       welcome(session, hello, node);
+    } else if (RolledBackRuns.mayBeOne(hello, run(hello), view)) {
+      long since = RolledBackRuns.unheardSince(view);
+      whenStored(
+          session,
+          around
+              .ledger()
+              .registerNode(run(hello), hello.name(), hello.keyPrint(), since, null)
+              .thenComposeAsync(this::endUnheard, thread),
+          done -> disown(session));
+    } else {
+      disown(session);
     }
+  }
+
+  private CompletableFuture<Void> endUnheard(NodeState node) {
+    flagTimeBeforeJoining(node);
+    return around.ledger().setNodeStatus(node.id(), Status.GONE, node.joinedAt());
+  }
+
+  private void disown(Session session) {
+    refuse(session.link, Reason.UNKNOWN_NODE, "these monitors do not know the node");
   }
 
   /**

@@ -502,7 +502,8 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       earlierBeganInTime = encoder.beganInTime();
     }
     if (folder != null) {
-      folder.end(true);
+      // One that is closing may not join again, so it leaves its file for a finder to tell of.
+      folder.end(closeBy == null);
     }
     if (closeBy == null) {
       noteUnheard();
