@@ -1,9 +1,13 @@
-# The witness ends a node as soon as the monitors are back (chore-6)
+# chore-6: the witness's wait ran on through an outage
 
-**Found by** the test of the operator's tools.
+**Found by** the test of upkeep.
 
-**How it showed.** A container was killed, and the monitor was stopped while its restart was pending. When the monitor came back, the witness ended the node before the running successor had shipped it. None of 20 violations was reported. A gap covered them.
+**How it showed.** A container was restarted just before the monitors went down. At their return the witness ended its node before the successor had shipped it. None of 20 violations was reported.
 
-**Cause.** Read from the code. `Witness.due` keeps its waits through looks that fail, so the successor's 30 s pass while nobody can ship. The witness then races with the successor, which must first join.
+**Cause.** The wait for a successor went by the clock, though nobody can ship without monitors.
 
-**State.** Open. `lab/finds/run chore-6` shows it. It is a race, so a run can miss it.
+**Fix.** A look that fails, or finds the monitors not ready, begins every wait again. Only the pauses between looks count, so a call that hangs through a pause of the monitors uses none of it up.
+
+**Cost.** A node's gap closes one wait after the last outage.
+
+**Tests.** `WitnessTest.anOutageOfTheMonitorsBeginsThatTimeAgain`, and `lab/finds/run chore-6`.

@@ -6,4 +6,6 @@
 
 **Cause.** Read from the code. `RaftLedger.removeReplaced` asks for the removal again and again, and `Removals.vet` grants it the first time that the member does not answer.
 
-**State.** Open. `lab/finds/run blame-2` shows it. An earlier control, which filled all five disks at once, had only 14 reports. The sixth monitor probably had no time to fetch the other slices. With the disks filled in turn, the control has all 28.
+**Fix.** The leader removes a replaced member only in its turn. One that is dead when it is replaced is removed by that command. One that dies later stays until it returns, or the operator removes it.
+
+**Tests.** `SuccessionTest`, and `lab/finds/run blame-2`. An earlier control, which filled all five disks at once, had only 14 reports. The sixth monitor probably had no time to fetch the other slices. With the disks filled in turn, the control has all 28.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Letting the command wait, as a removal does. The new monitor would be admitted only afterwards, and its disk may be the only one with room for the copies.
 
-**Cost.** The replacement takes as long as the copying. A dead member leaves a moment after the command returns. Entries of ledger format 7 still dismiss at once.
+**Cost.** The replacement takes as long as the copying. With 45 members, a further one is refused. Entries of ledger format 7 still dismiss at once.
 
 **Tests.** `SuccessionTest.aReplacedMemberWithoutAVoteStaysUntilItsArchiveIsCopiedUnlessItIsDead`, and `lab/finds/run shelf-3`. Before the fix its control passed once, and once gave 23 of 28 with a `near-skip` gap. That run was overloaded and may have mixed two builds, and its cause is not known.

@@ -1,9 +1,15 @@
-# A run that outlasts a rollback leaves no gap (chore-1)
+# chore-1, chore-3: two more runs past a lost history left no gap
 
-**Found by** the test of the operator's tools.
+**Found by** the test of upkeep, on real monitors. In each, 10 of 10 violations had no report and no gap.
 
-**How it showed.** A JVM with a `spool` folder started after snapshots of the monitors' machines. It was cut off, and all monitors were put back. It then broke a rule ten times, was killed, and was restarted with the same folder. No violation had a report or a gap.
+| Id | How it showed | Cause | Fix |
+|---|---|---|---|
+| chore-1 | A JVM was cut off through a rollback of all disks, and then killed | The lineage stays, so its finder took the refusal for the node's end, and deleted the spool | The intake registers a dead run of its own lineage that it does not know, flags its time, ends it, and only then refuses (`RolledBackRuns`) |
+| chore-3 | A JVM reached restored monitors only as it exited | A node that is disowned deletes its spool, since it joins again. One that is closing does not | It leaves the file, and a finder tells of it |
 
-**Cause.** Read from the code. The monitors do not know the node, so it is not silent. A rollback keeps the cluster's id, so the fix of keep-1 does not apply: the finder is disowned, and `DeadNodeSearch.conclude` removes the files. Node ids are also given out again, so the successor at first found its own spool's name taken.
+**Not chosen,** for chore-1. Letting the finder tell, as after a restore. It cannot date the gap: a full spool has dropped its first batches, and no welcome names a rollback.
 
-**State.** Open. `lab/finds/run chore-1` shows it.
+**Cost.** Any outage may have been the rollback, so the gap begins at the oldest. If the ledger has forgotten some, it covers the whole lineage.
+A spool that outlasts its node's retention gets such a gap too, and so does a running agent of 0.6.0 after a rollback.
+
+**Tests.** `RestoreTest.aDeadNodeThatARollbackHasLostIsAGapSinceThen`, `RecoveryTest.aNodeThatIsDisownedAsItClosesLeavesItsFile`, and `lab/finds/run chore-1 chore-3`.

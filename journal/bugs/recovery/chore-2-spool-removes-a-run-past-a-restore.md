@@ -1,9 +1,17 @@
-# `causeline spool` removes the only trace of a run that outlasts a restore (chore-2)
+# chore-2: `causeline spool` removed a run past a restore, and told nobody
 
-**Found by** the test of the operator's tools.
+It is what was left of [keep-1](keep-1-run-past-a-restore-is-missed.md).
 
-**How it showed.** A JVM that was newer than the backup was cut off through a restore, broke a rule ten times and was killed. `causeline spool` removed its files before it was restarted. No violation had a report or a gap.
+**Found by** reading that fix, and then by the test of upkeep on real monitors.
 
-**Cause.** Read from the code. That command serves any cluster, so it never tells of a spool of an earlier lineage. It is disowned, and removes the files: at once if it has shipped a node before the restore, and otherwise after 10 minutes.
+**How it showed.** After a restore, the host's command deleted the spool of a JVM that had run on. 10 of 10 violations had no report and no gap.
 
-**State.** Open. `lab/finds/run chore-2` shows it.
+**Cause.** Only a welcome tells of a recovery, and the command has no node. It still took the monitors for the history of the last node that it had shipped, so a refusal meant to it that the node had ended.
+
+**Fix.** When a node is turned away, the command keeps its files and joins for a moment itself (`KnownHistory`). If the welcome shows a recovery and another history, it tells of the spool as an agent does.
+
+**Not chosen.** Putting the time of the recovery into the refusal. Agents of 0.6.0 reject a frame with more fields.
+
+**Cost.** `status` lists an exited node named `spool` after each such refusal, and the files of an ended node go 2 s later.
+
+**Tests.** `DeadNodeSearchTest.theHostsCommandTellsOfSuchARunToo`, and `lab/finds/run chore-2`.

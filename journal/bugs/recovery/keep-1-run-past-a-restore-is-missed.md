@@ -11,4 +11,4 @@ A lineage's id is a hash, so the finder cannot tell an earlier history from anot
 
 **Tests.** `DeadNodeSearchTest.aRunOfAnEarlierHistoryIsAGapSinceTheRecoveryAndIsToldOnce`, and `lab/finds/run keep-1`.
 
-**Cost.** A JVM that died before the recovery, or belongs to another cluster that shares the folder, gets that gap too. `causeline spool` [learnt this later](chore-2-spool-command-after-a-restore.md).
+**Cost.** A JVM that died before the recovery, or belongs to another cluster that shares the folder, gets that gap too. `causeline spool` [learnt this later](chore-2-spool-removes-a-run-past-a-restore.md).

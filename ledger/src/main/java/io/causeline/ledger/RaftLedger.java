@@ -233,6 +233,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       CompletableFuture<Done> change(String subject, Command command) {
         return vet(command)
             .thenCompose(sound -> write(new Command.Change(basis, subject, command), WRITE_MILLIS))
+            .thenCompose(outcome -> removeIfReplacedDead(command, outcome))
             .thenCompose(RaftLedger.this::acknowledge);
       }
     };
@@ -242,6 +243,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   CompletableFuture<Done> change(String subject, Command command) {
     return vet(command)
         .thenCompose(sound -> write(command, WRITE_MILLIS))
+        .thenCompose(outcome -> removeIfReplacedDead(command, outcome))
         .thenApply(value -> new Done(value, unconfirmed()));
   }
 
@@ -468,7 +470,7 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
     return supervisor.problem() == null;
   }
 
-  /** A removal that comes before its turn fails, and is asked for again. */
+  /** A removal that comes before its turn fails, and is asked for again. One that is down stays. */
   private void removeReplaced() {
     RaftInstance instance = supervisor.instance();
     Store.Summary known = latest.get();
@@ -476,9 +478,32 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
       for (String name : known.membership().leaving().keySet()) {
         long seen = known.lastChange();
         var basis = new Basis(ThreadLocalRandom.current().nextLong(), seen, seen);
-        removals = CompletableFuture.allOf(removals, changes(basis).removeMonitor(name));
+        var removal = new Command.Change(basis, "monitor " + name, new Command.Dismiss(name));
+        var checks = new Removals(peers, supervisor::leader);
+        CompletableFuture<?> next =
+            checks
+                .vetAndSeeIfItRuns(name, known)
+                .thenCompose(
+                    runs ->
+                        runs
+                            ? checks.awaitTurn(name).thenCompose(turn -> write(removal))
+                            : CompletableFuture.completedFuture(null));
+        removals = CompletableFuture.allOf(removals, next);
       }
     }
+  }
+
+  /** Only the operator gives a dead member's archive up, by replacing or removing it then. */
+  private CompletableFuture<Long> removeIfReplacedDead(Command command, long outcome) {
+    Store.Summary known = Objects.requireNonNull(latest.get());
+    String name = command instanceof Command.Admit admit ? admit.replaces() : null;
+    if (outcome < 0 || name == null || !known.membership().leaving().containsKey(name)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    return new Removals(peers, supervisor::leader)
+        .vetAndSeeIfItRuns(name, known)
+        .thenCompose(runs -> runs ? CompletableFuture.completedFuture(null) : removeMonitor(name))
+        .thenApply(done -> outcome);
   }
 
   /** Runs on the supervisor's thread, since it reads the disk. */

@@ -331,7 +331,8 @@ class LedgerTest {
     Membership full = members;
     assertThatThrownBy(() -> full.admit(TestCluster.member(40, 0), null))
         .hasMessageContaining("at most 40");
-    assertThat(full.admit(TestCluster.member(40, 0), "m7").members())
+    Membership replaced = full.admit(TestCluster.member(40, 0), "m7");
+    assertThat(replaced.without(replaced.leaving().keySet()).members())
         .hasSize(40)
         .doesNotContain(TestCluster.member(7, 0));
   }

@@ -127,10 +127,11 @@ class RecoveryTest {
         sender.attach(config, segment, application, System.nanoTime(), RingFolders.NONE);
     Await.until("it has joined", () -> node.id() == 1);
     Path file = first();
+    long restored = cluster.id + 1;
     monitor.fault = Fault.ISOLATED;
     node.beginClosing(System.nanoTime() + PATIENCE.toNanos());
 
-    cluster.id++;
+    cluster.id = restored;
     monitor.sendToAll(new AgentMessage.Refused(AgentMessage.Reason.UNKNOWN_NODE, "restored"));
     monitor.fault = Fault.NONE;
 

@@ -76,6 +76,9 @@ public record Membership(
       if (leaving.containsKey(replaces)) {
         throw new RefusedException(replaces + " has been replaced already, and is about to leave");
       }
+      if (members.size() >= MEMBERS_MAX + VOTERS_MAX && !leaving.isEmpty()) {
+        throw new RefusedException("too many replaced monitors have yet to leave; wait for one");
+      }
       if (takesAVote || replacing.containsKey(replaces)) {
         next.put(name, predecessor);
       }

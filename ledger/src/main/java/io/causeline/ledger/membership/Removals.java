@@ -30,12 +30,18 @@ public final class Removals {
 
   /** Fails if the removal would cost the majority, or comes before its {@link Succession} turn. */
   public CompletableFuture<?> vet(String name, Store.Summary known) {
+    return vetAndSeeIfItRuns(name, known)
+        .thenCompose(runs -> runs ? awaitTurn(name) : CompletableFuture.completedFuture(null));
+  }
+
+  /** As {@link #vet}, but for the turn. */
+  public CompletableFuture<Boolean> vetAndSeeIfItRuns(String name, Store.Summary known) {
     Membership members = known.membership();
     Member leaver =
         members.members().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
     if (leaver == null) {
       // It may be the repeat of a removal that was made, which only the log can tell.
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     return Survey.running(members.voters(), peers)
         .thenAccept(
@@ -43,9 +49,7 @@ public final class Removals {
               members.requireMajorityWithout(name, running);
               members.dismiss(name);
             })
-        .thenCompose(allowed -> runs(leaver, known.view()))
-        .thenCompose(
-            runs -> runs ? awaitTurn(name, ASKS) : CompletableFuture.completedFuture(null));
+        .thenCompose(allowed -> runs(leaver, known.view()));
   }
 
   /** A worker counts though it is slow to answer, since a dead one is soon no worker. */
@@ -55,6 +59,11 @@ public final class Removals {
         : peers
             .call(monitor.ledgerAddress(), Call.STANDING, PeerCalls.NOTHING)
             .handle((reply, failure) -> failure == null);
+  }
+
+  /** Fails if the turn does not come soon. */
+  public CompletableFuture<Void> awaitTurn(String name) {
+    return awaitTurn(name, ASKS);
   }
 
   private CompletableFuture<Void> awaitTurn(String name, int asksLeft) {

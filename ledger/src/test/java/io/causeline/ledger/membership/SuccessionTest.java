@@ -95,6 +95,12 @@ class SuccessionTest {
       assertThat(members(ledger)).contains("m5", "m7", "m8");
       assertThat(ledger.successors()).isEqualTo(Map.of("m7", "m5"));
 
+      cluster.stop(5);
+      // Time enough for the leader to ask again.
+      Thread.sleep(7_000);
+      assertThat(members(ledger)).as("with one that died while it waited").contains("m5");
+
+      cluster.start(5);
       isCopied.set(true);
       cluster.await("the other has left", () -> !members(ledger).contains("m5"));
       assertThat(ledger.view().health().voters()).containsExactly("m0", "m1", "m2", "m3", "m4");
