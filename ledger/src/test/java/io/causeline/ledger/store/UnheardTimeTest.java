@@ -123,7 +123,7 @@ class UnheardTimeTest {
     apply(START, new Command.AllBack());
     assertThat(view().unheardTimes()).isEmpty();
     for (int generation = 2; generation <= 3; generation++) {
-      long at = START + generation * 60 * SECOND;
+      long at = START + generation * 60L * SECOND;
       found(generation, true);
       apply(at, new Command.Assign(List.of()));
       assertThat(view().unheardTimes()).anyMatch(it -> it.overlaps(2 * at, 2 * at));
