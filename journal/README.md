@@ -416,7 +416,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A loss that was told late named only today's rules (chaos-4)](bugs/gaps/chaos-4-rules-of-a-past-loss.md)
 - [chaos-5: late checking wiped the counts of clauses that had ended](bugs/gaps/chaos-5-late-check-drops-counts.md)
 - [A gap said "checked late" before its reports were out (checked-late-early)](bugs/gaps/checked-late-early.md)
-- [The witness ends a node as soon as the monitors are back (chore-6)](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
+- [chore-6: the witness's wait ran on through an outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
 - [A node's second peer with no agent can run on under no gap (core-4c-second, open)](bugs/gaps/core-4c-second-peer.md)
@@ -582,11 +582,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [admin-1: an archive that was refilled dropped its newest slices first](bugs/recovery/admin-1-refilled-archive-drops-newest.md)
 - [admitted-1: after a rollback, an agent kept rules that no longer existed](bugs/recovery/admitted-1-rolled-back-plan.md)
+- [admitted-21: after a restore, correct flows from a newer service were reported](bugs/recovery/admitted-21-restored-list-of-nodes.md)
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
-- [A run that outlasts a rollback leaves no gap (chore-1)](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
-- [`causeline spool` removes the only trace of a run that outlasts a restore (chore-2)](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
+- [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
+- [chore-2: `causeline spool` removed a run past a restore, and told nobody](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
 - [An agent that learns of a restore at its exit leaves no gap (chore-3)](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md)
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
@@ -594,6 +595,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
+- [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
@@ -763,6 +765,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `admitted-18` | [a-callback-that-is-not-given-the-reply](bugs/futures/a-callback-that-is-not-given-the-reply.md) |
 | `admitted-19` | [a-stash-cut-off-by-the-exit](bugs/agent/a-stash-cut-off-by-the-exit.md) |
 | `admitted-20` | [admitted-20-renamed-class](bugs/gate/admitted-20-renamed-class.md) |
+| `admitted-21` | [admitted-21-restored-list-of-nodes](bugs/recovery/admitted-21-restored-list-of-nodes.md) |
 | `admitted-22` | [admitted-22-rolled-back-feed](bugs/recovery/admitted-22-rolled-back-feed.md) |
 | `admitted-23` | [admitted-23-patch-wipes-options](bugs/agent/admitted-23-patch-wipes-options.md) |
 | `admitted-24` | [admitted-24-story-of-another-element](bugs/rules/admitted-24-story-of-another-element.md) |
@@ -796,6 +799,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-18` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
+| `all-empty` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `all-rolled-back` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `anew-1` | [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md) |
 | `anew-2` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md), [shift-2-leaving-with-the-only-copies](bugs/membership/shift-2-leaving-with-the-only-copies.md) |
 | `anew-3` | [ops-6-replaced-together](bugs/membership/ops-6-replaced-together.md) |
@@ -859,7 +864,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `checked-late-early` | [checked-late-early](bugs/gaps/checked-late-early.md) |
 | `chore-1` | [chore-1-run-past-a-rollback-is-missed](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md) |
 | `chore-2` | [chore-2-spool-removes-a-run-past-a-restore](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md) |
-| `chore-3` | [chore-3-exit-removes-a-run-past-a-restore](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md) |
+| `chore-3` | [chore-1-run-past-a-rollback-is-missed](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md), [chore-3-exit-removes-a-run-past-a-restore](bugs/recovery/chore-3-exit-removes-a-run-past-a-restore.md) |
 | `chore-4` | [chore-4-old-mute-outlasts-its-clause](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md) |
 | `chore-5` | [chore-5-reopen-leaves-a-hidden-mute](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md) |
 | `chore-6` | [chore-6-witness-waits-through-an-outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md) |
@@ -924,6 +929,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
 | `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md), [relay-4-buffered-command](bugs/actors/relay-4-buffered-command.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
+| `feed-behind` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
@@ -1065,6 +1071,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
+| `noted-1` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-6` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
 | `noted-9` | [noted-9-value-in-own-queue](bugs/services/noted-9-value-in-own-queue.md) |
@@ -1078,6 +1087,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-20` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
 | `noted-22` | [noted-22-record-with-the-same-proof](bugs/services/noted-22-record-with-the-same-proof.md) |
+| `noted-23` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
 | `noted-27` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
