@@ -719,6 +719,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
+- [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
 - [keep-3: the mute of a group from 0.6.0 silences another clause](bugs/upgrades/keep-3-old-mute-silences-another-clause.md)
 - [An old agent passes for complete (noted-20, open)](bugs/upgrades/noted-20-old-agents-pass-for-complete.md)
 - [Beside an agent of 0.5.0, an alternative over a collection was passed over (admin-3)](bugs/upgrades/old-agents-collections-passed-over.md)
@@ -977,6 +978,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hooks-6` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md), [hooks-6b-late-stashes](bugs/actors/hooks-6b-late-stashes.md), [hooks-6f-a-library-stashes](bugs/actors/hooks-6f-a-library-stashes.md), [hooks-6l-a-continuations-step](bugs/actors/hooks-6l-a-continuations-step.md), [tentative-steps](decisions/tentative-steps.md) |
 | `hush-1` | [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
 | `hush-2` | [hush-2-reopen-ends-another-groups-mark](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md) |
+| `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
