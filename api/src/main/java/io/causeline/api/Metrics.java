@@ -140,27 +140,15 @@ final class Metrics {
   private void addAges(String rule, Meter meter, Instant now) {
     Meter.Rises rises = meter.latestRises();
     Labels name = Labels.of("rule", rule);
-    addAge(
-        "reported",
-        meter.plainReports(),
-        rises.plainReports(),
-        now,
-        name.add("assumes", "nothing"));
-    addAge(
-        "reported",
-        meter.assumingReports(),
-        rises.assumingReports(),
-        now,
-        name.add("assumes", "something"));
-    addAge("suspects", meter.counts().suspected(), rises.suspects(), now, name);
+    addAge("reported", rises.plainReports(), now, name.add("assumes", "nothing"));
+    addAge("reported", rises.assumingReports(), now, name.add("assumes", "something"));
+    addAge("suspects", rises.suspects(), now, name);
   }
 
-  private void addAge(String counter, long count, long risenAt, Instant now, Labels labels) {
-    if (count > 0) {
-      double age =
-          risenAt == 0 ? Double.POSITIVE_INFINITY : secondsBetween(Times.instant(risenAt), now);
-      gauge(counter + "_age_seconds", "Time since that count last rose", age, labels);
-    }
+  private void addAge(String counter, long risenAt, Instant now, Labels labels) {
+    double age =
+        risenAt == 0 ? Double.POSITIVE_INFINITY : secondsBetween(Times.instant(risenAt), now);
+    gauge(counter + "_age_seconds", "Time since that count last rose", age, labels);
   }
 
   private void addRule(Status.Rule rule, RuleCounts counts) {

@@ -114,12 +114,13 @@ class MetricsTest {
   void aCountThatHasRisenHasAnAge() throws IOException {
     assertThat(scrape())
         .contains("causeline_suspects_age_seconds{rule=\"paid\"}")
-        .doesNotContain("causeline_reported_age_seconds");
+        .contains("causeline_reported_age_seconds{assumes=\"nothing\",rule=\"paid\"} +Inf")
+        .contains("causeline_reported_age_seconds{assumes=\"something\",rule=\"paid\"} +Inf");
     monitor.store(Samples.reports(0, 1, "paid"));
 
     assertThat(scrape())
         .contains("causeline_reported_age_seconds{assumes=\"nothing\",rule=\"paid\"}")
-        .doesNotContain("causeline_reported_age_seconds{assumes=\"something\"");
+        .contains("causeline_reported_age_seconds{assumes=\"something\",rule=\"paid\"} +Inf");
   }
 
   @Test
