@@ -154,8 +154,8 @@ def main() -> int:
         triage = {"dropped-1": None, "dropped-2": "muted", "dropped-3": "regressed"}
         triage |= {"lost-1": "shadow", "lost-2": "shadow", "lost-3": None}
         # The regression alerts at once, but is named only when no late match can move it.
-        alerting = {"regressed": None}
-        found = [(key, alerting.get(its, its)) for key, its in triages(reports)]
+        unnamed = {("dropped-3", "regressed"): ("dropped-3", None)}
+        found = [unnamed.get(it, it) for it in triages(reports)]
         wanted = sorted((triage | {"dropped-3": None}).items())
         expect("each violation has one report, quiet or not", found, wanted)
         wait_for(lambda: triages(run.read("reports")) == sorted(triage.items()), 30)

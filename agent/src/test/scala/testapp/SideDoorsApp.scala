@@ -27,6 +27,8 @@ object SideDoorsApp {
   final case class Cargo(id: String)
   final case class Crate(cargo: Cargo)
   final case class Command(cargo: Cargo)
+  final case class Ice(id: String)
+  final case class Cooler(entity: String, ice: Ice)
   final case class Recipe(id: String)
   final case class Dish(id: String)
 
@@ -41,7 +43,7 @@ object SideDoorsApp {
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = node()
     Cluster(system).join(Cluster(system).selfAddress)
-    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, holdBack, count, countFromAfar))
+    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, wrapForColdShard, holdBack, count, countFromAfar))
       require(done.tryAcquire(scene(system), 60, SECONDS))
   }
 
@@ -108,6 +110,14 @@ object SideDoorsApp {
     region ! Wrapping("one", Item("wrapped"))
     region ! Crate(Cargo("delivered"))
     2
+  }
+
+  /** The region holds this envelope back until the shard has started, and then unwraps it. */
+  private def wrapForColdShard(system: ActorSystem): Int = {
+    val region = ClusterSharding(system).start(
+      "Cold", Props(new Berth), ClusterShardingSettings(system), { case Cooler(entity, ice) => (entity, ice) }, _ => "1")
+    region ! Cooler("one", Ice("cold"))
+    1
   }
 
   private def count(system: ActorSystem): Int = {

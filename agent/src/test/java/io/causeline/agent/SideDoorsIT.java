@@ -28,7 +28,7 @@ class SideDoorsIT {
         Stream.of(EventKind.SEND, EventKind.PERSIST, EventKind.UNHANDLED, EventKind.DEAD_LETTER)
             .map(event -> new CapturePlan.Capture(event, null, "Item", List.of("id")))
             .collect(Collectors.toCollection(ArrayList::new));
-    for (String type : List.of("Cargo", "Dish")) {
+    for (String type : List.of("Cargo", "Dish", "Ice")) {
       captures.add(new CapturePlan.Capture(EventKind.SEND, null, type, List.of()));
     }
     var plan = new CapturePlan(1, List.of(), List.of(), List.of(), List.of(), captures);
@@ -105,6 +105,11 @@ class SideDoorsIT {
   @Test
   void theSendOfWhatAnExtractorTakesOutIsOwnedUpTo() {
     assertOwnedUpTo("Item", 1);
+  }
+
+  @Test
+  void soItIsOnceIfItsShardHasYetToStart() {
+    assertOwnedUpTo("Ice", 1);
   }
 
   @Test

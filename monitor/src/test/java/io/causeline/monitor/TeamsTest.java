@@ -164,7 +164,9 @@ class TeamsTest extends WithMonitors {
     assertThat(posted("/all", "reports"))
         .map(it -> it.get("ids").toString())
         .containsOnly("[\"" + reports.get(2).id() + "\"]");
-    assertThat(posted("/all", "reports")).last().matches(it -> it.path("regressed").asBoolean());
+    assertThat(posted("/all", "reports").stream().dropWhile(it -> !it.has("regressed")))
+        .isNotEmpty()
+        .allMatch(it -> it.path("regressed").asBoolean());
     assertThat(client.gaps()).isEmpty();
   }
 

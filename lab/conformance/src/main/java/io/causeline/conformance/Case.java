@@ -191,6 +191,7 @@ record Case(long seed, Set<Twist> twists, long tickMicros, int events, List<Stri
         && match.isStillOpen()
         && match.rule().equals(suspect.rule())
         && match.clause() == suspect.clause()
+        && Disguise.areShownAs(match.bindings(), suspect.bindings())
         && match.node().equals(trigger.node())
         && apart.compareTo(tolerance) <= 0;
   }

@@ -45,6 +45,17 @@ final class Disguise {
     return new KeyedHash(new byte[32]);
   }
 
+  /** Whether a report shows each of these true values, plain or hashed. */
+  static boolean areShownAs(Map<String, Object> values, Map<String, ?> shown) {
+    return values.entrySet().stream()
+        .allMatch(
+            it -> {
+              Object value = Objects.requireNonNull(Values.normalize(it.getValue()));
+              Object stated = Values.normalize(shown.get(it.getKey()));
+              return value.equals(stated) || key().of(value).equals(stated);
+            });
+  }
+
   /** The lines that these twists add to a rule file. */
   static String declarations(Set<Twist> twists) {
     boolean hashesKeys = twists.contains(Twist.HASHED_KEYS);

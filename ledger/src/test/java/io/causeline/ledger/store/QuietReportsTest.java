@@ -296,8 +296,8 @@ class QuietReportsTest {
 
     Report other = breaking(1, "weighed");
     Report back = breaking(1, "paid");
-    add(other);
-    add(back);
+    assertThat(add(other)).isNull();
+    assertThat(add(back)).isNull();
 
     assertThat(afterAWait(other, /* checked= */ true)).isNull();
     assertThat(triageOf(back)).isEqualTo(Triage.REGRESSED);
