@@ -54,7 +54,8 @@ class StoredFormatTest {
         "format-4.zip",
         "format-5.zip",
         "format-6.zip",
-        "format-7.zip"
+        "format-7.zip",
+        "format-8.zip"
       })
   void keptDataOpensWithWhatOnlyItsLogHolds(String kept) throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1);
@@ -117,7 +118,7 @@ class StoredFormatTest {
       cluster.startAll().assertAllServe(2);
       assertThat(cluster.get(0).archive().report(Samples.id(1)).orElseThrow().bindings())
           .containsEntry("s", new BigDecimal("9223372036854775808"));
-      assertThat(cluster.dir(0).resolve("format-8")).as("so earlier releases refuse it").exists();
+      assertThat(cluster.dir(0).resolve("format-9")).as("so earlier releases refuse it").exists();
     }
   }
 
@@ -136,16 +137,16 @@ class StoredFormatTest {
           .satisfies(
               e ->
                   assertThat(FormatCheck.mismatch("m0", e))
-                      .contains("m0 runs release " + Release.NAME + " with ledger format 8"));
+                      .contains("m0 runs release " + Release.NAME + " with ledger format 9"));
     }
   }
 
   @Test
   void aNewerFormatIsRefusedByName() throws Exception {
     try (TestCluster cluster = new TestCluster(dir, 1)) {
-      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-9"), "9.9");
+      Files.writeString(Files.createDirectories(cluster.dir(0)).resolve("format-10"), "9.9");
       assertThatThrownBy(() -> cluster.start(0))
-          .hasMessageContaining("has stored format 9, from release 9.9");
+          .hasMessageContaining("has stored format 10, from release 9.9");
     }
   }
 
