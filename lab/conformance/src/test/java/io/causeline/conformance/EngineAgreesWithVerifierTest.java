@@ -179,4 +179,10 @@ class EngineAgreesWithVerifierTest {
   void onViolationsThatOnceHadNoSuspect(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5000000404528L, 5000000501943L, 5000000704575L})
+  void onTrueChainsThatTheVerifierOnceRefused(long seed) {
+    assertThat(Case.of(seed).run().faults()).isEmpty();
+  }
 }

@@ -93,13 +93,17 @@ final class ChainDuties {
     IntSet linked = chain.leadingTo(anchor);
     return owed.of(
         anchor,
-        cause -> {
+        (cause, effect) -> {
+          // Another path may show the write of a read that the monitors cannot link to it.
+          if (run.isExit(cause)) {
+            return chain.leadingTo(effect).contains((int) cause);
+          }
           boolean optional =
               run.kind(cause) == EventKind.ASIDE
                   || run.kind(cause) == EventKind.THREAD
                   || (run.kind(cause) == EventKind.START && run.link[cause] == Run.NONE);
-          boolean isShown = optional || linked.contains(cause);
-          if (!isShown && !run.isExit(cause) && (claimsAll || !precedesUnlinkedRead(cause))) {
+          boolean isShown = optional || linked.contains((int) cause);
+          if (!isShown && (claimsAll || !precedesUnlinkedRead(cause))) {
             lackUnlessCut(cause, asOf, "a cause of " + desk.fields().describe(anchor), claimsAll);
           }
           return isShown;

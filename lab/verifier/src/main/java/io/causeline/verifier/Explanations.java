@@ -118,7 +118,7 @@ final class Explanations {
   }
 
   private IntSet withCauses(int anchor) {
-    IntSet events = owed.of(anchor, cause -> !run.isExit(cause));
+    IntSet events = owed.of(anchor, (cause, effect) -> !run.isExit(cause));
     events.add(anchor);
     return events;
   }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +59,8 @@ final class OwedCauses {
             });
   }
 
-  /** Those of an event, as far as each passes a test. */
-  IntSet of(int anchor, IntPredicate isShown) {
+  /** Those of an event, as far as each passes a test, which gets a cause and its effect. */
+  IntSet of(int anchor, BiPredicate<Integer, Integer> isShown) {
     var seen = new IntOpenHashSet();
     var behindWait = new IntOpenHashSet();
     var pending = IntArrayList.of(anchor);
@@ -75,7 +74,7 @@ final class OwedCauses {
         int cause = causes.getInt(at);
         boolean isWait = isWait(cause);
         if ((!isWait || !mayLeaveOut || isOwed(cause, at, effect, behindWait.contains(effect)))
-            && isShown.test(cause)
+            && isShown.test(cause, effect)
             && seen.add(cause)) {
           pending.push(cause);
           if (isWait || behindWait.contains(effect)) {

@@ -223,7 +223,13 @@ final class Placement {
     if (!open.isEmpty()) {
       findCauses();
       excludeSettled(open);
-      open.forEach(this::preferJoinsToWaits);
+      for (Slot slot : open) {
+        int before = slot.options.size();
+        preferJoinsToWaits(slot);
+        if (slot.options.size() < before) {
+          excludeSettled(open);
+        }
+      }
     }
     Map<String, Integer> events = new HashMap<>();
     var placed = new IntOpenHashSet();
