@@ -50,6 +50,7 @@ final class ArchiveRepair {
 
   private final Archive archive;
   private final ArchiveRoom room;
+  private final SliceQueue unstored;
   private final Departures departures;
   private final EngineConfig config;
   private final Post post;
@@ -86,13 +87,19 @@ final class ArchiveRepair {
   private long nextAt;
 
   ArchiveRepair(
-      Archive archive, ArchiveRoom room, Departures departures, EngineConfig config, Post post) {
+      Archive archive,
+      ArchiveRoom room,
+      SliceQueue unstored,
+      Departures departures,
+      EngineConfig config,
+      Post post) {
     this.archive = archive;
     this.room = room;
+    this.unstored = unstored;
     this.departures = departures;
     this.config = config;
     this.post = post;
-    transfer = new SliceTransfer(archive, room, post);
+    transfer = new SliceTransfer(archive, room, unstored, post);
   }
 
   /** Whether the copies that it last found lacking have been made, as far as there is room. */
@@ -247,6 +254,7 @@ final class ArchiveRepair {
   private CopyCount.Stock stock(long first, long through) {
     return new CopyCount.Stock(
         archive.soundHoldings(first, through).within(first, through),
+        room.takesCopies() ? new Holdings() : unstored.holdings(first, through),
         transfer.tooLarge(),
         archive.keepsFrom(),
         room.takesCopies(),

@@ -12,6 +12,9 @@ import java.io.IOException;
 final class ArchiveRoom {
   private static final long LASTING_MICROS = 3 * Timing.PROMISE;
 
+  /** From then on the others fetch what only this archive has, and it stores nothing new. */
+  private static final long HANDS_OVER_MICROS = Timing.PROMISE / 2;
+
   /** An archive that has grown by this much in a shortage is itself what fills the disk. */
   private static final long GROWTH_BYTES_MAX = 32 << 20;
 
@@ -25,8 +28,7 @@ final class ArchiveRoom {
   private boolean isShort;
   private long shortSince;
 
-  /** Whether this shortage has taken all. New slices then go before any count sees them. */
-  private boolean isEmptied;
+  private boolean handsOver;
 
   private long bytesBeforeShortage;
   private long measuredAt;
@@ -58,23 +60,24 @@ final class ArchiveRoom {
     while (room.spareBytes() < 0 && (hasLasted || costsLittle(room)) && archive.dropOldest()) {
       room = files.room();
       capacityAtDrop = archive.bytes() + room.spareBytes();
-      changes += hasLasted && !isEmptied ? 1 : 0;
+      changes += hasLasted ? 1 : 0;
     }
     boolean hasEnded = isShort && room.spareBytes() >= 0;
     isShort = room.spareBytes() < 0;
-    isEmptied = isShort && hasLasted;
+    boolean handedOver = handsOver;
+    handsOver = isShort && now - shortSince >= HANDS_OVER_MICROS;
     if (!isShort && archive.bytes() + room.spareBytes() - REGAINED_BYTES_MIN > capacityAtDrop) {
       capacityAtDrop = Long.MAX_VALUE;
       archive.regainRoom();
       changes++;
-    } else if (hasEnded) {
+    } else if (hasEnded || handsOver != handedOver) {
       changes++;
     }
     if (now - failedAt >= LASTING_MICROS) {
       // An idle archive writes nothing, so only a fetch can show whether its disk works again.
       noteWrite();
     }
-    return room.takesWrites();
+    return room.takesWrites() && !handsOver;
   }
 
   private boolean costsLittle(ArchiveFiles.Room room) {

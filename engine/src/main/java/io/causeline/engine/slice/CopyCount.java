@@ -25,22 +25,37 @@ final class CopyCount {
    * What one archive says of itself.
    *
    * @param held its sound copies
-   * @param tooLarge those of them that no message can hold
+   * @param waiting the slices that it cannot store. They can be fetched, but do not count
+   * @param tooLarge those of either that no message can hold
    * @param keepsFrom it would not keep an earlier slice
    * @param takesCopies false while its disk is short or fails
    * @param crowded whether a further copy would soon push out an older one
    */
   record Stock(
-      Holdings held, Holdings tooLarge, long keepsFrom, boolean takesCopies, boolean crowded) {
+      Holdings held,
+      Holdings waiting,
+      Holdings tooLarge,
+      long keepsFrom,
+      boolean takesCopies,
+      boolean crowded) {
+
+    Holdings heldOrWaiting() {
+      Holdings all = new Holdings();
+      all.addAll(held, 0, Long.MAX_VALUE);
+      all.addAll(waiting, 0, Long.MAX_VALUE);
+      return all;
+    }
 
     void write(ByteWriter out) {
       held.write(out);
+      waiting.write(out);
       tooLarge.write(out);
       out.varint(keepsFrom).int8(takesCopies ? 1 : 0).int8(crowded ? 1 : 0);
     }
 
     static Stock read(ByteReader in) {
       return new Stock(
+          new Holdings().read(in),
           new Holdings().read(in),
           new Holdings().read(in),
           in.varint(),
@@ -82,8 +97,9 @@ final class CopyCount {
     Holdings held = new Holdings();
     Holdings offered = new Holdings();
     for (Stock stock : stocks.values()) {
-      held.addAll(stock.held, 0, Long.MAX_VALUE);
-      offered.addAll(stock.held.without(stock.tooLarge), 0, Long.MAX_VALUE);
+      Holdings own = stock.heldOrWaiting();
+      held.addAll(own, 0, Long.MAX_VALUE);
+      offered.addAll(own.without(stock.tooLarge), 0, Long.MAX_VALUE);
     }
     for (Map.Entry<IntList, Holdings> alike : held.byLacking().entrySet()) {
       Holdings few = scarceOf(among == null ? alike.getValue() : common(alike.getValue(), among));
@@ -99,7 +115,7 @@ final class CopyCount {
   /** The monitors that hold any of these slices. */
   List<String> sourcesOf(Holdings slices) {
     return stocks.entrySet().stream()
-        .filter(it -> !common(slices, it.getValue().held).isEmpty())
+        .filter(it -> !common(slices, it.getValue().heldOrWaiting()).isEmpty())
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -115,18 +131,21 @@ final class CopyCount {
             .mapToLong(Stock::keepsFrom)
             .min()
             .orElse(0);
-    Holdings last = common(scarce, leaving.held).within(keptFrom, Long.MAX_VALUE);
+    Holdings last = common(scarce, leaving.heldOrWaiting()).within(keptFrom, Long.MAX_VALUE);
     for (Stock stock : staying.values()) {
       last = last.without(stock.held);
     }
     return !last.isEmpty();
   }
 
+  /** A short disk is about to drop its copies, so each slice needs one on another. */
   private Holdings scarceOf(Holdings slices) {
+    Holdings endangered = slices;
     // Entry n has the slices that at most n of the archives so far hold.
     Holdings[] atMost = new Holdings[copies];
     Arrays.fill(atMost, slices);
     for (Stock stock : staying.values()) {
+      endangered = stock.takesCopies ? endangered.without(stock.held) : endangered;
       for (int count = copies - 1; count >= 0; count--) {
         atMost[count] = atMost[count].without(stock.held);
         if (count > 0) {
@@ -134,6 +153,7 @@ final class CopyCount {
         }
       }
     }
+    atMost[copies - 1].addAll(endangered, 0, Long.MAX_VALUE);
     return atMost[copies - 1];
   }
 
@@ -157,7 +177,7 @@ final class CopyCount {
           .sorted(
               Comparator.<Stayer, Boolean>comparing(it -> it.stock.crowded)
                   .thenComparingInt(it -> order.indexOf(it.name)))
-          .limit(copies - (stayers.size() - without.size()))
+          .limit(Math.max(1, copies - (stayers.size() - without.size())))
           .forEach(
               it ->
                   orders

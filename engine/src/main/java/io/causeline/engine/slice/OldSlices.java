@@ -7,19 +7,17 @@ import io.causeline.engine.host.Post;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.host.WorkGuard;
-import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Holdings;
 import io.causeline.engine.protocol.Letters;
 import io.causeline.engine.protocol.Question;
 import io.causeline.engine.protocol.Reply;
+import io.causeline.engine.slice.SliceQueue.Queued;
 import io.causeline.wire.ByteReader;
 import io.causeline.wire.Keys;
 import io.causeline.wire.Slices;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +40,6 @@ public final class OldSlices {
   private static final long REFUSED_AFTER = Timing.ARCHIVE_AWAITED - Timing.RETRY;
 
   private static final int REPAIRS_QUEUED_MAX = 128;
-
-  /** A slice, the monitors that are to store it too, and when it came. */
-  private record Queued(Unstored slice, List<String> backups, long at) {}
 
   private record Ticket(String by, long number) {}
 
@@ -69,7 +64,7 @@ public final class OldSlices {
   private final Runnable wake;
   private final Consumer<String> warn;
   private final PieceIndex pieces;
-  private final Deque<Queued> unstored = new ArrayDeque<>();
+  private final SliceQueue unstored;
   private final Map<Ticket, Asked> questions = new LinkedHashMap<>();
 
   /** A message that finds no room here is asked for again. */
@@ -79,9 +74,8 @@ public final class OldSlices {
   /** Each is given the archive, or null if that cannot be opened. */
   private final Queue<Consumer<@Nullable Archive>> tasks = new ConcurrentLinkedQueue<>();
 
-  private final Queue<Queued> unsent = new ConcurrentLinkedQueue<>();
+  private final SliceQueue unsent;
   private final Departures departures = new Departures();
-  private long unstoredBytes;
 
   /** Up to this age, a slice is searched without the archive. */
   private long searchedMicros;
@@ -111,6 +105,8 @@ public final class OldSlices {
     this.post = post;
     this.wake = wake;
     this.warn = warn;
+    unstored = new SliceQueue(pieces, config.sliceBytes / 8);
+    unsent = new SliceQueue(pieces, config.sliceBytes / 8);
   }
 
   /** What it takes on disk. Any thread may ask. */
@@ -145,20 +141,11 @@ public final class OldSlices {
   /** A question that comes after this finds the slice, if it is stored at all. */
   void store(Unstored slice, List<String> backups) {
     var next = new Queued(slice, backups, now);
-    if (queue(next) && !backups.isEmpty()) {
+    unstored.add(next);
+    if (!backups.isEmpty()) {
       unsent.add(next);
     }
     wake.run();
-  }
-
-  private synchronized boolean queue(Queued next) {
-    boolean fits =
-        unstored.isEmpty() || unstoredBytes + next.slice.heapBytes() <= config.sliceBytes / 8;
-    if (fits) {
-      unstored.add(next);
-      unstoredBytes += next.slice.heapBytes();
-    }
-    return fits;
   }
 
   synchronized void ask(String by, ByteReader in, long at) {
@@ -239,13 +226,13 @@ public final class OldSlices {
     try {
       open = open != null ? open : open();
       // Slices that find no room wait for it, as far as the queue holds them.
-      for (; open.room.make(now) && slices > 0; slices--) {
+      for (boolean writes = true; open.room.make(now) && writes && slices > 0; slices--) {
         sendToBackups();
         if (question == null && mayWait()) {
           opened = open;
           return false;
         }
-        store(open, nextUnstored());
+        writes = storeNext(open);
       }
       for (var message = repairs.poll(); message != null; message = repairs.poll()) {
         open.repair.take(message.getKey(), message.getValue());
@@ -259,10 +246,7 @@ public final class OldSlices {
       bytes = open.archive.bytes();
       firstSlice = open.archive.firstSlice();
     } catch (IOException failure) {
-      warn.accept("cannot keep old slices on disk: " + failure);
-      if (open != null) {
-        open.room.noteFailure(now);
-      }
+      noteFailure(open, failure);
     }
     if (question != null) {
       answer(open, question.getKey(), question.getValue());
@@ -283,10 +267,10 @@ public final class OldSlices {
     return config.skipsWhenLate
         && known != null
         && oldest != null
-        && oldest.slice.records() >= config.recordsOfABurst
+        && oldest.slice().records() >= config.recordsOfABurst
         && now - Collections.min(known.checkedThrough()) > Timing.GIVING_WAY
-        && now - Slices.firstMicro(oldest.slice.head().slice()) < searchedMicros / 3
-        && unstoredBytes < config.sliceBytes / 16
+        && now - Slices.firstMicro(oldest.slice().head().slice()) < searchedMicros / 3
+        && unstored.heapBytes() < config.sliceBytes / 16
         && questions.isEmpty()
         && tasks.isEmpty();
   }
@@ -294,16 +278,19 @@ public final class OldSlices {
   /** A backup whose link is full is tried again. It would otherwise fetch the whole slice later. */
   private void sendToBackups() {
     for (int left = unsent.size(); left > 0; left--) {
-      Queued next = unsent.remove();
-      List<String> later = next.backups.stream().filter(post::isBackedUp).toList();
-      if (later.size() < next.backups.size()) {
-        byte[] copy = next.slice.message();
-        next.backups.stream()
+      Queued next = unsent.poll();
+      if (next == null) {
+        return;
+      }
+      List<String> later = next.backups().stream().filter(post::isBackedUp).toList();
+      if (later.size() < next.backups().size()) {
+        byte[] copy = next.slice().message();
+        next.backups().stream()
             .filter(backup -> !later.contains(backup))
             .forEach(backup -> post.toSliceOwner(backup, copy));
       }
-      if (!later.isEmpty() && now - next.at < Timing.PROMISE) {
-        unsent.add(new Queued(next.slice, later, next.at));
+      if (!later.isEmpty() && now - next.at() < Timing.PROMISE) {
+        unsent.add(new Queued(next.slice(), later, next.at()));
       }
     }
   }
@@ -318,26 +305,38 @@ public final class OldSlices {
         new ArchiveAnswerer(archive, config.sliceBytes / 16),
         room,
         new DamageSearch(archive, warn),
-        new ArchiveRepair(archive, room, departures, config, post));
+        new ArchiveRepair(archive, room, unstored, departures, config, post));
   }
 
-  private synchronized Queued nextUnstored() {
-    Queued next = unstored.remove();
-    unstoredBytes -= next.slice.heapBytes();
-    return next;
-  }
-
-  private void store(Opened open, Queued next) throws IOException {
-    Unstored slice = next.slice;
-    List<Piece> held = slice.piecesIn(pieces);
-    if (held == null && now - next.at < Timing.NODE_SILENT) {
-      // A backup can hear of a slice before it has all the pieces.
-      queue(next);
+  /** Returns false if the disk has failed. The slice then waits again. */
+  private boolean storeNext(Opened open) {
+    Queued next = unstored.poll();
+    if (next == null) {
+      return true;
     }
-    List<byte[]> batches = held == null ? null : Unstored.bytesOf(held);
-    if (batches != null) {
-      open.archive.add(slice.head(), slice.keys(), open.layout.content(batches, slice.directory()));
-      open.room.noteWrite();
+    Unstored slice = next.slice();
+    List<byte[]> batches = slice.batchesIn(pieces);
+    try {
+      if (batches != null) {
+        open.archive.add(
+            slice.head(), slice.keys(), open.layout.content(batches, slice.directory()));
+        open.room.noteWrite();
+      } else if (now - next.at() < Timing.NODE_SILENT) {
+        // A backup can hear of a slice before it has all the pieces.
+        unstored.add(next);
+      }
+      return true;
+    } catch (IOException failure) {
+      unstored.add(next);
+      noteFailure(open, failure);
+      return false;
+    }
+  }
+
+  private void noteFailure(@Nullable Opened open, IOException failure) {
+    warn.accept("cannot keep old slices on disk: " + failure);
+    if (open != null) {
+      open.room.noteFailure(now);
     }
   }
 

@@ -37,6 +37,7 @@ final class SliceTransfer {
 
   private final Archive archive;
   private final ArchiveRoom room;
+  private final SliceQueue unstored;
   private final Post post;
   private final SliceLayout layout = new SliceLayout();
 
@@ -49,9 +50,10 @@ final class SliceTransfer {
   private long askedAt;
   private long nextAt;
 
-  SliceTransfer(Archive archive, ArchiveRoom room, Post post) {
+  SliceTransfer(Archive archive, ArchiveRoom room, SliceQueue unstored, Post post) {
     this.archive = archive;
     this.room = room;
+    this.unstored = unstored;
     this.post = post;
   }
 
@@ -95,35 +97,46 @@ final class SliceTransfer {
       return;
     }
     ByteWriter out = Part.SLICES.begin();
+    for (Unstored slice : unstored.all()) {
+      Stored.Head head = slice.head();
+      if (out.size() < BATCH_BYTES
+          && asked.hasAny(head.lacking(), head.slice(), head.lastSlice())) {
+        Optional.ofNullable(slice.batchesIn(unstored.pieces)).ifPresent(it -> write(head, it, out));
+      }
+    }
     WholeSlices reader = new WholeSlices();
     for (Stored slice : archive.newestOf(asked, BATCH_SLICES)) {
-      Optional<List<byte[]>> batches = batchesOf(slice, reader);
-      if (batches.isPresent()) {
-        slice.head().write(out);
-        out.varint(batches.get().size());
-        batches.get().forEach(out::blob);
-      }
-      if (out.size() >= BATCH_BYTES) {
-        break;
+      if (out.size() < BATCH_BYTES) {
+        writeStored(slice, reader, out);
       }
     }
     post.toSliceOwner(to, out.toArray());
   }
 
-  private Optional<List<byte[]>> batchesOf(Stored slice, WholeSlices reader) {
+  private void writeStored(Stored slice, WholeSlices reader, ByteWriter out) {
     try {
-      if (archive.contentBytes(slice) <= SLICE_BYTES_MAX) {
-        Optional<List<byte[]>> batches = reader.read(archive, slice);
-        if (batches.orElse(List.of()).stream().mapToLong(it -> it.length).sum()
-            <= SLICE_BYTES_MAX) {
-          return batches;
-        }
+      if (archive.contentBytes(slice) > SLICE_BYTES_MAX) {
+        noteTooLarge(slice.head());
+      } else {
+        reader.read(archive, slice).ifPresent(batches -> write(slice.head(), batches, out));
       }
-      tooLarge.add(slice.head().lacking(), slice.head().slice(), slice.head().lastSlice());
     } catch (IOException unreadable) {
       // The archive has noted the damage, and another monitor may have the slice whole.
     }
-    return Optional.empty();
+  }
+
+  private void write(Stored.Head head, List<byte[]> batches, ByteWriter out) {
+    if (batches.stream().mapToLong(it -> it.length).sum() > SLICE_BYTES_MAX) {
+      noteTooLarge(head);
+    } else {
+      head.write(out);
+      out.varint(batches.size());
+      batches.forEach(out::blob);
+    }
+  }
+
+  private void noteTooLarge(Stored.Head head) {
+    tooLarge.add(head.lacking(), head.slice(), head.lastSlice());
   }
 
   void receive(String from, ByteReader in) throws IOException {

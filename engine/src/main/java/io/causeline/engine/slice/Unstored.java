@@ -85,6 +85,12 @@ record Unstored(Stored.Head head, long[] runs, byte[] directory, SliceKeys keys)
   }
 
   /** Null if the monitor no longer has all the pieces. */
+  @Nullable List<byte[]> batchesIn(PieceIndex held) {
+    List<Piece> pieces = piecesIn(held);
+    return pieces == null ? null : bytesOf(pieces);
+  }
+
+  /** Null if one cannot be read. */
   static @Nullable List<byte[]> bytesOf(List<Piece> pieces) {
     List<byte[]> batches = pieces.stream().map(Piece::bytes).filter(Objects::nonNull).toList();
     return batches.size() == pieces.size() ? batches : null;

@@ -12,6 +12,7 @@ import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.pieces.PieceIndex;
 import io.causeline.engine.protocol.Letters;
+import io.causeline.engine.protocol.Messages;
 import io.causeline.report.ForgottenNodes;
 import io.causeline.report.OpenSince;
 import io.causeline.wire.ByteReader;
@@ -51,6 +52,8 @@ final class ArchiveCluster implements Owners {
     /** A disk that is short by less than this is still written to. */
     long margin;
 
+    boolean fails;
+
     @Override
     public Room room() {
       return new Room(capacity - bytes(), capacity + margin > 0);
@@ -66,7 +69,10 @@ final class ArchiveCluster implements Owners {
     }
 
     @Override
-    public void append(String name, byte[] bytes, int length) {
+    public void append(String name, byte[] bytes, int length) throws IOException {
+      if (fails) {
+        throw new IOException("Input/output error");
+      }
       files.append(name, bytes, length);
     }
 
@@ -103,8 +109,11 @@ final class ArchiveCluster implements Owners {
       Monitor to = running.get(monitor);
       if (to != null) {
         ByteReader in = new ByteReader(message);
-        in.int8();
-        to.old.repair(name, in);
+        if (in.oneOf(Messages.Part.values()) == Messages.Part.FOR_ARCHIVE) {
+          to.old.store(Unstored.read(in), List.of());
+        } else {
+          to.old.repair(name, in);
+        }
       }
     }
 
@@ -174,11 +183,11 @@ final class ArchiveCluster implements Owners {
     present++;
   }
 
-  static void store(Monitor monitor, long slice, IntList lacking) {
+  static void store(Monitor monitor, long slice, IntList lacking, String... backups) {
     var head = new Stored.Head(slice, slice, 0, lacking, true);
     monitor.old.store(
         new Unstored(head, new long[0], new byte[0], SliceKeys.of(new long[] {slice}, 1)),
-        List.of());
+        List.of(backups));
   }
 
   /** For each of {@code first..last}, on how many monitors it can be found and read whole. */

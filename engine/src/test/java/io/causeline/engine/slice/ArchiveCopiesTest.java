@@ -3,11 +3,14 @@ package io.causeline.engine.slice;
 import static io.causeline.engine.slice.ArchiveCluster.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.causeline.engine.archive.SliceKeys;
+import io.causeline.engine.archive.Stored;
 import io.causeline.engine.slice.ArchiveCluster.Disk;
 import io.causeline.wire.Slices;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +147,39 @@ class ArchiveCopiesTest {
     assertThat(cluster.running.values()).allMatch(it -> it.old.hasItsShare());
     assertThat(cluster.copies(FIRST + 1, cluster.present - 50)).containsOnly(copies);
     assertThat(cluster.remove(4, 10)).isTrue();
+  }
+
+  @ParameterizedTest(name = "the disks are {0}, with {1} copies")
+  @CsvSource({"short,1", "full,1", "failing,1", "short,3", "full,3", "failing,3"})
+  void aSliceWhoseHoldersCannotKeepItGoesToADiskWithRoom(String fault, int copies) {
+    var cluster = new ArchiveCluster(5, copies, ROOMY);
+    cluster.pass(10);
+    for (int number = 0; number < copies; number++) {
+      Disk disk = cluster.get(number).disk;
+      disk.fails = fault.equals("failing");
+      disk.capacity = disk.fails ? ROOMY : -SMALL;
+      disk.margin = fault.equals("short") ? ROOMY : 0;
+    }
+    cluster.pass(50);
+
+    assertThat(cluster.copies(FIRST, cluster.present - 50)).doesNotContain(0);
+    assertThat(cluster.running.values()).allMatch(it -> it.old.hasItsShare());
+  }
+
+  @Test
+  void anOwnerWithNoRoomOnItsDiskOrInItsQueueStillTellsTheBackups() {
+    var cluster = new ArchiveCluster(2, 2, ROOMY);
+    cluster.pass(1);
+    cluster.get(0).disk.capacity = -ROOMY;
+    var head = new Stored.Head(1, 1, 0, IntList.of(), false);
+    var directory = new byte[(int) cluster.config.sliceBytes / 8];
+    var large = new Unstored(head, new long[0], directory, SliceKeys.of(new long[0], 0));
+    cluster.get(0).old.store(large, List.of());
+
+    ArchiveCluster.store(cluster.get(0), FIRST - 1, IntList.of(), "m1");
+    cluster.pass(1);
+
+    assertThat(cluster.copies(FIRST - 1, FIRST - 1)).containsExactly(1);
   }
 
   @Test
