@@ -1,6 +1,6 @@
 # Where the manual disagreed with itself
 
-**The problem.** A list of all promises found 33 places where two pages, or a page and the brief, said different things.
+**The problem.** A list of all promises found 35 places where two pages, or a page and the brief, said different things.
 
 **The choice.** No promise was lowered to match a page. Each place was one of three kinds.
 

@@ -8,11 +8,14 @@
 | seed-140030007698, 150010075194 | A verdict waited for a write's position, and then a silent node held the slices up for 5 s. A real leader states a gap at 8.5 s. The test had a stand-in for that beside slow steps, but not beside writes | The test was wrong. The stand-in now covers writes too, but only in a turn in which a live node is over 2 s behind. The case has not been run on real monitors |
 | 4301261 | A node fell silent in time that was put aside, so the hole was noted only from the skip's end. A late pass went that far without the node, and became the copy. Its records were then never checked late | Fixed. Such a pass does not become the copy |
 | seed-3800012128 | The same beginning. By our reading the pass then goes on and takes over, with the hole in it | Open. It would have to start again when the hole closes |
-| seed-3800030785 | A chain lacks its fork. It shrinks to `WAITS` alone | Open, not traced |
+| seed-3800030785 | A report grows by a later match. The stored chain has a wait before the trigger, and the chain that is made for the new match leaves that wait out, so it finds no fork | Open. Why the two choose differently was not found. Marking every such match as cut short was rejected, since nearly all are whole |
 | seed-160010000820 | Of the simulation: two backlogs in a row, and the leader's gap is still open 10 s later | Open, not traced |
 | 150010025695 | The chain was true. The verifier gave a join to the wrong one of two equal reads, and then said "two ids" | The verifier was wrong, and now first excludes the events that are settled |
 | seed-140010085852, and probably 140030051405 and 140030085038 | A trigger's waits follow each other with no break, and together pass the limit of one | Open. A later start for the wait would let `checkedThrough` move, and needs the earliest record that is awaited, where only the latest is kept |
 | seed-140010059774, 150010075301 | Where orders are unknown a report shows the three nearest that may be unordered, the three nearest that surely are, and three late ones | Open. With fewer it can lack one that the contract asks for |
 | seed-150010015207 | `through` beside threads gives a gap in a case with no exit | Open, not traced |
 | seed-166012000057, 166015000723 | A late pass makes a suspect of a trigger whose handler still runs. It is never stored, by our reading because no loss is to blame yet and its time is covered. When the outcome proves lost, it counts as shown | [Fixed](missing-suspects.md), and 166015000847 with them |
-| seed-166010000833, 150010059722, 770450, seed-150010040817 | A violation beside a node that was cut off or killed has a gap and no suspect | Open, not traced. In the first, the trigger has a suspect, but one of its races has none. In the second, the node is silent for 400 s. The last passes now, and we did not find out which change did that |
+| seed-166010000833 | A late pass replaced a race's suspect by one with guessed values | [Fixed](seed-166010000833-suspect-replaced.md) |
+| seed-196100000184 | A race's trigger has two sets of values that a loss leaves in doubt, and one is true. A pair has one id, so it gets one suspect, here with the other set | Open. The monitors cannot tell which is true, and a second id would change the ids of reports |
+| seed-770450, seed-150010059722 | A violation on a node that was cut off has a gap and no suspect. In the first, the only node is removed within its first slice. In the second, the node is silent for 400 s | Open, not traced further |
+| seed-150010040817 | The same | It passes now, and the build runs it. We did not find out which change did that |

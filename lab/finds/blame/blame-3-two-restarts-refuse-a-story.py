@@ -20,6 +20,8 @@ sys.dont_write_bytecode = True
 from blamed import MANIFESTS, Watched
 from pressed import CONTROL, give_up, say
 
+warned = set()
+
 
 def is_told(run):
     done = run.cli("trace", "--actor", "Dock/dock", check=False, timeout=120)
@@ -35,6 +37,7 @@ def restart_two_during_a_story(run):
                 return False
             time.sleep(0.01)
             busy = {monitor for monitor, kind, _ in run.warnings() if kind.endswith("ing")}
+            warned.update(busy)
         if CONTROL:
             story.result()
         for monitor in sorted(busy)[:2]:
@@ -52,7 +55,9 @@ with Watched(MANIFESTS, "256m") as run:
     if not is_told(run):
         give_up("the story failed with no fault")
     if not any(restart_two_during_a_story(run) for _ in range(5)):
-        give_up("no two monitors warned of the story")
+        if warned:
+            give_up("no two monitors warned of the story")
+        say("no monitor warned of the story, so no restart could be held against it")
     run.watch(15)
     told = is_told(run)
     if run.deaths():

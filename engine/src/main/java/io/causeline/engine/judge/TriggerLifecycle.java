@@ -52,6 +52,13 @@ final class TriggerLifecycle {
   private final Evidence evidence;
   private final Postponements postponements;
   private final Suspicion suspicion;
+
+  /**
+   * The trigger's partners whose suspects an earlier pass has shown. A pair has one id for all its
+   * sets of values, so a second suspect would replace the first, which has the surest values.
+   */
+  private final IntArrayList partnersShown = new IntArrayList();
+
   private final Ruling ruling = new Ruling();
 
   /** When the run settled what is being said of the trigger. Its count goes under this time. */
@@ -155,6 +162,7 @@ final class TriggerLifecycle {
     }
     long workBefore = trials.work + counter.work;
     outcomes.begin(check, use);
+    partnersShown.clear();
     List<Trial> all = trials.of(check, use);
     Doubt mayHaveMore = trials.doubt;
     boolean isTrigger = !all.isEmpty();
@@ -603,9 +611,14 @@ final class TriggerLifecycle {
     ClauseAllowances.Chains chains = limits.of(trial.check).suspects();
     // Most triggers around a skip are unchecked, and fetching their chains would add to the load.
     if (key.coverage.wasSkipped(trial.clock - Timing.PROMISE, key.moment.frontier())
-        || (key.scope.isLate
-            && !outcomes.mayDecide()
-            && key.scope.suspects.has(suspectCode(bare, partner)))) {
+        || partnersShown.contains(partner)) {
+      return null;
+    } else if (key.scope.isLate
+        && !outcomes.mayDecide()
+        && key.scope.suspects.has(suspectCode(bare, partner))) {
+      if (partner != Row.NO_CELL) {
+        partnersShown.add(partner);
+      }
       return null;
     }
     String id = evidence.reportId(trial, partner);

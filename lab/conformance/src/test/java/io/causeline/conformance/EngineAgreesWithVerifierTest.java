@@ -175,7 +175,15 @@ class EngineAgreesWithVerifierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {100000002512L, 100000007465L, 100000008579L, 150010040817L, 166012000057L})
+  @ValueSource(
+      longs = {
+        100000002512L,
+        100000007465L,
+        100000008579L,
+        150010040817L,
+        166010000833L,
+        166012000057L
+      })
   void onViolationsThatOnceHadNoSuspect(long seed) {
     assertThat(Case.of(seed).run().faults()).isEmpty();
   }

@@ -11,6 +11,8 @@ import io.causeline.monitor.runaway.Lookout;
 import io.causeline.report.Gap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,7 +25,9 @@ class DeadlyInputTest {
     FILLS_THE_HEAP,
     THROWS,
     /** The work is heavy but within the budgets, and the first two monitors are killed in it. */
-    NONE
+    NONE,
+    /** The same, but the work takes half of the heap before it ends. */
+    ONLY_LOOKS_DEADLY
   }
 
   private final World world = new World(3);
@@ -69,6 +73,16 @@ class DeadlyInputTest {
     pass(20 * SECOND);
 
     assertThat(victims).isEqualTo(2);
+    assertThat(world.ledger.gaps).isEmpty();
+  }
+
+  /** blame-heavy. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void norDoTwoThatAreKilledAtWorkWhichLooksDeadly() {
+    begin(Kind.SLICE, Harm.ONLY_LOOKS_DEADLY);
+    pass(20 * SECOND);
+
     assertThat(world.ledger.gaps).isEmpty();
   }
 
@@ -120,7 +134,7 @@ class DeadlyInputTest {
       }
       if (!Long.valueOf(subject).equals(deadlySubject)
           || !monitor.running()
-          || (harm == Harm.NONE && victims == 2)) {
+          || ((harm == Harm.NONE || harm == Harm.ONLY_LOOKS_DEADLY) && victims == 2)) {
         return;
       }
       victims++;
@@ -129,7 +143,7 @@ class DeadlyInputTest {
         throw new IllegalStateException("planted");
       }
       look(0);
-      look(harm == Harm.FILLS_THE_HEAP ? HEAP / 2 : HEAP / 4);
+      look(harm == Harm.NONE ? HEAP / 4 : HEAP / 2);
       monitor.kill();
     }
 
