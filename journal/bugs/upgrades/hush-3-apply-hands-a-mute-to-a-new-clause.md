@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. `State.edit` calls `GroupMarks.tieToClauses` before the mark has its candidates. That gives a mark with no wording the fingerprint of the clause with its number, even if this clause is newer than the mark.
 
-**State.** Open. `lab/finds/run hush-3` shows it.
+**Fix.** The mark first gets its candidates, and is tied only to one of them. If the clause with its number is newer, it ends. Only entries of format 9 do this.
+
+**Cost.** None. A mark that a build of format 7 or 8 has already tied stays so.
+
+**Tests.** Two more orders in `QuietReportsTest.suchAMuteLastsAsLongAsItsClause`, seen failing, and `lab/finds/run hush-3`.

@@ -86,6 +86,21 @@ public final class OldEntries {
     return entryFormat >= 8;
   }
 
+  /** Whether marks go by {@code ClauseAges}, outlast a move, and follow deleted reports. */
+  public static boolean keepsMarksToTheirBugs(int entryFormat) {
+    return entryFormat >= 9;
+  }
+
+  /** Whether one command decides on only some of the reports whose wait is over. */
+  public static boolean limitsEndsOfWaits(int entryFormat) {
+    return entryFormat >= 9;
+  }
+
+  /** Whether the positions of the feed that an outage skips are noted. */
+  public static boolean notesSkippedPositions(Command.Entry entry) {
+    return entry.format() >= 9;
+  }
+
   /** Whether a meter notes when its counts rise. */
   public static boolean datesRises(int entryFormat) {
     return entryFormat >= 8;

@@ -13,7 +13,10 @@ final class FindingsWriter {
   static void add(Findings findings, RuleBook rules, Head head, Database.Writing writing) {
     GapWriter gaps = new GapWriter(head, writing);
     ReportWriter reports = new ReportWriter(rules, head, writing, gaps);
-    reports.endWaits();
+    reports.endWaits(
+        OldEntries.limitsEndsOfWaits(head.entryFormat)
+            ? WaitingReports.ENDED_AT_ONCE
+            : Integer.MAX_VALUE);
     findings.reports().stream().map(PackedReport::of).forEach(reports::add);
     findings.gaps().forEach(gaps::add);
     findings.cleared().forEach(gaps::clear);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +59,20 @@ record GroupMarks(List<Marked> all) {
     }
 
     /** A wording lacks the rule's trigger, so a later clause can be worded as an earlier one. */
-    private Marked withCandidates(StoredRules rules, Database.Writing writing) {
+    private Marked withCandidates(StoredRules rules, Head head, Database.Writing writing) {
       if (group.fingerprint() != null || candidates != null) {
         return this;
       }
       long settledAt =
           latestReport(writing).map(it -> Times.micros(Layout.timeAt(it))).orElse(since);
-      return among(RuleClauses.asOldAs(settledAt, group.rule(), rules));
+      if (RuleClauses.areUnnamed(settledAt, group.rule(), rules)) {
+        return this;
+      }
+      return among(
+          OldEntries.keepsMarksToTheirBugs(head.entryFormat)
+              ? ClauseAges.of(rules, writing)
+                  .asOldAs(settledAt, group.rule(), group.wording() != null)
+              : RuleClauses.asOldAs(settledAt, group.rule(), rules));
     }
 
     private Stream<Marked> without(List<String> clauses) {
@@ -81,22 +89,30 @@ record GroupMarks(List<Marked> all) {
       return writing.lastKeyUnder(Layout.byGroup(id), Layout.sortable(since));
     }
 
-    /** The id under which it was made may stand for another clause by now. */
-    private boolean isEndedBy(Command.MarkGroup wish) {
+    /**
+     * The id under which it was made may stand for another clause by now. A mute must not linger
+     * unseen, but that a bug was resolved is forgotten only if the wish can mean nothing else.
+     */
+    private boolean isEndedBy(Command.MarkGroup wish, boolean endsOwnMark) {
       return id.equals(wish.group())
-          && (wish.state() == null || (wish.state() != GroupMark.State.MUTED && mutedUntil != 0));
+          && (mutedUntil != 0
+              ? wish.state() != GroupMark.State.MUTED
+              : wish.state() == null && !endsOwnMark);
     }
 
     private Marked with(StoredGroup newGroup, long newReturns) {
       return new Marked(id, newGroup, since, mutedUntil, note, newReturns, candidates);
     }
 
-    private Stream<Marked> tiedTo(List<InstalledClause> clauses) {
+    private Stream<Marked> tiedTo(List<InstalledClause> clauses, boolean anyAge) {
       return group.fingerprint() != null || group.wording() != null
           ? Stream.of(this)
           : clauses.stream()
               .skip(group.clause() - 1L)
               .limit(1)
+              .filter(
+                  clause ->
+                      anyAge || candidates == null || candidates.contains(clause.fingerprint()))
               .map(clause -> with(group.ofClause(clause.fingerprint(), 0), returns));
     }
 
@@ -141,7 +157,7 @@ record GroupMarks(List<Marked> all) {
     Marked worded =
         OldEntries.keepsAlertsThroughEdits(head.entryFormat) ? mark.worded(writing) : mark;
     return OldEntries.endsStaleMarks(head.entryFormat)
-        ? worded.withCandidates(rules, writing)
+        ? worded.withCandidates(rules, head, writing)
         : worded;
   }
 
@@ -156,13 +172,15 @@ record GroupMarks(List<Marked> all) {
     long now = head.time;
     long until = wish.seconds() == 0 ? Long.MAX_VALUE : now + wish.seconds() * 1_000_000;
     boolean muted = wish.state() == GroupMark.State.MUTED;
-    StoredGroup group = find(wish.group(), writing);
+    boolean exact = OldEntries.keepsMarksToTheirBugs(head.entryFormat);
+    StoredGroup group = find(wish.group(), /* latest= */ exact, writing);
     var bare = new Marked(wish.group(), group, now, muted ? until : 0, wish.note(), 0, null);
     Marked next = completed(bare, rules, head, writing);
     List<Marked> all = new ArrayList<>(of(group.rule(), rules, head, writing).all);
-    all.removeIf(old -> old.isAbout(next.group) || old.hasEnded(now));
+    boolean endsOwnMark = all.removeIf(old -> old.isAbout(next.group)) && exact;
+    all.removeIf(old -> old.hasEnded(now));
     if (OldEntries.endsStaleMarks(head.entryFormat)) {
-      all.removeIf(old -> old.isEndedBy(wish));
+      all.removeIf(old -> old.isEndedBy(wish, endsOwnMark));
     }
     if (wish.state() != null) {
       if (all.size() == MOST) {
@@ -177,14 +195,22 @@ record GroupMarks(List<Marked> all) {
 
   /**
    * A mark on old reports that are deleted knows only its clause's number. So before an edit, it
-   * takes the fingerprint of the clause that has this number, and ends if none has.
+   * takes the fingerprint of the clause that has this number, and ends if none as old has.
    */
-  static void tieToClauses(RuleBook before, Database.Writing writing) {
+  static void tieToClauses(RuleBook before, Head head, Database.Writing writing) {
+    boolean anyAge = !OldEntries.keepsMarksToTheirBugs(head.entryFormat);
     for (String rule : writing.keysUnder(Layout.MARKS)) {
       List<InstalledClause> clauses = before.find(rule).map(Installed::clauses).orElse(List.of());
       List<Marked> marks = of(rule, writing).all;
       List<Marked> tied =
-          marks.stream().flatMap(mark -> mark.worded(writing).tiedTo(clauses)).toList();
+          marks.stream()
+              .map(
+                  mark ->
+                      anyAge
+                          ? mark.worded(writing)
+                          : completed(mark, before.current(), head, writing))
+              .flatMap(mark -> mark.tiedTo(clauses, anyAge))
+              .toList();
       if (!tied.equals(marks)) {
         store(rule, tied, writing);
       }
@@ -193,14 +219,20 @@ record GroupMarks(List<Marked> all) {
 
   /**
    * Call it at each change of the rules. A mark outlasts its clause, whose last reports may be on
-   * their way, but ends if an edit brings that clause back.
+   * their way, but ends if an edit brings that clause back to the same set. A rule that moves, as
+   * when its set is renamed, keeps its marks.
    */
   static void follow(StoredRules before, StoredRules after, Head head, Database.Writing writing) {
     if (!OldEntries.endsStaleMarks(head.entryFormat)) {
       return;
     }
+    boolean exact = OldEntries.keepsMarksToTheirBugs(head.entryFormat);
+    if (exact) {
+      ClauseAges.keep(before, writing);
+    }
     for (String rule : writing.keysUnder(Layout.MARKS)) {
-      List<String> added = RuleClauses.added(rule, before, after);
+      boolean moves = exact && !before.tagsOf(rule).set().equals(after.tagsOf(rule).set());
+      List<String> added = moves ? List.of() : RuleClauses.added(rule, before, after);
       List<Marked> marks = of(rule, before, head, writing).all;
       List<Marked> left = marks.stream().flatMap(mark -> mark.without(added)).toList();
       if (!left.equals(marks)) {
@@ -217,19 +249,21 @@ record GroupMarks(List<Marked> all) {
     }
   }
 
-  private static StoredGroup find(String id, Database.Writing writing) {
+  private static StoredGroup find(String id, boolean latest, Database.Writing writing) {
     StoredGroup withReports = writing.get(Layout.GROUPS + id, StoredGroup.class);
     return withReports != null
         ? withReports
         : writing.keysUnder(Layout.MARKS).stream()
-            .flatMap(rule -> of(rule, writing).withId(id).stream())
+            .flatMap(rule -> of(rule, writing).withId(id, latest).stream())
             .findFirst()
             .orElseThrow(() -> new RefusedException("no group of reports has the id " + id))
             .group;
   }
 
-  private Optional<Marked> withId(String id) {
-    return all.stream().filter(marked -> marked.id.equals(id)).findAny();
+  private Optional<Marked> withId(String id, boolean latest) {
+    return all.stream()
+        .filter(marked -> marked.id.equals(id))
+        .reduce((one, next) -> latest ? next : one);
   }
 
   private Optional<Marked> about(StoredGroup group) {
@@ -241,12 +275,12 @@ record GroupMarks(List<Marked> all) {
     return about(group).map(marked -> marked.triage(settledAt, now)).orElse(null);
   }
 
-  /** Whether a late match could move a report of this group to one in which it is quiet. */
-  boolean mayQuieten(StoredGroup group, long settledAt, long now) {
+  /** Whether a report has such a triage in this group, or in one that a late match leads to. */
+  boolean mayBecome(Predicate<@Nullable Triage> such, StoredGroup group, long settledAt, long now) {
     return all.stream()
         .anyMatch(
             marked ->
-                Triage.isQuiet(marked.triage(settledAt, now))
+                such.test(marked.triage(settledAt, now))
                     && marked.admitsClauseOf(group)
                     && ChainShape.mayGrow(group, marked.group));
   }

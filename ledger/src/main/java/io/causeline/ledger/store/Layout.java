@@ -44,6 +44,7 @@ public final class Layout {
   static final String MARKS = "marks/";
 
   static final String WAITING = "waiting";
+  static final String CLAUSE_AGES = "clause-ages";
   static final String CATALOG = "catalog/";
 
   /** By partition, what it has counted, as {@link StoredTotals}. */
@@ -214,6 +215,11 @@ public final class Layout {
   /** One of the {@link WaitingReports}. */
   static String waiting(long number) {
     return "waiting/" + sortable(number);
+  }
+
+  /** One of the {@link DeletedReturns}. */
+  static String deletedReturn(String id) {
+    return "maybe-returned/" + id;
   }
 
   public static String gap(String id) {

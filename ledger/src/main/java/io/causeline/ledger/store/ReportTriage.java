@@ -44,7 +44,8 @@ final class ReportTriage {
     if (marks.all().isEmpty()) {
       return null;
     } else if (!Triage.isQuiet(byOwnMark(group, report))
-        && marks.mayQuieten(marks.described(group, report), report.settledAt(), now)) {
+        && marks.mayBecome(
+            Triage::isQuiet, marks.described(group, report), report.settledAt(), now)) {
       WaitingReports.add(report.id(), now, writing);
       return Triage.WAITING;
     }
@@ -72,9 +73,34 @@ final class ReportTriage {
     if (old.triage() != Triage.WAITING && (old.triage() != null || !mayBeAReturn(group, report))) {
       return old.triage();
     }
-    boolean isWhole =
-        Collections.min(head.checkedThrough) >= report.settledAt() + WaitingReports.GROWS_MICROS;
-    return isWhole ? forGood(group, report) : whileGrowing(group, report);
+    return isWhole(report.settledAt()) ? forGood(group, report) : whileGrowing(group, report);
+  }
+
+  /** Whether all matches that could still join a report have been checked. */
+  boolean isWhole(long settledAt) {
+    return Collections.min(head.checkedThrough) >= settledAt + WaitingReports.GROWS_MICROS;
+  }
+
+  /** Whether a stored report that is not yet called a regression may prove to be one. */
+  boolean mayProveAReturn(StoredGroup group, StoredReport stored) {
+    GroupMarks marks = marksOf(group);
+    if (marks.all().isEmpty()
+        || stored.triage() == Triage.REGRESSED
+        || stored.triage() == Triage.SHADOW) {
+      return false;
+    }
+    PackedReport report = stored.asPacked();
+    return isWhole(report.settledAt())
+        ? byOwnMark(group, report) == Triage.REGRESSED
+        : marks.mayBecome(
+            it -> it == Triage.REGRESSED, marks.described(group, report), report.settledAt(), now);
+  }
+
+  /** For a deleted report that has stopped growing. Its group must have a wording. */
+  void countIfAReturn(StoredGroup group, long settledAt) {
+    if (marksOf(group).triage(group, settledAt, now) == Triage.REGRESSED) {
+      countReturns(group, 1);
+    }
   }
 
   /** A report that may only be passing through a resolved group alerts as an ordinary one. */
@@ -107,8 +133,11 @@ final class ReportTriage {
   }
 
   private void countReturns(StoredGroup group, PackedReport report, int change) {
-    GroupMarks marks = marksOf(group);
-    GroupMarks next = marks.plusReturns(marks.described(group, report), change);
+    countReturns(marksOf(group).described(group, report), change);
+  }
+
+  private void countReturns(StoredGroup group, int change) {
+    GroupMarks next = marksOf(group).plusReturns(group, change);
     marksByRule.put(group.rule(), next);
     writing.put(Layout.MARKS + group.rule(), next);
   }

@@ -23,6 +23,7 @@ final class ReportWriter {
   private final GapWriter gaps;
   private final DeletedReports deleted;
   private final ReportTriage triage;
+  private final DeletedReturns returns;
   private final FurtherKeys furtherKeys;
 
   ReportWriter(RuleBook rules, Head head, Database.Writing writing, GapWriter gaps) {
@@ -33,14 +34,22 @@ final class ReportWriter {
     furtherKeys = new FurtherKeys("", head, writing);
     deleted = new DeletedReports(head, writing);
     triage = new ReportTriage(rules.current(), head, writing);
+    returns = new DeletedReturns(triage, head.time, writing);
+  }
+
+  /** It also ends as many waits as it may have begun, so that their queue keeps up with a flood. */
+  void addAll(List<PackedReport> reports) {
+    reports.forEach(this::add);
+    if (OldEntries.limitsEndsOfWaits(head.entryFormat)) {
+      endWaits(reports.size());
+    }
   }
 
   void add(PackedReport report) {
     StoredReport old = writing.get(Layout.report(report.id()), StoredReport.class);
     if (old == null && deleted.has(report)) {
-      return;
-    }
-    if (old == null && deleted.mayHave(report)) {
+      returns.grow(report);
+    } else if (old == null && deleted.mayHave(report)) {
       gaps.add(SubstituteGaps.forPossiblyDeleted(report.unpack()));
     } else if (old == null) {
       addNew(report);
@@ -82,10 +91,12 @@ final class ReportWriter {
   }
 
   /** Decides on the reports that have waited for a match that would make them another bug. */
-  void endWaits() {
-    for (String id : WaitingReports.takeDue(head.time, writing)) {
+  void endWaits(int most) {
+    for (String id : WaitingReports.takeDue(head.time, most, writing)) {
       StoredReport old = writing.get(Layout.report(id), StoredReport.class);
-      if (old != null) {
+      if (old == null) {
+        returns.endWait(id);
+      } else {
         Triage next = triage.afterWaiting(groupOf(old), old);
         if (next != old.triage()) {
           replace(old, old.asPacked(), next);
@@ -115,6 +126,10 @@ final class ReportWriter {
     StoredReport old = writing.get(Layout.report(id), StoredReport.class);
     if (old == null) {
       return false;
+    }
+    if (OldEntries.keepsMarksToTheirBugs(head.entryFormat)
+        && triage.mayProveAReturn(groupOf(old), old)) {
+      returns.add(old.asPacked());
     }
     writing.delete(Layout.report(id));
     furtherKeys.delete(id);

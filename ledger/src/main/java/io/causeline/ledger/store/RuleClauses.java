@@ -5,7 +5,6 @@ import io.causeline.ledger.StoredRules.Installed;
 import io.causeline.report.InstalledClause;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Picks the fingerprints of a rule's clauses by when they came. */
 final class RuleClauses {
@@ -19,11 +18,13 @@ final class RuleClauses {
         .toList();
   }
 
-  /** Those known to have been there since a time. Null if the rule was, but names no clauses. */
-  static @Nullable List<String> asOldAs(long time, String rule, StoredRules rules) {
-    if (named(rule, rules).anyMatch(it -> it.clauses().isEmpty() && it.installedAt() <= time)) {
-      return null;
-    }
+  /** Whether the rule has been there since a time, but names no clauses. */
+  static boolean areUnnamed(long time, String rule, StoredRules rules) {
+    return named(rule, rules).anyMatch(it -> it.clauses().isEmpty() && it.installedAt() <= time);
+  }
+
+  /** What entries of format 8 have in place of {@link ClauseAges#asOldAs}. */
+  static List<String> asOldAs(long time, String rule, StoredRules rules) {
     // Switching a rule on gives its clauses a new time, but is no edit.
     boolean isUnedited =
         rules.set(rules.tagsOf(rule).set()).filter(set -> set.appliedAt() <= time).isPresent();

@@ -140,7 +140,7 @@ public final class State {
       UnheardTime.notePeerGone(gone.closed(), head);
       FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
-      found.reports().forEach(new ReportWriter(rules, head, writing, gaps)::add);
+      new ReportWriter(rules, head, writing, gaps).addAll(found.reports());
     } else if (command instanceof Command.Violated violated) {
       ViolatedMarks.add(violated.triggers(), rules, head, writing);
     } else if (command instanceof Command.Suspect suspect) {
@@ -258,7 +258,7 @@ public final class State {
     boolean keepsAlerts = OldEntries.keepsAlertsThroughEdits(head.entryFormat);
     RuleBook next = rules.apply(edit, version, head.time, head.entryFormat);
     if (keepsAlerts) {
-      GroupMarks.tieToClauses(rules, writing);
+      GroupMarks.tieToClauses(rules, head, writing);
       GroupMarks.follow(rules.current(), next.current(), head, writing);
     }
     if (!edit.text().equals(rules.current().textOf(set))) {

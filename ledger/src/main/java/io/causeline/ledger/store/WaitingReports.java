@@ -18,6 +18,9 @@ record WaitingReports(long first, long next) {
   /** The news of that takes a little longer. */
   static final long WAIT_MICROS = 15_000_000;
 
+  /** After an outage, all of a flood's waits are over together, and would hold up the ledger. */
+  static final int ENDED_AT_ONCE = 500;
+
   record Entry(String id, long until) {}
 
   static void add(String id, long now, Database.Writing writing) {
@@ -26,11 +29,11 @@ record WaitingReports(long first, long next) {
     writing.put(Layout.WAITING, new WaitingReports(queue.first, queue.next + 1));
   }
 
-  /** Removes those whose wait is over, and gives their ids. */
-  static List<String> takeDue(long now, Database.Writing writing) {
+  /** Removes the first of those whose wait is over, and gives their ids. */
+  static List<String> takeDue(long now, int most, Database.Writing writing) {
     WaitingReports queue = read(writing);
     List<String> due = new ArrayList<>();
-    for (long at = queue.first; at < queue.next; at++) {
+    for (long at = queue.first; at < queue.next && due.size() < most; at++) {
       Entry entry = Objects.requireNonNull(writing.get(Layout.waiting(at), Entry.class));
       if (entry.until > now) {
         break;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.GroupMark;
 import io.causeline.ledger.Meter;
+import io.causeline.ledger.NamedSet;
 import io.causeline.ledger.RuleTags;
 import io.causeline.ledger.Samples;
 import io.causeline.ledger.SetEdit;
@@ -362,7 +363,22 @@ class QuietReportsTest {
     "mute add upgrade, true",
     "mute switch upgrade add, true",
     "mute add upgrade switch, true",
-    "upgrade add mute, true"
+    "upgrade add mute, true",
+    "mute delete change upgrade same, false",
+    "mute delete change switch upgrade same, false",
+    "mute delete add change switch upgrade, false",
+    "mute change switch comment upgrade, false",
+    "mute add change upgrade, false",
+    "upgrade add change switch mute, false",
+    "mute delete upgrade same, true",
+    "mute delete switch comment upgrade same, true",
+    "mute switch comment upgrade, true",
+    "mute comment switch upgrade, true",
+    "upgrade switch comment mute, true",
+    "upgrade comment switch mute, true",
+    "mute upgrade move, true",
+    "mute delete upgrade move, true",
+    "upgrade move mute, true"
   })
   void suchAMuteLastsAsLongAsItsClause(String steps, boolean lasts) {
     store.format = 6;
@@ -378,6 +394,12 @@ class QuietReportsTest {
         case "delete" -> store.apply(new Command.DeleteReports(List.of(old.id())));
         case "add" -> installClauses(clause, "other");
         case "switch" -> switchOffAndOn();
+        case "same" -> installClauses(clause);
+        case "comment" -> installIn(NamedSet.DEFAULT, "# Ask the yard.", clause);
+        case "move" -> {
+          removeTheRule();
+          installIn("docks", "", clause);
+        }
         default -> {
           clause = step.equals("revert") ? "of tests" : "of real orders";
           installClauses(clause);
@@ -389,20 +411,21 @@ class QuietReportsTest {
     assertThat(states()).hasSize(lasts ? 1 : 0);
   }
 
-  @Test
-  void aMuteOutlastsASwitchButNotAMoveToAnotherSet() {
+  @ParameterizedTest
+  @CsvSource({"docks, true", "default, false"})
+  void aMuteOutlastsASwitchAndAMoveButNotARemoval(String set, boolean lasts) {
     installClauses("c");
     add(breaking(1, "c"));
     mark(NEVER, GroupMark.State.MUTED, 0);
     switchOffAndOn();
     Report onItsWay = breaking(1, "c");
-    store.apply(new Command.EditSet(SetEdit.ofOnlySet("", List.of())));
+    removeTheRule();
     assertThat(add(onItsWay)).isEqualTo(Triage.MUTED);
 
-    install(false);
+    installIn(set, "", "c");
 
-    assertThat(add(breaking(1, "c"))).isNull();
-    assertThat(states()).isEmpty();
+    assertThat(add(breaking(1, "c"))).isEqualTo(lasts ? Triage.MUTED : null);
+    assertThat(states()).hasSize(lasts ? 1 : 0);
   }
 
   @ParameterizedTest
@@ -420,15 +443,87 @@ class QuietReportsTest {
     assertThat(add(breaking(2, "weighed"))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"MUTED, REGRESSED", "RESOLVED, REGRESSED", ","})
+  void reopeningAGroupsOwnMarkLeavesAnotherClauseResolved(
+      GroupMark.@Nullable State own, @Nullable Triage expected) {
+    installClauses("weighed", "paid");
+    add(breaking(1, "weighed"));
+    mark(NEVER, GroupMark.State.RESOLVED, 0);
+    installClauses("paid", "weighed");
+    add(breaking(1, "paid"));
+    mark(NEVER, own, 0);
+
+    mark(NEVER, null, 0);
+
+    Report back = breaking(2, "weighed");
+    add(back);
+    assertThat(afterAWait(back, /* checked= */ true)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, REGRESSED",
+    "false, true, RESOLVED",
+    "true, false, RESOLVED",
+    "true, true, REGRESSED"
+  })
+  void aReportThatIsDeletedWhileItGrowsIsAReturnOfTheGroupInWhichItEnds(
+      boolean lateIsResolved, boolean grows, GroupMark.State expected) throws Exception {
+    add(lateIsResolved ? grown(missing()) : missing());
+    mark(lateIsResolved ? LATE : NEVER, GroupMark.State.RESOLVED, 0);
+    Report back = missing();
+    add(back);
+    store.apply(new Command.DeleteReports(List.of(back.id())));
+    store.reopen();
+
+    waitOnce(/* checked= */ false);
+    assertThat(states()).containsExactly(GroupMark.State.RESOLVED);
+    store.apply(new Command.Reports(List.of(PackedReport.of(grows ? grown(back) : back))));
+    store.apply(new Command.Reports(List.of(PackedReport.of(back))));
+    waitOnce(/* checked= */ true);
+
+    assertThat(states()).containsExactly(expected);
+    assertThat(store.view().reports()).isEqualTo(1);
+  }
+
+  @Test
+  void oneCommandEndsALimitedNumberOfWaitsButAFloodEndsAsManyAsItBrings() {
+    add(grown(missing()));
+    mark(LATE, GroupMark.State.MUTED, 0);
+    int most = WaitingReports.ENDED_AT_ONCE;
+    store.apply(
+        new Command.Reports(
+            Stream.generate(this::missing).limit(most + 2).map(PackedReport::of).toList()));
+    store.now += WaitingReports.WAIT_MICROS;
+
+    store.apply(new Command.Submit(Samples.reports(0, 0)));
+    assertThat(meter().plainReports()).isEqualTo(1 + most);
+    add(missing());
+    assertThat(meter().plainReports()).isEqualTo(2 + most);
+    store.apply(new Command.Submit(Samples.reports(0, 0)));
+    assertThat(meter().plainReports()).isEqualTo(3 + most);
+  }
+
+  private void removeTheRule() {
+    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet("", List.of())))).isNull();
+  }
+
   private void switchOffAndOn() {
     assertThat(store.apply(new Command.SwitchRule("even", false))).isNull();
     assertThat(store.apply(new Command.SwitchRule("even", true))).isNull();
   }
 
   private void installClauses(String... clauses) {
+    installIn(NamedSet.DEFAULT, "", clauses);
+  }
+
+  private void installIn(String set, String comment, String... clauses) {
     String text = String.join(" ", clauses);
     var rule = new StoredRules.Definition("even", text, List.of(clauses));
-    assertThat(store.apply(new Command.EditSet(SetEdit.ofOnlySet(text, List.of(rule))))).isNull();
+    var tags = Map.of("even", new RuleTags(set, Map.of(), false));
+    var edit = new SetEdit(set, comment + text, List.of(rule), tags, Map.of());
+    assertThat(store.apply(new Command.EditSet(edit))).isNull();
   }
 
   private Report breaking(int clause, String fingerprint) {
@@ -495,6 +590,11 @@ class QuietReportsTest {
   }
 
   private @Nullable Triage afterAWait(Report report, boolean checked) {
+    waitOnce(checked);
+    return triageOf(report);
+  }
+
+  private void waitOnce(boolean checked) {
     Map<Integer, Long> through = new HashMap<>();
     for (int part = 0; checked && part < store.view().checkedThrough().size(); part++) {
       through.put(part, store.now + WaitingReports.GROWS_MICROS);
@@ -504,7 +604,6 @@ class QuietReportsTest {
     store.apply(news);
     store.now += WaitingReports.WAIT_MICROS - WaitingReports.GROWS_MICROS;
     store.apply(news);
-    return triageOf(report);
   }
 
   private @Nullable Triage triageOf(Report report) {
