@@ -104,6 +104,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [What to give up under overload](decisions/overload.md)
 - [The pace of cluster time](decisions/pace-of-cluster-time.md)
 - [Packed checkpoints](decisions/packed-checkpoints.md)
+- [Where the manual disagreed with itself](decisions/pages-that-disagreed.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
 - [The quick visit](decisions/quick-visit.md)
 - [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
@@ -185,6 +186,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A write that was confirmed after its actor's end was no `persists` (connectors-2)](bugs/actors/connectors-2-late-writes.md)
 - [More wrong kinds, names and ids (connectors-3, -4, -5, -7 and -8)](bugs/actors/connectors-3-kinds-and-ids.md)
 - [A step that blocked was timed at its end (connectors-6, core-2, rules-4, hooks-6, agent-15b)](bugs/actors/connectors-6-records-that-were-owed.md)
+- [dialect-1: a typed restart counts a step for each child that it stops](bugs/actors/dialect-1-restart-with-children.md)
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
 - [guest-10: if another thread changes a message's concurrent map, a key is paired with another entry's value](bugs/actors/guest-10-entries-that-never-existed.md)
@@ -275,6 +277,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A monitor that was out of touch silenced alerts (edge-7)](bugs/alerts/edge-7-alerts-and-a-monitor-out-of-touch.md)
 - [edge-7 (rest): a monitor that caught up repeated a page](bugs/alerts/edge-7-catching-up-repeats-a-page.md)
 - [`groups reopen` forgets that another bug was resolved (hush-2)](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md)
+- [A group stays `resolved` if the report of its bug's return is deleted at once (hush-4)](bugs/alerts/hush-4-deleted-return.md)
+- [Renaming a set ends its mutes (hush-5)](bugs/alerts/hush-5-renamed-set.md)
 - [noted-29: gaps and suspects of a shadow rule were posted](bugs/alerts/noted-29-second-time-as-a-shadow.md)
 - [After a restart of all monitors, a webhook got every report again (ops-4)](bugs/alerts/ops-4-webhook-repeats-history.md)
 - [post-1: a webhook offered a refused item for ever](bugs/alerts/post-1-webhook-keeps-a-refused-item.md)
@@ -448,6 +452,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Rare seeds of the property test, by cause](bugs/gaps/rare-seeds.md)
 - [A match that late checking had opened was in no later gap (ordeal-2, second-loss's rest)](bugs/gaps/second-loss-rest.md)
 - [A match that was checked late got no gap at the next loss (second-loss)](bugs/gaps/second-loss.md)
+- [seed-166010000833: a race's suspect was replaced by one with guessed values](bugs/gaps/seed-166010000833-suspect-replaced.md)
 - [Seed 9100177: two failures cost a gap (no longer seen)](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md)
 - [shed-1: suspects on a hot key, for one window after a JVM's start (open)](bugs/gaps/shed-1-hot-key-near-a-start.md)
 - [A JVM that exits after a freeze ends too early (skew-7)](bugs/gaps/skew-7-exit-after-a-freeze.md)
@@ -518,6 +523,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A member without a vote is replaced before its archive is copied (shelf-3)](bugs/membership/shelf-3-replaced-member-without-a-vote.md)
 - [shift-2, shift-3, shift-4: a monitor was replaced while it had the only copies](bugs/membership/shift-2-leaving-with-the-only-copies.md)
 - [shift-7: a partition started empty though its checkpoints were on intact disks](bugs/membership/shift-7-takeover-through-an-outage.md)
+- [A short disk dropped a slice's only copy](bugs/membership/short-disk-drops-the-only-copy.md)
 - [turn-1: a lone monitor was removed with the only copies](bugs/membership/turn-1-lone-monitor-removed-early.md)
 - [A corrected `monitors replace` left the vote with the dead monitor](bugs/membership/upkeep-10-replacing-a-successor.md)
 
@@ -620,6 +626,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-3: the `name` of a Scala `Enumeration` value was null](bugs/rules/apps-3-enumeration-name.md)
 - [connectors-10: an unset `optional` protobuf field was read as "" or 0](bugs/rules/connectors-10-unset-protobuf-fields.md)
 - [A count of steps that waited lost those steps, if its trigger had other values (seed-7180100001391)](bugs/rules/count-that-waits-beside-another.md)
+- [dialect-2: on Scala 3, an actor inside a trait or class has that one's kind](bugs/rules/dialect-2-nested-kind.md)
+- [dialect-2b: an object inside a method gives its actor the outer class's kind](bugs/rules/dialect-2b-local-object.md)
+- [dialect-5: a case of a local Scala 3 enum never matches](bugs/rules/dialect-5-local-enum.md)
 - [What else a query's early read breaks (early-read-loss, early-read-wait)](bugs/rules/early-read-the-whole-kind.md)
 - [After an edit of spacing, a pattern had "never matched" (edge-6)](bugs/rules/edge-6-layout-and-never-matched.md)
 - [load-1: a late pass put an edited rule's held triggers under a gap](bugs/rules/load-1-edit-flags-the-past.md)
@@ -671,6 +680,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A record whose topic an interceptor changed was cut from its write (bridge-7, outside-9)](bugs/services/bridge-7-rerouted-topic.md)
 - [The chunks that Play's client streamed were no entrances (bridge-9)](bugs/services/bridge-9-streamed-response.md)
 - [Crossings under other programs](bugs/services/crossings-other-programs.md)
+- [dialect-3: an offer that replaces a waiting one takes its causes](bugs/services/dialect-3-replaced-offer.md)
+- [dialect-4: a wait in the function of `batch` is no cause of the batch](bugs/services/dialect-4-wait-in-a-batch.md)
+- [dialect-6: the stream of a response does not come after its route](bugs/services/dialect-6-streamed-answer.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [noted-22: a Kafka read is linked to another record with its offset, timestamp and sizes](bugs/services/noted-22-record-with-the-same-proof.md)
 - [noted-7: a JVM with no agent gets no gap if only Kafka or calls reach it](bugs/services/noted-7-writer-with-no-agent.md)
@@ -839,6 +851,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `blame-1` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-1-two-kills-give-up-a-slice](bugs/overload/blame-1-two-kills-give-up-a-slice.md) |
 | `blame-2` | [blame-2-restart-drops-a-leaving-archive](bugs/membership/blame-2-restart-drops-a-leaving-archive.md) |
 | `blame-3` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md), [blame-3-two-restarts-refuse-a-story](bugs/overload/blame-3-two-restarts-refuse-a-story.md) |
+| `blame-heavy` | [blame-1-harmless-work-given-up](bugs/overload/blame-1-harmless-work-given-up.md) |
 | `bridge-1` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-2` | [bridge-2-poll-within-poll](bugs/services/bridge-2-poll-within-poll.md) |
 | `bridge-3` | [bridge-3-request-sent-again](bugs/services/bridge-3-request-sent-again.md) |
@@ -912,6 +925,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `crossing-false` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
 | `crossing-old-order` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
+| `dialect-1` | [dialect-1-restart-with-children](bugs/actors/dialect-1-restart-with-children.md) |
+| `dialect-2` | [dialect-2-nested-kind](bugs/rules/dialect-2-nested-kind.md), [dialect-2b-local-object](bugs/rules/dialect-2b-local-object.md) |
+| `dialect-3` | [dialect-3-replaced-offer](bugs/services/dialect-3-replaced-offer.md) |
+| `dialect-4` | [dialect-4-wait-in-a-batch](bugs/services/dialect-4-wait-in-a-batch.md) |
+| `dialect-5` | [dialect-5-local-enum](bugs/rules/dialect-5-local-enum.md) |
+| `dialect-6` | [dialect-6-streamed-answer](bugs/services/dialect-6-streamed-answer.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
@@ -979,6 +998,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `hush-1` | [hush-1-new-mute-mutes-nothing](bugs/upgrades/hush-1-new-mute-mutes-nothing.md) |
 | `hush-2` | [hush-2-reopen-ends-another-groups-mark](bugs/alerts/hush-2-reopen-ends-another-groups-mark.md) |
 | `hush-3` | [hush-3-apply-hands-a-mute-to-a-new-clause](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md) |
+| `hush-4` | [hush-4-deleted-return](bugs/alerts/hush-4-deleted-return.md) |
+| `hush-5` | [hush-5-renamed-set](bugs/alerts/hush-5-renamed-set.md) |
 | `judge-1` | [twins-in-one-actor-system](bugs/actors/twins-in-one-actor-system.md) |
 | `judge-2` | [steps-of-a-namesake](bugs/order/steps-of-a-namesake.md) |
 | `judge-3` | [unreadable-element-of-a-cause](bugs/rules/unreadable-element-of-a-cause.md) |
@@ -1263,6 +1284,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `rules-12` | [rules-12-framework-traffic](bugs/actors/rules-12-framework-traffic.md) |
 | `runaway-leap` | [runaway-work](decisions/runaway-work.md) |
 | `second-loss` | [second-loss-rest](bugs/gaps/second-loss-rest.md), [second-loss](bugs/gaps/second-loss.md) |
+| `seed-770450` | [rare-seeds](bugs/gaps/rare-seeds.md), [old-futures-on-a-path](decisions/old-futures-on-a-path.md) |
 | `seed-9100177` | [seed-9100177-two-failures-cost-a-gap](bugs/gaps/seed-9100177-two-failures-cost-a-gap.md) |
 | `seed-3800012128` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-3800030785` | [rare-seeds](bugs/gaps/rare-seeds.md) |
@@ -1277,12 +1299,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `seed-140030022207` | [miss-after-early-read](bugs/rules/miss-after-early-read.md) |
 | `seed-150010015207` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010040817` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-150010059722` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-150010075194` | [rare-seeds](bugs/gaps/rare-seeds.md), [three-checks-restored](decisions/three-checks-restored.md) |
 | `seed-160010000820` | [rare-seeds](bugs/gaps/rare-seeds.md) |
-| `seed-166010000833` | [rare-seeds](bugs/gaps/rare-seeds.md) |
+| `seed-166010000833` | [seed-166010000833-suspect-replaced](bugs/gaps/seed-166010000833-suspect-replaced.md) |
 | `seed-166010001265` | [late-pass-kept-its-stop](bugs/gaps/late-pass-kept-its-stop.md) |
 | `seed-166012000057` | [missing-suspects](bugs/gaps/missing-suspects.md), [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-167015002547` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
+| `seed-196100000184` | [rare-seeds](bugs/gaps/rare-seeds.md) |
 | `seed-5000000404528` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000501943` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
 | `seed-5000000704575` | [spoilt-crossings-campaign](bugs/services/spoilt-crossings-campaign.md) |
