@@ -269,6 +269,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [api-14: a posted suspect got no end if its report was quiet](bugs/alerts/api-14-posted-suspect-never-ends.md)
 - [api-4: a rule that moved to another set lost its waiting alerts](bugs/alerts/api-4-moved-rule-loses-its-alerts.md)
 - [api-9, libs-5: one cluster silenced another's alerts](bugs/alerts/api-9-two-clusters-in-one-prometheus.md)
+- [The alert on an agent's certificate outlasts its renewal (cellar-3)](bugs/alerts/cellar-3-renewed-agent-still-alerts.md)
 - [`groups reopen` leaves a mute that no group shows (chore-5)](bugs/alerts/chore-5-reopen-leaves-a-hidden-mute.md)
 - [clients-2 and K3: counts that doubled, or went below zero](bugs/alerts/clients-2-counts-as-totals.md)
 - [clients-2 (rest): Prometheus counted a repeated late check twice](bugs/alerts/clients-2-repeated-late-check.md)
@@ -593,6 +594,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-21: after a restore, correct flows from a newer service were reported](bugs/recovery/admitted-21-restored-list-of-nodes.md)
 - [admitted-22: after a rollback, a reader of the feed skipped new reports](bugs/recovery/admitted-22-rolled-back-feed.md)
 - [admitted-33: an outage that was longer than the log was not checked at all](bugs/recovery/admitted-33-outage-over-the-log.md)
+- [A backup that is unpacked over a ledger leaves a hole in it (cellar-5)](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md)
 - [After a power loss, records count as lost that the spools still hold](bugs/recovery/chaos-3-spools-not-asked.md)
 - [chore-1, chore-3: two more runs past a lost history left no gap](bugs/recovery/chore-1-run-past-a-rollback-is-missed.md)
 - [chore-2: `causeline spool` removed a run past a restore, and told nobody](bugs/recovery/chore-2-spool-removes-a-run-past-a-restore.md)
@@ -658,6 +660,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [Another user could take a dead monitor's port and be sent entries](bugs/security/K21-port-taken-at-once.md)
 - [`credentials` brought an old hash key back without a word (admitted-31)](bugs/security/admitted-31-old-hash-key.md)
+- [A renewal that cannot work stops the cluster at its next election (cellar-1)](bugs/security/cellar-1-renewal-that-cannot-work.md)
+- [A renewal that is unreadable at first is never read again (cellar-2)](bugs/security/cellar-2-renewal-read-once.md)
+- [A key with text before it is refused (cellar-4)](bugs/security/cellar-4-key-with-a-preamble.md)
 - [kept-8: open connections outlived their authority](bugs/security/kept-8-open-connections.md)
 - [The witness kept the credentials of its start (libs-7)](bugs/security/libs-7-witness-old-credentials.md)
 - [The witness was an admin (noted-42)](bugs/security/noted-42-witness-was-an-admin.md)
@@ -731,6 +736,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 ### Upgrades
 
+- [An upgrade never ends on disks that the archives have filled (cellar-6)](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md)
 - [A mute on reports of 0.6.0 outlasts a change of the rule's trigger (chore-4)](bugs/upgrades/chore-4-old-mute-outlasts-its-clause.md)
 - [A mute on reports of 0.6.0 is accepted and mutes nothing (hush-1)](bugs/upgrades/hush-1-new-mute-mutes-nothing.md)
 - [`rules apply` hands a mute of 0.6.0 to a newer clause (hush-3)](bugs/upgrades/hush-3-apply-hands-a-mute-to-a-new-clause.md)
@@ -872,6 +878,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `bridge-16` | [unknown-partner-passed-for-a-root](bugs/services/unknown-partner-passed-for-a-root.md) |
 | `bridge-17` | [bridge-17-call-credentials](bugs/services/bridge-17-call-credentials.md) |
 | `bridge-18` | [bridge-18-repeated-batch](bugs/services/bridge-18-repeated-batch.md) |
+| `cellar-1` | [cellar-1-renewal-that-cannot-work](bugs/security/cellar-1-renewal-that-cannot-work.md) |
+| `cellar-2` | [cellar-2-renewal-read-once](bugs/security/cellar-2-renewal-read-once.md) |
+| `cellar-3` | [cellar-3-renewed-agent-still-alerts](bugs/alerts/cellar-3-renewed-agent-still-alerts.md) |
+| `cellar-4` | [cellar-4-key-with-a-preamble](bugs/security/cellar-4-key-with-a-preamble.md) |
+| `cellar-5` | [cellar-5-backup-unpacked-over-a-ledger](bugs/recovery/cellar-5-backup-unpacked-over-a-ledger.md) |
+| `cellar-6` | [cellar-6-archive-blocks-an-upgrade](bugs/upgrades/cellar-6-archive-blocks-an-upgrade.md) |
 | `chaos-1` | [chaos-1-takeover-calls-a-loss-checked](bugs/gaps/chaos-1-takeover-calls-a-loss-checked.md) |
 | `chaos-2` | [chaos-2-hole-between-two-nodes](bugs/agent/chaos-2-hole-between-two-nodes.md) |
 | `chaos-3` | [chaos-3-spools-not-asked](bugs/recovery/chaos-3-spools-not-asked.md) |
