@@ -42,6 +42,9 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     /** What became of the last one; null before the first, or if a file could not be read. */
     DeadNode.@Nullable Outcome last;
 
+    /** When the monitors first turned the node away. */
+    long disownedAt;
+
     Attempts(DeadNode.Death death, long nextAt) {
       this.death = death;
       this.nextAt = nextAt;
@@ -61,6 +64,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
 
   private long searchedAt;
   private long searchAt = System.nanoTime();
+  private long ownNodeKnownAt = searchAt;
   private boolean holdsDeadMemory;
 
   DeadNodeSearch(RecorderConfig config, RingFolders rings, Dialer dialer) {
@@ -77,6 +81,11 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
 
   void monitorsWereRecoveredAt(@Nullable Moment moment) {
     history.recoveredAt = moment;
+  }
+
+  /** The monitors have confirmed a batch of the finder's own node, which it sent after this time. */
+  void ownNodeWasKnownAt(long nanoTime) {
+    ownNodeKnownAt = nanoTime;
   }
 
   void work(long now, long cluster) {
@@ -172,7 +181,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
       if (node.work(System.nanoTime())) {
         return true;
       }
-      these.nextAt = now + conclude(node, these.last);
+      these.nextAt = now + conclude(node, these);
     } catch (IOException | RuntimeException | InternalError e) {
       // The last is how a JVM tells of a mapped page that cannot be read.
       these.nextAt = now + SUCCESSOR_WAIT.toNanos();
@@ -185,7 +194,7 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
   }
 
   /** Removes the files if nobody can use them, and returns how long to leave any others alone. */
-  private long conclude(DeadNode node, DeadNode.@Nullable Outcome before) throws IOException {
+  private long conclude(DeadNode node, Attempts these) throws IOException {
     if (!node.members().isEmpty()) {
       members = node.members();
       history.cluster = node.identity().cluster();
@@ -201,13 +210,15 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
       }
       case UNREACHABLE -> RETRY_AFTER;
       case DISOWNED -> {
-        if (wantedCluster == ANY_CLUSTER && before != DeadNode.Outcome.DISOWNED) {
+        boolean isNews = these.last != DeadNode.Outcome.DISOWNED;
+        these.disownedAt = isNews ? System.nanoTime() : these.disownedAt;
+        if (wantedCluster == ANY_CLUSTER && isNews) {
           history.askAbout(node.identity().cluster());
         }
-        if (node.identity().cluster() != history.cluster && before != DeadNode.Outcome.DISOWNED) {
+        if (node.identity().cluster() != history.cluster && isNews) {
           // Another cluster's monitors may still want them.
           yield LeftRing.KEPT.toNanos();
-        } else if (history.isAsking() || !serves(node.identity())) {
+        } else if (!knowsHistorySince(these.disownedAt) || !serves(node.identity())) {
           yield RETRY_AFTER;
         }
         Log.warn(
@@ -218,6 +229,10 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
         yield 0;
       }
     };
+  }
+
+  private boolean knowsHistorySince(long nanoTime) {
+    return wantedCluster == ANY_CLUSTER ? !history.isAsking() : ownNodeKnownAt - nanoTime > 0;
   }
 
   /** Leaves what it has not shipped for another agent. */

@@ -77,6 +77,11 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private long awaitedBatch = -1;
 
   private Moment wantedAfterIt;
+
+  /** A batch whose confirmation will show that the monitors knew this node then, or -1. */
+  private long probeBatch = -1;
+
+  private long probedAt;
   private long earlierClusterUntil;
 
   /** Whether the last node of this recorder missed nothing before it joined. */
@@ -263,6 +268,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     yielding.yieldCore();
     spool.add(batch);
     followConfirmations();
+    noteWhetherStillKnown();
     // A hole in the batches tells the monitors what this node lost, but nothing about its peers.
     if (isAboutPeer(batch)) {
       lastBatchAboutPeer = spool.next() - 1;
@@ -282,6 +288,17 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       awaitedBatch = spool.next() - 1;
       long local = clock.localNanos();
       wantedAfterIt = Moment.at(local - (clock.now() - encoder.watermark()) * 1000, local);
+    }
+  }
+
+  /** Call it with each new batch, which the monitors can confirm only afterwards. */
+  private void noteWhetherStillKnown() {
+    if (uplink.acked() >= probeBatch) {
+      if (probeBatch >= 0) {
+        deadNodes.ownNodeWasKnownAt(probedAt);
+      }
+      probeBatch = spool.next() - 1;
+      probedAt = System.nanoTime();
     }
   }
 
@@ -511,6 +528,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     spool.clear();
     lastBatchAboutPeer = -1;
     awaitedBatch = -1;
+    probeBatch = -1;
     earlierToken = identity.node() == 0 ? earlierToken : identity.token();
     identity = unregistered(identity.name());
     encoder = null;

@@ -195,6 +195,28 @@ class DeadNodeSearchTest {
     assertThat(jvm.spool).exists();
   }
 
+  @ParameterizedTest(name = "after a restore: {0}")
+  @ValueSource(booleans = {false, true})
+  void anAgentKeepsADisownedNodesFilesUntilItKnowsOfItsOwnNode(boolean restored) throws Exception {
+    KilledJvm jvm = killed(FEW_BATCHES);
+    Finder neighbour = successorOf(jvm);
+    neighbour.search.ownNodeWasKnownAt(System.nanoTime());
+    cluster.id = jvm.node.cluster() + 1;
+    for (int looks = 0; looks < 3; looks++) {
+      neighbour.lookAfter(Duration.ofNanos(DeadNodeSearch.RETRY_AFTER));
+    }
+    assertThat(jvm.spool).exists();
+
+    if (restored) {
+      neighbour.wantedCluster = cluster.id;
+      neighbour.search.monitorsWereRecoveredAt(beforeASuspendOfAnHour());
+    }
+    neighbour.search.ownNodeWasKnownAt(System.nanoTime());
+    neighbour.lookAfter(Duration.ofNanos(DeadNodeSearch.RETRY_AFTER));
+    assertThat(Files.exists(jvm.spool)).isEqualTo(restored);
+    assertThat(cluster.goodbyes).as("of the node that tells").hasSize(restored ? 1 : 0);
+  }
+
   @ParameterizedTest(name = "it knew the earlier history: {0}")
   @ValueSource(booleans = {false, true})
   void theHostsCommandTellsOfSuchARunToo(boolean ranBefore) throws Exception {
@@ -388,7 +410,7 @@ class DeadNodeSearchTest {
   /** A search whose time passes only when it is told to. */
   private final class Finder {
     private final DeadNodeSearch search;
-    private final long wantedCluster;
+    private long wantedCluster;
     private long now;
     private Duration skipped = Duration.ZERO;
 
