@@ -66,6 +66,7 @@ public final class Engine {
   private final EngineConfig config;
   private final List<Monitor> monitors = new ArrayList<>();
   private final PieceIndex pieces = new PieceIndex();
+  private final PeersInMemory peers = new PeersInMemory();
   private final List<Long> checkedThrough =
       new ArrayList<>(Collections.nCopies(Keys.PARTITIONS, 0L));
   private RuleEdition rules = RuleEdition.NONE;
@@ -286,7 +287,11 @@ public final class Engine {
 
   /** Takes batches of nodes in the roster, in any order. */
   public void ingest(List<byte[]> batches) {
-    batches.forEach(batch -> pieces.add(new InMemory(batch)));
+    for (byte[] batch : batches) {
+      InMemory piece = new InMemory(batch);
+      pieces.add(piece);
+      peers.take(piece.header());
+    }
   }
 
   /** Makes the disks lose the pieces of the slice that holds a time. */
@@ -303,6 +308,9 @@ public final class Engine {
   public Findings advance() {
     Merged merged = new Merged();
     Situation situation = situation();
+    peers
+        .gaps(situation, Arrays.stream(vouchedThrough).min().orElseThrow())
+        .forEach(gap -> merged.gaps.merge(gap.id(), gap, Gap::mergedWith));
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       if (!ownerOf(partition).keys.holds(partition)) {
         ownerOf(partition).keys.adopt(partition, List.of(), situation);

@@ -1,12 +1,13 @@
 package io.causeline.engine;
 
+import io.causeline.wire.Digest;
+import io.causeline.report.PeerGaps;
 import static io.causeline.engine.Freight.PAID;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.gap.LeftPeers;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
@@ -213,9 +214,7 @@ class LastingLossTest {
         .anyMatch(gap -> gap.from().isBefore(present) && present.isBefore(gap.to()));
   }
 
-  /** The open find core-4d-unread. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aPeerThatIsLeftBehindInTimeThatIsNeverReadStaysAGap() {
     scene.pass(ofSeconds(3));
     scene.judgesNothing = true;
@@ -226,6 +225,48 @@ class LastingLossTest {
     scene.pass(ofSeconds(30));
 
     assertThat(scene.isUnderGap("paid", 7, scene.now())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerInASilenceThatOutlastsTheLogGetsItsGap(boolean runsOn) {
+    scene.pass(ofSeconds(3));
+    scene.west.fallsSilent();
+    passSliceBySlice(6);
+    Instant before = scene.now().minusSeconds(2);
+    scene.west.hasPeerWithNoAgent(true);
+    passSliceBySlice(3);
+    Instant present = scene.now();
+    if (runsOn) {
+      scene.west.losesSightOfItsPeer();
+    }
+    scene.west.hasPeerWithNoAgent(false);
+    scene.pass(ofMinutes(15));
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.isUnderGap("paid", 7, before)).isFalse();
+    assertThat(scene.isUnderGap("paid", 7, present)).isTrue();
+    assertThat(scene.isUnderGap("paid", 7, present.plusSeconds(3))).isEqualTo(runsOn);
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isEqualTo(runsOn);
+  }
+
+  @Test
+  void peersThatAreLeftTogetherShareAGapUntilEachIsAccountedFor() {
+    scene.west.hasPeerWithNoAgent(true);
+    scene.west.hasSecondPeerWithNoAgent();
+    scene.pass(ofSeconds(3));
+    end(scene.west, "exits");
+    assertThat(scene.gaps()).filteredOn(gap -> gap.to() == null).hasSize(1);
+
+    scene.east.hasPeerWithNoAgent(true);
+    scene.pass(ofSeconds(3));
+    scene.east.hasPeerWithNoAgent(false);
+    scene.pass(ofSeconds(5));
+    assertThat(scene.gaps())
+        .filteredOn(gap -> gap.to() == null)
+        .singleElement()
+        .matches(gap -> gap.reason().endsWith("nodes gone other:2552#2'"));
   }
 
   /** Returns when it went. */
@@ -269,7 +310,7 @@ class LastingLossTest {
     assertThat(scene.isUnderGap("none", 7, scene.now())).isTrue();
 
     Set<String> ids = scene.gaps().stream().map(Gap::id).collect(Collectors.toSet());
-    LeftPeers.closed("old:2552#1", ids, Times.micros(scene.now())).forEach(scene::learn);
+    PeerGaps.closed(Digest.of("old:2552#1"), ids, Times.micros(scene.now())).forEach(scene::learn);
     scene.pass(ofSeconds(5));
     assertThat(scene.gaps()).noneMatch(gap -> gap.to() == null);
   }
@@ -333,9 +374,7 @@ class LastingLossTest {
         .matches(gap -> gap.to() == null, "is open");
   }
 
-  /** The open find core-4c-second. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aSecondPeerStaysAGapAfterTheOnlyNodeThatKnewIt() {
     scene.east.hasPeerWithNoAgent(true);
     scene.west.hasPeerWithNoAgent(true);

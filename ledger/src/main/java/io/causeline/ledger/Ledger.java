@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.PeerNews;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
@@ -74,6 +75,9 @@ public interface Ledger extends Changes, AutoCloseable {
    * retried as findings are.
    */
   CompletableFuture<Void> peerGone(List<Gap> closed);
+
+  /** Notes what a node has said of its peers with no agent. */
+  CompletableFuture<Void> notePeers(PeerNews news);
 
   /**
    * Adds a node to the roster. The same {@code run} token always gives the same node.

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.report.PeerNews;
 import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.membership.Observer;
 import io.causeline.ledger.membership.Pauses;
@@ -204,6 +205,11 @@ public final class RaftLedger extends ChangeCommands implements Ledger {
   @Override
   public void useLongRounds(boolean longRounds) {
     outbox.useLongRounds(longRounds);
+  }
+
+  @Override
+  public CompletableFuture<Void> notePeers(PeerNews news) {
+    return write(new Command.NotePeers(news));
   }
 
   @Override

@@ -152,6 +152,7 @@ public record View(
    * @param deletions the same for each rule
    * @param missed by consumer, what was deleted before its cursor had passed it
    * @param lineage the history that they keep
+   * @param nodesWithPeers those that know a peer with no agent
    * @param outages the latest few times of which they know nothing
    * @param founding whether no monitor has ever taken agents
    */
@@ -165,6 +166,7 @@ public record View(
       Map<String, Missed> missed,
       Lineage lineage,
       ForgottenNodes forgottenNodes,
+      Set<Integer> nodesWithPeers,
       List<Outage> outages,
       boolean founding) {
     public static final Storage ROOMY =
@@ -178,11 +180,13 @@ public record View(
             Map.of(),
             Lineage.FIRST,
             ForgottenNodes.NONE,
+ Set.of(),
             List.of(),
             /* founding= */ false);
 
     public Storage {
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));
+      nodesWithPeers = Objects.requireNonNullElse(nodesWithPeers, Set.of());
       outages = Objects.requireNonNullElse(outages, List.of());
     }
 

@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.store.Head;
@@ -18,7 +19,7 @@ class DeletionsTest {
     Head stored = Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(head), Head.class);
 
     assertThat(List.of("a", "b", "c"))
-        .map(stored.storage().deletions()::through)
+        .map(stored.storage(Set.of()).deletions()::through)
         .containsExactly(9L, 9L, 5L);
   }
 

@@ -1,10 +1,11 @@
 package io.causeline.monitor;
 
+import io.causeline.wire.Digest;
+import io.causeline.report.PeerGaps;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
 import io.causeline.api.Status;
-import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.Ledger;
 import io.causeline.ledger.Member;
@@ -71,7 +72,7 @@ final class MonitorBackend implements Backend {
   @Override
   public CompletableFuture<Void> nodeGone(String name, Changes changes) {
     View view = currentView();
-    List<Gap> ofPeer = LeftPeers.closed(name, view.openLosses(), clock.now());
+    List<Gap> ofPeer = PeerGaps.closed(Digest.of(name), view.openLosses(), clock.now());
     if (!ofPeer.isEmpty()) {
       return ledger().peerGone(ofPeer);
     }

@@ -1,5 +1,8 @@
 package io.causeline.recorder;
 
+import io.causeline.wire.Notice.Peer.Change;
+import java.util.stream.Collectors;
+import java.util.Map;
 import static io.causeline.wire.RecordKind.ASIDE;
 import static io.causeline.wire.RecordKind.DEAD_LETTER;
 import static io.causeline.wire.RecordKind.FAIL;
@@ -251,9 +254,27 @@ public class RecorderTest {
     recorder.peerGone(8);
     tickAndFlush();
     tickAndFlush();
-    assertThat(transcript.headers()).map(it -> it.notices().size()).containsExactly(1, 1, 2, 0);
+    assertThat(transcript.headers()).map(it -> it.notices().size()).containsExactly(2, 1, 3, 0);
+    assertThat(losses()).hasSize(3);
     assertThat(losses()).extracting(Notice.Loss::scope).containsOnly(Notice.Scope.PEER);
     assertThat(transcript.notices()).contains(new Notice.Gone(8, 1_020));
+  }
+
+  @Test
+  void everyPeerIsNamedAndThoseThatFindNoRoomAreNeverSeenToGo() {
+    for (boolean present : List.of(true, false)) {
+      for (int peer = 0; peer < 1100; peer++) {
+        recorder.unmonitoredPeer("é".repeat(200) + "#" + peer, present);
+      }
+      tickAndFlush();
+    }
+    assertThat(
+            transcript.notices().stream()
+                .filter(Notice.Peer.class::isInstance)
+                .map(Notice.Peer.class::cast)
+                .distinct()
+                .collect(Collectors.groupingBy(Notice.Peer::change, Collectors.counting())))
+        .isEqualTo(Map.of(Change.MET, 1024L, Change.WENT, 1023L, Change.LEFT_BEHIND, 1L));
   }
 
   @Test

@@ -37,6 +37,9 @@ public record BatchHeader(
 
   public static final int FORMAT_VERSION = 5;
 
+  /** The same with a {@link Notice.Peer}. Only a batch that has one bears this number. */
+  private static final int FORMAT_WITH_PEERS = 6;
+
   /**
    * Archives hold batches of this format too. Only their records differ: see {@link RowBatches}.
    */
@@ -113,7 +116,7 @@ public record BatchHeader(
       throw new WireException("a batch may have at most " + BATCH_BYTES_MAX + " bytes");
     }
     int version = in.int8();
-    if (version < FORMAT_VERSION_MIN || version > FORMAT_VERSION) {
+    if (version < FORMAT_VERSION_MIN || version > FORMAT_WITH_PEERS) {
       throw new WireException("batch format " + version + " is not " + FORMAT_VERSION);
     }
     int flags = in.int8();
@@ -153,7 +156,8 @@ public record BatchHeader(
   }
 
   void write(ByteWriter out) {
-    out.int8(FORMAT_VERSION);
+    boolean namesPeers = !notices.isEmpty() && notices.stream().anyMatch(Notice.Peer.class::isInstance);
+    out.int8(namesPeers ? FORMAT_WITH_PEERS : FORMAT_VERSION);
     out.int8((opensSlice ? 1 : 0) | (last ? 2 : 0) | (abandonsEntities ? 4 : 0));
     out.varint(since).varint(node).varint(number).varint(firstSeq).varint(records);
     out.signed(watermark - since).signed(latestEarlier - since).signed(latest - since);

@@ -93,6 +93,8 @@ public final class FinishedBatch {
   private static Notice moved(Notice notice, long micros) {
     if (notice instanceof Notice.Loss loss) {
       return new Notice.Loss(loss.from() + micros, loss.to() + micros, loss.scope(), loss.cause());
+    } else if (notice instanceof Notice.Peer peer) {
+      return new Notice.Peer(peer.name(), peer.change(), peer.at() + micros);
     } else if (notice instanceof Notice.Gone gone) {
       return new Notice.Gone(gone.node(), gone.clock() + micros);
     } else if (notice instanceof Notice.Parted parted) {

@@ -20,7 +20,7 @@ public record LossCause(Kind kind, String peer, String text) {
     RAN_UNHEARD,
     /** The node knows peers with no agent, and names one of them. */
     PEER_WITHOUT_AGENT,
-    /** The node has left, and the peer that it named may run on. */
+    /** A node of 0.6.0 or earlier has left, and the peer that it named may run on. */
     PEER_LEFT_BEHIND,
     /** A monitor went on without a node's batches. They may still come. */
     DID_NOT_ARRIVE,

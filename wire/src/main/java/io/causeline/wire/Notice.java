@@ -87,6 +87,16 @@ public sealed interface Notice {
    */
   record OwnNames(List<Long> codes) implements Notice {}
 
+  /** News of one peer with no agent, from the batch that began at that time. */
+  record Peer(String name, Change change, long at) implements Notice {
+    /** The order is part of the wire format. */
+    public enum Change {
+      MET,
+      WENT,
+      LEFT_BEHIND
+    }
+  }
+
   /** What a loss may have hidden. The order is part of the wire format. */
   enum Scope {
     /** Only records that no rule names, on this node. */
@@ -123,6 +133,8 @@ public sealed interface Notice {
       cluster.members().forEach(out::varint);
     } else if (notice instanceof CanPersist) {
       out.int8(6);
+    } else if (notice instanceof Peer peer) {
+      out.int8(24).text(peer.name()).varint(peer.change().ordinal()).varint(peer.at());
     } else if (notice instanceof OwnNames names) {
       out.int8(16).varint(names.codes().size());
       names.codes().forEach(out::int64);
@@ -142,6 +154,7 @@ public sealed interface Notice {
       case 8 -> Ties.read(in);
       case 9 -> new Associated(NodeRanges.read(in));
       case 16 -> new OwnNames(in.list(ByteReader::int64));
+      case 24 -> new Peer(in.text(), in.oneOf(Peer.Change.values()), in.varint());
       default -> throw new WireException("unknown notice");
     };
   }

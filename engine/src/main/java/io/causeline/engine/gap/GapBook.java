@@ -35,7 +35,6 @@ public final class GapBook {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final NodeGaps nodeGaps;
-  private final PeerWitnesses witnesses;
   private final Map<TriggerGaps.Subject, TriggerGaps> triggers = new LinkedHashMap<>();
   private final Incidents incidents = new Incidents();
   private final PassedTime passed = new PassedTime();
@@ -66,8 +65,7 @@ public final class GapBook {
   public GapBook(Plan plan, NodesById roster) {
     this.plan = plan;
     this.roster = roster;
-    witnesses = new PeerWitnesses(progress, roster);
-    nodeGaps = new NodeGaps(gaps, progress, roster, incidents, witnesses);
+    nodeGaps = new NodeGaps(gaps, progress, roster, incidents);
   }
 
   public void rulesChanged() {
@@ -93,7 +91,6 @@ public final class GapBook {
         addUnreadableTriggers(slot.check, announcement);
       }
     }
-    witnesses.add(outline.extent(), outline.announcements(), false);
     progress.reach(end);
   }
 
@@ -103,7 +100,6 @@ public final class GapBook {
    * and a peer with no agent, whose triggers no other node's gap stands for.
    */
   public void addLate(Outline outline) {
-    witnesses.add(outline.extent(), outline.announcements(), true);
     boolean whole = outline.extent().whole();
     for (Announcement announcement : outline.announcements()) {
       boolean isLoss =
@@ -120,9 +116,8 @@ public final class GapBook {
     }
   }
 
-  /** Takes a time that is put aside, in which nodes may have joined or lost sight of a peer. */
+  /** Takes a time that is put aside, in which nodes may have joined. */
   public void addUnreadJoins(long from, long to) {
-    witnesses.skipTo(to);
     for (NodeState node : roster.all()) {
       if (Joins.mayBeUnread(node, from) && node.joinedAt() <= to) {
         Map<String, Long> installedAt = plan.edition().concernedBy(node.begunAt(), node.joinedAt());

@@ -53,7 +53,7 @@ final class LossGaps {
     };
   }
 
-  /** {@link LeftPeers} follows a peer that no node knows any more. */
+  /** The ledger follows a peer that no node knows any more. */
   private static List<Part> ofPeer(Loss loss, RuleEdition rules) {
     LossCause cause = Objects.requireNonNull(loss.cause());
     return cause.kind() == LossCause.Kind.PEER_LEFT_BEHIND

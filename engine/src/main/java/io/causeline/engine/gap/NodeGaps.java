@@ -1,5 +1,6 @@
 package io.causeline.engine.gap;
 
+import io.causeline.report.PeerGaps;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
@@ -37,7 +38,6 @@ final class NodeGaps {
   private final NodesById roster;
   private final DeclaredLosses declared;
   private final UnmonitoredPeers peers;
-  private final LeftPeers leftPeers;
   private final Map<String, Gap> latest = new LinkedHashMap<>();
   private final Incidents incidents;
   private final Map<Integer, Silence> silences = new HashMap<>();
@@ -57,15 +57,13 @@ final class NodeGaps {
       Gaps gaps,
       Progress progress,
       NodesById roster,
-      Incidents incidents,
-      PeerWitnesses witnesses) {
+      Incidents incidents) {
     this.incidents = incidents;
     this.gaps = gaps;
     this.progress = progress;
     this.roster = roster;
     declared = new DeclaredLosses(progress::reached);
     peers = new UnmonitoredPeers(declared);
-    leftPeers = new LeftPeers(gaps, witnesses, roster);
   }
 
   /** A gap that keeps growing is stated a little ahead, so that it changes once a second. */
@@ -168,11 +166,22 @@ final class NodeGaps {
   void addLateWordOfPeer(Announcement word) {
     Reason reason = Reason.of(word.lossCause());
     if (word.lossCause().kind() != LossCause.Kind.PEER_WITHOUT_AGENT
+        || isOfSilence(word)
         || declared.covers(reason, word.from(), word.to())) {
       return;
     }
     String id = Ids.of("late", reason.text(), word.from() / LATE_PEER_GAP_MICROS);
     stateDeclaredLoss(Loss.PEER, id, word.from(), roundUp(word.to()), reason, null);
+  }
+
+  /** The ledger has stated the gap for what a silent node says of a peer. */
+  private boolean isOfSilence(Announcement word) {
+    Silence silence = silences.get(word.node());
+    NodeState node = roster.get(word.node());
+    return silence != null
+        && node != null
+        && word.from() > silence.since
+        && word.to() < Math.min(silence.to, node.since()) - Timing.AGENT_RESENDS;
   }
 
   private LossGaps.Node describe(int id) {
@@ -264,17 +273,16 @@ final class NodeGaps {
   /** Opens and closes the gaps of the losses that nodes have declared. */
   void stateDeclared(Set<String> openInLedger) {
     Set<String> others = new HashSet<>();
-    Set<String> ofLeftPeers = new HashSet<>();
     for (String id : openInLedger) {
-      if (id.startsWith(LeftPeers.PREFIX)) {
-        ofLeftPeers.add(id);
-      } else if (!id.startsWith(SILENCE)) {
+      if (id.startsWith(PeerGaps.PREFIX)) {
+        continue;
+      }
+      if (!id.startsWith(SILENCE)) {
         others.add(id);
       } else if (!latest.containsKey(id)) {
         closeIfOver(id);
       }
     }
-    leftPeers.state(ofLeftPeers, rules, present);
     declared.stored(others);
     declared.state(this::stateDeclaredLoss, !rules.isEmpty());
     declared.takeAbandoned().forEach(id -> close(id, progress.reached(), progress.reached()));

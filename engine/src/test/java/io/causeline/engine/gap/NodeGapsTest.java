@@ -27,7 +27,7 @@ class NodeGapsTest {
   private final Gaps gaps = new Gaps(progress);
   private final NodesById roster = new NodesById();
   private final NodeGaps nodeGaps =
-      new NodeGaps(gaps, progress, roster, new Incidents(), new PeerWitnesses(progress, roster));
+      new NodeGaps(gaps, progress, roster, new Incidents());
 
   @Test
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {

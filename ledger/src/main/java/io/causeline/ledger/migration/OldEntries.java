@@ -32,6 +32,11 @@ public final class OldEntries {
     return entry.format() >= 8;
   }
 
+  /** Whether the ledger itself opens and closes the gaps of peers that no live node knows. */
+  public static boolean listsPeers(int entryFormat) {
+    return entryFormat >= 9;
+  }
+
   public static boolean skipsPositionsOfAnOutage(Command.Entry entry) {
     return entry.format() >= 7;
   }

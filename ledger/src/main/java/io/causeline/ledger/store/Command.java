@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.PeerNews;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Change.class),
   @JsonSubTypes.Type(Command.DeclareGone.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
+  @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
   @JsonSubTypes.Type(Command.Lost.class)
 })
@@ -95,6 +97,8 @@ public sealed interface Command {
 
   /** It holds only while the nodes are as given. */
   record DeclareGone(List<NodeState> silent, long since) implements Command {}
+
+  record NotePeers(PeerNews news) implements Command {}
 
   /** A peer with no agent has stopped. These statements close its gaps. */
   record PeerGone(List<Gap> closed) implements Command {}

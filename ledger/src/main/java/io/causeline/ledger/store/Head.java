@@ -190,7 +190,7 @@ public final class Head implements Cloneable {
     return deletions == null ? Deletions.ofUnknownRules(deletedThrough) : deletions;
   }
 
-  public View.Storage storage() {
+  public View.Storage storage(Set<Integer> nodesWithPeers) {
     Set<String> voters = Membership.names(membership.voters());
     List<String> low = lowSince.keySet().stream().filter(membership::admits).sorted().toList();
     long fullSince =
@@ -211,6 +211,7 @@ public final class Head implements Cloneable {
         missed,
         lineage,
         forgottenNodes,
+        nodesWithPeers,
         outages,
         founding);
   }

@@ -25,6 +25,7 @@ public final class Layout {
   static final String RECENT_CHANGES = "recent-changes";
   static final String DELETION_ROUNDS = "deletion-rounds";
   static final String NODES = "node/";
+  static final String PEERS = "peer/";
 
   /** By sequence number, the id of the report that last changed then. */
   static final String REPORT_CHANGES = "change/report/";

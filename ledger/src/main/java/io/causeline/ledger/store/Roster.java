@@ -13,12 +13,19 @@ import org.jspecify.annotations.Nullable;
 public final class Roster {
   private record StoredNode(String run, NodeState state, long keyPrint) {}
 
+  private final Follower follower;
   private final Map<Integer, StoredNode> byId = new TreeMap<>();
   private final Map<String, Integer> idByRun = new HashMap<>();
   private @Nullable Map<String, Integer> sharedIds;
   private @Nullable List<NodeState> listed;
 
-  Roster(Database.Reading stored) {
+  /** Hears of each change of a node's status, within its command. */
+  interface Follower {
+    void changed(NodeState before, NodeState after, Database.Writing writing);
+  }
+
+  Roster(Database.Reading stored, Follower follower) {
+    this.follower = follower;
     stored.ascend(
         Layout.NODES,
         "",
@@ -52,6 +59,7 @@ public final class Roster {
       NodeState next =
           new NodeState(id, old.name(), old.joinedAt(), status, since, old.begunAt(), origin);
       store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
+      follower.changed(old, next, writing);
     }
   }
 
@@ -92,6 +100,11 @@ public final class Roster {
       }
     }
     return common;
+  }
+
+  @Nullable NodeState get(int id) {
+    StoredNode node = byId.get(id);
+    return node == null ? null : node.state();
   }
 
   public List<NodeState> list() {

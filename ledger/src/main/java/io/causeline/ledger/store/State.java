@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.PeerBook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
@@ -38,6 +39,7 @@ public final class State {
   private static final Logger LOG = LoggerFactory.getLogger(State.class);
 
   public final Roster roster;
+  final PeerBook peers;
   public Head head;
   public RuleBook rules;
   WebhookList webhooks;
@@ -54,7 +56,8 @@ public final class State {
     webhooks =
         Objects.requireNonNullElse(
             stored.get(Layout.WEBHOOKS, WebhookList.class), WebhookList.EMPTY);
-    roster = new Roster(stored);
+    roster = new Roster(stored, this::followNode);
+    peers = StoredPeers.read(stored);
   }
 
   /** Findings are never refused: what cannot be stored leaves a gap. */
@@ -136,7 +139,10 @@ public final class State {
     } else if (command instanceof Command.Submit submit) {
       FindingsWriter.add(
           UnheardTime.withoutLostProgress(submit.findings(), head), rules, head, writing);
+    } else if (command instanceof Command.NotePeers told) {
+      peers.note(told.news(), new StoredPeers(this, writing));
     } else if (command instanceof Command.PeerGone gone) {
+      peers.stopped(gone.closed(), new StoredPeers(this, writing));
       UnheardTime.notePeerGone(gone.closed(), head);
       FindingsWriter.add(only(List.of(), gone.closed()), rules, head, writing);
     } else if (command instanceof Command.Reports found) {
@@ -243,6 +249,12 @@ public final class State {
     return 0;
   }
 
+  private void followNode(NodeState before, NodeState after, Database.Writing writing) {
+    if (OldEntries.listsPeers(head.entryFormat)) {
+      peers.follow(before, after, new StoredPeers(this, writing));
+    }
+  }
+
   private void keep(WebhookList next, Database.Writing writing) {
     head.dropConsumers(next::isOfRemoved);
     writing.put(Layout.WEBHOOKS, next);
@@ -298,6 +310,9 @@ public final class State {
         mayChangeKey ? next.hashingWith(roster.commonKeyPrint(next.current().keyPrint())) : next;
     rules = rules.checkedThrough(Collections.min(head.checkedThrough));
     writing.put(Layout.RULES, rules);
+    if (OldEntries.listsPeers(head.entryFormat)) {
+      peers.rulesChanged(new StoredPeers(this, writing));
+    }
   }
 
   private static Gap offGap(Installed rule, long from, @Nullable Instant to) {

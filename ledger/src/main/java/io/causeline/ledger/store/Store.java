@@ -176,7 +176,7 @@ public final class Store implements AutoCloseable {
             head.cursors,
             head.membership.members(),
             head.workers,
-            head.storage(),
+            head.storage(state.peers.knowers()),
             Views.STARTING);
     return new Summary(
         head.applied,

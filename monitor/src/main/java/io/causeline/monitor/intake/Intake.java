@@ -1,5 +1,7 @@
 package io.causeline.monitor.intake;
 
+import io.causeline.engine.gap.PeerWords;
+import io.causeline.report.PeerNews;
 import io.causeline.engine.gap.Joins;
 import io.causeline.engine.gap.UnheardRun;
 import io.causeline.engine.host.Timing;
@@ -76,6 +78,11 @@ public final class Intake implements FetchServer.Spools {
     final String name;
     int node;
     @Nullable SpoolCursor cursor;
+    final PeerWords peerWords = new PeerWords();
+
+    /** Done once the ledger has all that the batches so far have said of peers with no agent. */
+    CompletableFuture<Void> peersStored = CompletableFuture.completedFuture(null);
+
     boolean paused;
     Notice.@Nullable Loss latestLoss;
     int latestClockError;
@@ -484,10 +491,47 @@ public final class Intake implements FetchServer.Spools {
       header = BatchHeader.read(batch);
     }
     Objects.requireNonNull(session.cursor).received(header);
-    relay.add(header, batch);
+    notePeers(session, header);
+    relay.add(header, batch, session.peersStored);
     if (relay.isFull()) {
       session.paused = true;
       session.link.setPaused(true);
+    }
+  }
+
+  /** No batch is confirmed before the ledger has this, since its slice may never be read. */
+  private void notePeers(Session session, BatchHeader header) {
+    if (header.number() < marks.of(session.node).nextBatch()) {
+      return;
+    }
+    View view = around.ledger().view();
+    NodeState node = view.node(session.node);
+    PeerNews news =
+        session.peerWords.take(
+            header,
+            view.storage().nodesWithPeers().contains(session.node),
+            node == null || node.status() == Status.LIVE);
+    if (news == null) {
+      return;
+    }
+    CompletableFuture<Void> write = around.ledger().notePeers(news);
+    session.peersStored = CompletableFuture.allOf(session.peersStored, write);
+    var unused =
+        write.whenCompleteAsync(
+            (done, failure) -> {
+              if (failure != null) {
+                askAgain(session.node, failure);
+              }
+            },
+            thread);
+  }
+
+  /** Has the node's agent send all that is unconfirmed once more, to any monitor. */
+  private void askAgain(int node, Throwable cause) {
+    relay.abandon(node);
+    Session session = byNode.get(node);
+    if (session != null) {
+      refuse(session.link, Reason.UNAVAILABLE, String.valueOf(cause.getMessage()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
@@ -104,12 +105,18 @@ public final class Relay {
   private static final class Unconfirmed {
     final BatchHeader header;
     final byte[] batch;
+    final CompletableFuture<?> noted;
     final List<Copy> copies = new ArrayList<>(MonitorState.COPIES);
     int held;
 
-    Unconfirmed(BatchHeader header, byte[] batch) {
+    Unconfirmed(BatchHeader header, byte[] batch, CompletableFuture<?> noted) {
+      this.noted = noted;
       this.header = header;
       this.batch = batch;
+    }
+
+    boolean isNoted() {
+      return noted.isDone() && !noted.isCompletedExceptionally();
     }
 
     @Nullable Copy copyFor(Link holder) {
@@ -190,7 +197,7 @@ public final class Relay {
       link.isBackedUp = around.links().isBackedUp(link.name);
     }
     for (ArrayDeque<Unconfirmed> pieces : byNode.values()) {
-      while (!pieces.isEmpty() && isSafe(pieces.element())) {
+      while (!pieces.isEmpty() && isSafe(pieces.element()) && pieces.element().isNoted()) {
         finish(pieces.remove());
       }
       for (Unconfirmed piece : pieces) {
@@ -206,8 +213,9 @@ public final class Relay {
     congested = 2 * backedUp > live.size();
   }
 
-  void add(BatchHeader header, byte[] batch) {
-    Unconfirmed piece = new Unconfirmed(header, batch);
+  /** The batch is confirmed only once {@code noted} has succeeded too. */
+  void add(BatchHeader header, byte[] batch, CompletableFuture<?> noted) {
+    Unconfirmed piece = new Unconfirmed(header, batch, noted);
     if (byKey.putIfAbsent(key(header), piece) == null) {
       byNode.computeIfAbsent(header.node(), unused -> new ArrayDeque<>()).add(piece);
       bytes += batch.length + OVERHEAD_BYTES;
@@ -230,6 +238,15 @@ public final class Relay {
     byNode.clear();
     byKey.clear();
     bytes = 0;
+  }
+
+  /** The same for one node. */
+  void abandon(int node) {
+    ArrayDeque<Unconfirmed> pieces = byNode.remove(node);
+    for (Unconfirmed piece : pieces == null ? List.<Unconfirmed>of() : pieces) {
+      byKey.remove(key(piece.header));
+      bytes -= piece.batch.length + OVERHEAD_BYTES;
+    }
   }
 
   private void send(Unconfirmed piece, long now) {

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.report.PeerNews;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
@@ -86,6 +87,10 @@ public final class SimStore implements AutoCloseable {
   public void submit(Findings findings, long time) {
     FindingsSplitter.Commands commands = FindingsSplitter.split(findings);
     apply(Stream.concat(commands.reports().stream(), commands.rest().stream()).toList(), time);
+  }
+
+  public void notePeers(PeerNews news, long time) {
+    apply(new Command.NotePeers(news), time);
   }
 
   public void peerGone(List<Gap> closed, long time) {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.intake;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.FiveMonitors;
@@ -78,11 +79,15 @@ class RelayTest {
   }
 
   private void add(int node) {
+    add(node, CompletableFuture.completedFuture(null));
+  }
+
+  private void add(int node, CompletableFuture<?> noted) {
     long since = Slices.firstMicro(SLICE);
     long end = Slices.lastMicro(SLICE);
     relay.add(
         new BatchHeader(node, 1, true, false, false, 0, 0, since, end, 0, 0, 0, 0, List.of()),
-        new byte[1]);
+        new byte[1], noted);
   }
 
   private void confirm(String peer, int node) {

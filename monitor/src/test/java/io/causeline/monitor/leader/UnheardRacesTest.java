@@ -1,8 +1,9 @@
 package io.causeline.monitor.leader;
 
+import io.causeline.wire.Digest;
+import io.causeline.report.PeerGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.causeline.engine.gap.LeftPeers;
 import io.causeline.ledger.StoredRules;
 import io.causeline.ledger.store.SimStore;
 import io.causeline.monitor.check.Rulebook;
@@ -86,13 +87,13 @@ class UnheardRacesTest {
   @Test
   void aPeerThatIsGoneLeavesRacesUncheckedForAWindowAfterThat() {
     run(UNTIL);
-    String id = LeftPeers.idPrefix("old") + "0-1";
+    String id = PeerGaps.idPrefix(Digest.of("old")) + "0-1";
     Instant since = Times.instant(150 * SECOND);
     Gap open = new Gap(id, List.of("race"), since, null, "left", null, null, null, List.of());
     store.submit(findings(List.of(open)), 201 * SECOND);
     assertThat(gaps()).isEmpty();
 
-    store.peerGone(LeftPeers.closed("old", Set.of(id), 202 * SECOND), 202 * SECOND);
+    store.peerGone(PeerGaps.closed(Digest.of("old"), Set.of(id), 202 * SECOND), 202 * SECOND);
 
     assertThat(gaps()).flatMap(Gap::rules).containsExactly("race");
     assertSpans(gaps().get(0), 202, 222);

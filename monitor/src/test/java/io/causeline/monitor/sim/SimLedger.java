@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.report.PeerNews;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -273,6 +274,11 @@ final class SimLedger implements AutoCloseable {
         String run, String name, long keyPrint, long begunAt, @Nullable String origin) {
       return write(time -> store.registerNode(run, name, keyPrint, begunAt, time))
           .thenApply(done -> stored.node(stored.nodeByRun().getOrDefault(run, 0)));
+    }
+
+    @Override
+    public CompletableFuture<Void> notePeers(PeerNews news) {
+      return write(time -> store.notePeers(news, time));
     }
 
     @Override

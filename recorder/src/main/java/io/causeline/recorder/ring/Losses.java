@@ -1,5 +1,7 @@
 package io.causeline.recorder.ring;
 
+import java.util.Objects;
+import io.causeline.wire.Notice.Peer.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.recorder.shipping.MeasuredClock;
@@ -31,16 +33,11 @@ public final class Losses {
   private static final int MISSED = Segment.LOSSES + 2;
   private static final int OTHER = Segment.LOSSES + 3;
   private static final int BLIND = Segment.LOSSES + 4;
-  private static final int PEER_DEPARTED = Segment.LOSSES + 5;
+  private static final int PEERS_CHANGED = Segment.LOSSES + 5;
   private static final int SOME_GONE = Segment.LOSSES + 6;
-
-  /** A count, and no flag. */
-  private static final int PEERS = Segment.LOSSES + 7;
 
   /** The time to which {@link #OTHER} reaches back, or 0. */
   private static final int OTHER_SINCE = Segment.LOSSES + 8;
-
-  private static final int LOST_SIGHT = Segment.LOSSES + 9;
 
   /** A time by which the application had been killed, or 0. */
   private static final int KILLED = Segment.LOSSES + 10;
@@ -62,14 +59,18 @@ public final class Losses {
 
   private static final int OTHER_TEXT = Segment.LOSSES + 16;
   private static final int BLIND_TEXT = OTHER_TEXT + TEXT_WORDS;
-  private static final int PEER_TEXT = BLIND_TEXT + TEXT_WORDS;
+  private static final int PEERS = BLIND_TEXT + TEXT_WORDS;
 
   /** Pairs of a time and a node. A thread claims the time, and then publishes the node. */
-  private static final int GONE = PEER_TEXT + TEXT_WORDS;
+  private static final int GONE = PEERS + PeerSlots.WORDS;
 
   static final int WORDS = GONE + 2 * GONE_MAX - Segment.LOSSES;
 
-  private final Set<String> unmonitored = ConcurrentHashMap.newKeySet();
+  private final PeerSlots peers = new PeerSlots(PEERS);
+
+  /** The sender's. A new node has told nothing, whatever an earlier one did. */
+  private @Nullable ToldPeers toldPeers;
+
   private volatile @Nullable String blindness;
   private volatile Memory memory;
 
@@ -145,27 +146,13 @@ public final class Losses {
   }
 
   public void unmonitoredPeer(String address, boolean present) {
-    if (present && unmonitored.add(address)) {
-      nameOnePeer(address);
-      add(PEERS, 1);
-    } else if (!present && unmonitored.remove(address)) {
-      nameOnePeer(address);
-      raise(PEER_DEPARTED);
-      add(PEERS, -1);
-    }
+    peers.note(memory, address, present ? Change.MET : Change.WENT);
+    raise(PEERS_CHANGED);
   }
 
-  /** The name stays as it was, since the peer has not gone. */
   public void lostSightOfPeer(String address) {
-    if (unmonitored.remove(address)) {
-      raise(LOST_SIGHT);
-      add(PEERS, -1);
-    }
-  }
-
-  /** The same peers give the same name, so the monitors can tell that one outlasted a restart. */
-  private void nameOnePeer(String otherwise) {
-    write(PEER_TEXT, unmonitored.stream().min(String::compareTo).orElse(otherwise));
+    peers.note(memory, address, Change.LEFT_BEHIND);
+    raise(PEERS_CHANGED);
   }
 
   public void countOwedReplies(EventKind earliest, int change) {
@@ -200,8 +187,12 @@ public final class Losses {
 
   private void write(int at, String text) {
     byte[] bytes = text.getBytes(UTF_8);
+    write(memory, at, Arrays.copyOf(bytes, Math.min(bytes.length, (TEXT_WORDS - 1) * Long.BYTES)));
+  }
+
+  static void write(Memory memory, int at, byte[] text) {
     Payload words = new Payload();
-    words.putBytes(Arrays.copyOf(bytes, Math.min(bytes.length, (TEXT_WORDS - 1) * Long.BYTES)));
+    words.putBytes(text);
     for (int word = words.at - 1; word >= 0; word--) {
       memory.setRelease(at + word, words.words[word]);
     }
@@ -210,8 +201,12 @@ public final class Losses {
   // The rest is the sender's.
 
   private String read(int at) {
+    return read(memory, at, TEXT_WORDS);
+  }
+
+  static String read(Memory memory, int at, int length) {
     Payload words = new Payload();
-    for (int word = 0; word < TEXT_WORDS; word++) {
+    for (int word = 0; word < length; word++) {
       words.putWord(memory.getVolatile(at + word));
     }
     words.at = 0;
@@ -247,9 +242,9 @@ public final class Losses {
     memory.setVolatile(KILLED, by);
   }
 
-  /** Declares a peer with no agent once more, after the batches that did so were dropped. */
-  public void repeatPeer() {
-    raise(PEER_DEPARTED);
+  /** Tells news of peers with no agent once more, after its batches were dropped. */
+  public void repeat(List<Notice.Peer> dropped) {
+    Objects.requireNonNull(toldPeers).repeat(dropped);
   }
 
   /** Whether anything was missed since the last call. */
@@ -263,9 +258,10 @@ public final class Losses {
     boolean events = lower(EVENTS_DROPPED);
     boolean other = lower(OTHER);
     boolean blind = isRaised(BLIND);
-    boolean present = isRaised(PEERS);
-    boolean departed = lower(PEER_DEPARTED);
-    boolean lostSight = lower(LOST_SIGHT);
+    if (lower(PEERS_CHANGED) || toldPeers == null) {
+      toldPeers = toldPeers == null ? new ToldPeers() : toldPeers;
+      toldPeers.update(peers.take(memory, from));
+    }
     long to = Math.max(from, clock.now());
 
     List<Notice> notices = new ArrayList<>();
@@ -290,13 +286,7 @@ public final class Losses {
         notices.add(new Notice.Loss(from, killedBy, Scope.OWED_RECEIVES, LossCause.KILLED));
       }
     }
-    if (present || departed || lostSight) {
-      notices.add(
-          new Notice.Loss(from, to, Scope.PEER, LossCause.peerWithoutAgent(read(PEER_TEXT))));
-    }
-    if (lostSight) {
-      notices.add(new Notice.Loss(from, to, Scope.PEER, LossCause.PEER_LEFT_BEHIND));
-    }
+    toldPeers.tell(from, to, notices);
     notices.addAll(takeGone());
     return notices;
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import java.util.List;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Losses;
@@ -319,6 +320,10 @@ public final class Encoder {
       completeThrough = Math.max(completeThrough, Slices.lastMicro(Slices.of(stoppedBy + 1)));
     }
     finishNow(false);
+  }
+
+  void repeat(List<Notice.Peer> dropped) {
+    losses.repeat(dropped);
   }
 
   private void finishBatch(boolean last) {

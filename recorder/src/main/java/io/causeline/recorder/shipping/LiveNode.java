@@ -101,7 +101,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   /** Whether it has been cut off since it began to close. */
   private boolean outstays;
 
-  private long lastBatchAboutPeer = -1;
+  private final UnconfirmedPeers peers = new UnconfirmedPeers();
   private @Nullable MeasuredClock clock;
   private @Nullable CapturePlan plan;
   private long planAppliedAt;
@@ -269,11 +269,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     spool.add(batch);
     followConfirmations();
     noteWhetherStillKnown();
-    // A hole in the batches tells the monitors what this node lost, but nothing about its peers.
-    if (isAboutPeer(batch)) {
-      lastBatchAboutPeer = spool.next() - 1;
-    } else if (lastBatchAboutPeer > uplink.acked() && lastBatchAboutPeer < spool.oldest()) {
-      losses.repeatPeer();
+    peers.add(BatchHeader.read(batch));
+    if (encoder != null) {
+      encoder.repeat(peers.takeIfDropped(uplink.acked(), spool.oldest()));
     }
     if (folder != null) {
       folder.keep(spool, uplink.acked(), uplink.isConnected());
@@ -300,15 +298,6 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       probeBatch = spool.next() - 1;
       probedAt = System.nanoTime();
     }
-  }
-
-  private static boolean isAboutPeer(byte[] batch) {
-    for (Notice notice : BatchHeader.read(batch).notices()) {
-      if (notice instanceof Notice.Loss loss && loss.scope() == Notice.Scope.PEER) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void startIfReady() {
@@ -526,7 +515,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
       noteUnheard();
     }
     spool.clear();
-    lastBatchAboutPeer = -1;
+    peers.clear();
     awaitedBatch = -1;
     probeBatch = -1;
     earlierToken = identity.node() == 0 ? earlierToken : identity.token();
