@@ -6,4 +6,8 @@
 
 **Cause.** Only a late pass states that peer's gap, in `GapBook.addLate`, and none reads time that has left the log. The silence's own gap stays, but names only the silent node. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run encore-1` shows it.
+**Fix.** Now [the ledger keeps the peers](../../decisions/peers-in-the-ledger.md). The first batch of a silent node that names a peer opens a gap from that batch's time, and the one that says it went closes the gap there.
+
+**Cost.** That gap reaches a second beyond the peer on each side. Its reason names `nodes gone`, though it closes by itself.
+
+**Tests.** `LastingLossTest.aPeerInASilenceThatOutlastsTheLogGetsItsGap`, which also has a peer that runs on, and `lab/finds/run encore-1`.

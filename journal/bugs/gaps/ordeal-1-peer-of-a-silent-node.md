@@ -16,5 +16,4 @@
 
 A peer that comes and goes in such time needs no gap of its own. That time's gap is for all nodes, and is never called checked. `aPeerInTimeThatIsNeverReadLiesUnderTheGapOfThatTime` shows it.
 
-One case is open (core-4d-unread): every node that knows the peer meets it **and** ends in that time, and the peer runs on. It takes an overload that outlasts the log.
-No slice that is read speaks of the peer, so only the monitor that took those batches in could tell. It keeps nothing of them through a restart.
+[core-4d-unread](core-4d-unread-peer.md) is the one that runs on.

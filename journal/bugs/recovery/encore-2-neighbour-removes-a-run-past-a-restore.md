@@ -6,4 +6,10 @@
 
 **Cause.** The living agent has the old cluster's id until the monitors turn its own node away. If they turn the dead node away first, `DeadNodeSearch.conclude` takes that for the word of the same cluster. Only a finder with no node asks whether there was a restore. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run encore-2` shows it.
+**Fix.** An agent removes a disowned node's files only once the monitors have confirmed a batch that its own node made after they first turned the other away. After a restore that never happens: its node joins anew, and it tells of the spool as of any from before a restore.
+
+**Not chosen.** Asking through a stand-in, as `causeline spool` does, would add an exited run under a living node's name.
+
+**Cost.** Such files stay 2 s longer.
+
+**Tests.** `DeadNodeSearchTest.anAgentKeepsADisownedNodesFilesUntilItKnowsOfItsOwnNode`, seen failing, has no race. `lab/finds/run encore-2` passes.

@@ -1,5 +1,9 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Digest;
+import io.causeline.report.PeerGaps;
+import io.causeline.report.PeerNews;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +95,29 @@ class LedgerTest {
 
     assertThat(ledger.view().openLosses()).isEmpty();
     assertThat(ledger.view().storage().outages()).anyMatch(Outage::endsPeer);
+  }
+
+  @Test
+  void peersAreKnownThroughARestartUntilAnOperatorSaysThatTheyHaveStopped() throws Exception {
+    NodeState node = ledger.registerNode("run", "dock", 0, 0, null).get();
+    long at = node.joinedAt();
+    var second = new PeerNews.Change("b", PeerNews.Kind.MET, at);
+    ledger.notePeers(new PeerNews(node.id(), at, "a", List.of(second))).get();
+    cluster.stop(0);
+    ledger = cluster.startAll().get(0);
+    ledger.setNodeStatus(node.id(), NodeState.Status.EXITED, at + 1).get();
+    assertThat(ledger.view().openLosses()).as("with no rule").isEmpty();
+
+    ledger.applyRules("one", List.of(new Definition("r", "1"))).get();
+    Set<String> open = ledger.view().openLosses();
+    assertThat(open)
+        .map(id -> ledger.archive().gap(id).orElseThrow().reason())
+        .singleElement()
+        .matches(it -> it.contains("1 more") && it.endsWith("nodes gone a'"));
+
+    ledger.peerGone(PeerGaps.closed(Digest.of("a"), open, ledger.view().rosterTime())).get();
+    ledger.applyRules("two", List.of(new Definition("s", "1"))).get();
+    assertThat(ledger.view().openLosses()).isEmpty();
   }
 
   @Test

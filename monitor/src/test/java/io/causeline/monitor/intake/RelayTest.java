@@ -55,6 +55,24 @@ class RelayTest {
   }
 
   @Test
+  void aBatchIsNotConfirmedBeforeTheLedgerHasItsNews() {
+    var stored = new CompletableFuture<Void>();
+    add(4, stored);
+    add(5, CompletableFuture.failedFuture(new IllegalStateException()));
+    for (int node = 4; node <= 5; node++) {
+      confirm("b", node);
+      confirm("e", node);
+    }
+    after(0);
+    assertThat(marks.of(4).nextBatch()).isZero();
+
+    stored.complete(null);
+    after(0);
+    assertThat(marks.of(4).nextBatch()).isEqualTo(2);
+    assertThat(marks.of(5).nextBatch()).isZero();
+  }
+
+  @Test
   void aHolderThatHasStoppedIsPassedOver() {
     IntStream.rangeClosed(1, 3).forEach(node -> confirm("b", node));
 
