@@ -7,7 +7,6 @@ import io.causeline.report.Gap;
 import io.causeline.report.KnownPeer;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerBook;
-import io.causeline.report.PeerGaps;
 import io.causeline.report.PeerNews;
 import io.causeline.wire.BatchHeader;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.causeline.engine;
 
-import io.causeline.wire.Digest;
-import io.causeline.report.PeerGaps;
 import static io.causeline.engine.Freight.PAID;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -11,14 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.PeerGaps;
 import io.causeline.report.Times;
 import io.causeline.rules.RuleException;
+import io.causeline.wire.Digest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,9 +1,9 @@
 package io.causeline.ledger;
 
-import io.causeline.report.PeerNews;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerNews;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import java.util.Map;

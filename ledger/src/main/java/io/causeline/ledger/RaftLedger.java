@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import io.causeline.report.PeerNews;
 import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.membership.Observer;
 import io.causeline.ledger.membership.Pauses;
@@ -29,6 +28,7 @@ import io.causeline.ledger.store.SubstituteGaps;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerNews;
 import io.causeline.wire.Sighting;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -180,7 +180,7 @@ public record View(
             Map.of(),
             Lineage.FIRST,
             ForgottenNodes.NONE,
- Set.of(),
+            Set.of(),
             List.of(),
             /* founding= */ false);
 

@@ -1,12 +1,12 @@
 package io.causeline.ledger;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.store.Head;
 import io.causeline.report.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

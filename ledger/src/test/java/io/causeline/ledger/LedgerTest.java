@@ -1,9 +1,5 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.Digest;
-import io.causeline.report.PeerGaps;
-import io.causeline.report.PeerNews;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,14 +12,18 @@ import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
 import io.causeline.report.Outage;
+import io.causeline.report.PeerGaps;
+import io.causeline.report.PeerNews;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
+import io.causeline.wire.Digest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

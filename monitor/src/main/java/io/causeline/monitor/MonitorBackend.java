@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.wire.Digest;
-import io.causeline.report.PeerGaps;
 import io.causeline.api.Backend;
 import io.causeline.api.Refusal;
 import io.causeline.api.SetFile;
@@ -14,8 +12,10 @@ import io.causeline.ledger.View;
 import io.causeline.monitor.peer.ClusterClock;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerGaps;
 import io.causeline.report.Story;
 import io.causeline.report.StoryQuery;
+import io.causeline.wire.Digest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

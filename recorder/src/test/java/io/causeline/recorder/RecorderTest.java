@@ -1,8 +1,5 @@
 package io.causeline.recorder;
 
-import io.causeline.wire.Notice.Peer.Change;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static io.causeline.wire.RecordKind.ASIDE;
 import static io.causeline.wire.RecordKind.DEAD_LETTER;
 import static io.causeline.wire.RecordKind.FAIL;
@@ -29,11 +26,14 @@ import io.causeline.wire.LossCause;
 import io.causeline.wire.Mark;
 import io.causeline.wire.NodeRanges;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Notice.Peer.Change;
 import io.causeline.wire.Role;
 import io.causeline.wire.Stamp;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

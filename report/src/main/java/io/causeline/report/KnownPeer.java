@@ -1,7 +1,7 @@
 package io.causeline.report;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One run of a peer with no agent, as the ledger stores it. Times are microseconds of cluster time.

@@ -81,7 +81,8 @@ public final class PeerGaps {
     List<String> ids = gaps.stream().map(Gap::id).filter(entry.openLosses()::contains).toList();
     return peers.stream()
         .filter(peer -> peer.unwatchedSince() != 0)
-        .filter(peer -> ids.stream().anyMatch(id -> id.startsWith(idPrefix(entry.digest(peer.name())))))
+        .filter(
+            peer -> ids.stream().anyMatch(id -> id.startsWith(idPrefix(entry.digest(peer.name())))))
         .flatMap(peer -> lostWith(peer, peers).stream())
         .toList();
   }

@@ -156,7 +156,8 @@ public record BatchHeader(
   }
 
   void write(ByteWriter out) {
-    boolean namesPeers = !notices.isEmpty() && notices.stream().anyMatch(Notice.Peer.class::isInstance);
+    boolean namesPeers =
+        !notices.isEmpty() && notices.stream().anyMatch(Notice.Peer.class::isInstance);
     out.int8(namesPeers ? FORMAT_WITH_PEERS : FORMAT_VERSION);
     out.int8((opensSlice ? 1 : 0) | (last ? 2 : 0) | (abandonsEntities ? 4 : 0));
     out.varint(since).varint(node).varint(number).varint(firstSeq).varint(records);

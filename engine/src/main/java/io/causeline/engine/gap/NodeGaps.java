@@ -1,6 +1,5 @@
 package io.causeline.engine.gap;
 
-import io.causeline.report.PeerGaps;
 import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
@@ -11,6 +10,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Gap;
 import io.causeline.report.InstalledClause;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerGaps;
 import io.causeline.report.Times;
 import io.causeline.wire.LossCause;
 import java.util.HashMap;
@@ -53,11 +53,7 @@ final class NodeGaps {
   /** A silence as the ledger has it. {@code to} is {@code Long.MAX_VALUE} while it lasts. */
   private record Silence(long since, long to) {}
 
-  NodeGaps(
-      Gaps gaps,
-      Progress progress,
-      NodesById roster,
-      Incidents incidents) {
+  NodeGaps(Gaps gaps, Progress progress, NodesById roster, Incidents incidents) {
     this.incidents = incidents;
     this.gaps = gaps;
     this.progress = progress;

@@ -26,8 +26,7 @@ class NodeGapsTest {
   private final Progress progress = new Progress();
   private final Gaps gaps = new Gaps(progress);
   private final NodesById roster = new NodesById();
-  private final NodeGaps nodeGaps =
-      new NodeGaps(gaps, progress, roster, new Incidents());
+  private final NodeGaps nodeGaps = new NodeGaps(gaps, progress, roster, new Incidents());
 
   @Test
   void aGapThatWasStatedAheadTakesInARuleInstalledMeanwhile() throws RuleException {

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.PeerNews;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -18,6 +17,7 @@ import io.causeline.ledger.StoredWebhook;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerNews;
 import io.causeline.report.ViolatedTrigger;
 import io.causeline.wire.Sighting;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.PeerBook;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.causeline.ledger.Format;
 import io.causeline.ledger.Ledger;
@@ -18,6 +17,7 @@ import io.causeline.report.Cause;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerBook;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;

@@ -1,8 +1,7 @@
 package io.causeline.monitor.intake;
 
-import io.causeline.engine.gap.PeerWords;
-import io.causeline.report.PeerNews;
 import io.causeline.engine.gap.Joins;
+import io.causeline.engine.gap.PeerWords;
 import io.causeline.engine.gap.UnheardRun;
 import io.causeline.engine.host.Timing;
 import io.causeline.ledger.Ledger;
@@ -21,6 +20,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.PeerNews;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.DatedPlan;
 import io.causeline.wire.FinishedBatch;

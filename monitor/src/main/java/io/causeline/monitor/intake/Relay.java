@@ -1,6 +1,5 @@
 package io.causeline.monitor.intake;
 
-import java.util.concurrent.CompletableFuture;
 import io.causeline.engine.host.Timing;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.report.PeerNews;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.ledger.CurrentArchive;
@@ -15,6 +14,7 @@ import io.causeline.ledger.membership.Voter;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
+import io.causeline.report.PeerNews;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package io.causeline.monitor.intake;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.monitor.peer.FiveMonitors;
@@ -10,6 +9,7 @@ import io.causeline.wire.ByteWriter;
 import io.causeline.wire.Slices;
 import io.causeline.wire.Stamp;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -105,7 +105,8 @@ class RelayTest {
     long end = Slices.lastMicro(SLICE);
     relay.add(
         new BatchHeader(node, 1, true, false, false, 0, 0, since, end, 0, 0, 0, 0, List.of()),
-        new byte[1], noted);
+        new byte[1],
+        noted);
   }
 
   private void confirm(String peer, int node) {

@@ -1,7 +1,5 @@
 package io.causeline.monitor.leader;
 
-import io.causeline.wire.Digest;
-import io.causeline.report.PeerGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.ledger.StoredRules;
@@ -10,7 +8,9 @@ import io.causeline.monitor.check.Rulebook;
 import io.causeline.monitor.peer.Counters;
 import io.causeline.report.Findings;
 import io.causeline.report.Gap;
+import io.causeline.report.PeerGaps;
 import io.causeline.report.Times;
+import io.causeline.wire.Digest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

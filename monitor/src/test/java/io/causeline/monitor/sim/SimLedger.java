@@ -1,6 +1,5 @@
 package io.causeline.monitor.sim;
 
-import io.causeline.report.PeerNews;
 import static io.causeline.monitor.sim.Timeline.MILLI;
 import static io.causeline.monitor.sim.Timeline.SECOND;
 
@@ -15,6 +14,7 @@ import io.causeline.report.Findings;
 import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.report.PeerNews;
 import io.causeline.report.Report;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

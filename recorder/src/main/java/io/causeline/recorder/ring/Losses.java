@@ -1,19 +1,17 @@
 package io.causeline.recorder.ring;
 
-import java.util.Objects;
-import io.causeline.wire.Notice.Peer.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.causeline.recorder.shipping.MeasuredClock;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import io.causeline.wire.Notice.Peer.Change;
 import io.causeline.wire.Notice.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

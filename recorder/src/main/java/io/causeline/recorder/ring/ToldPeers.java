@@ -18,7 +18,9 @@ final class ToldPeers {
     NavigableSet<String> before = present;
     present = new TreeSet<>();
     for (Notice.Peer slot : slots) {
-      if (slot.change() == Change.MET && present.add(slot.name()) && !before.contains(slot.name())) {
+      if (slot.change() == Change.MET
+          && present.add(slot.name())
+          && !before.contains(slot.name())) {
         untold.add(slot);
       }
     }

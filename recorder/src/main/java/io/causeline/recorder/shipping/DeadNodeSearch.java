@@ -83,7 +83,9 @@ final class DeadNodeSearch implements RemainsFinder.Taker {
     history.recoveredAt = moment;
   }
 
-  /** The monitors have confirmed a batch of the finder's own node, which it sent after this time. */
+  /**
+   * The monitors have confirmed a batch of the finder's own node, which it sent after this time.
+   */
   void ownNodeWasKnownAt(long nanoTime) {
     ownNodeKnownAt = nanoTime;
   }

@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipping;
 
-import java.util.List;
 import io.causeline.recorder.KeyedHash;
 import io.causeline.recorder.ring.HalfWrittenSlots;
 import io.causeline.recorder.ring.Losses;
@@ -17,6 +16,7 @@ import io.causeline.wire.Notice;
 import io.causeline.wire.Slices;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**

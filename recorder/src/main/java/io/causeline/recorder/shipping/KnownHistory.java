@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a finder knows of its monitors' history. An agent has that from its own welcome. A finder
- * with no node asks whenever one is disowned, since a restore may be the reason. An agent then waits
- * to see whether its own node is still known.
+ * with no node asks whenever one is disowned, since a restore may be the reason. An agent then
+ * waits to see whether its own node is still known.
  */
 final class KnownHistory {
   /** {@link DeadNodeSearch#ANY_CLUSTER} until it is known. */

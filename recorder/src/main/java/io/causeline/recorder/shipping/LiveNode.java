@@ -14,7 +14,6 @@ import io.causeline.wire.BatchHeader;
 import io.causeline.wire.CapturePlan;
 import io.causeline.wire.DatedPlan;
 import io.causeline.wire.LossCause;
-import io.causeline.wire.Notice;
 import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;

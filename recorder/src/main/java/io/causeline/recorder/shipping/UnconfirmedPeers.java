@@ -1,12 +1,12 @@
 package io.causeline.recorder.shipping;
 
-import java.util.stream.Stream;
 import io.causeline.wire.BatchHeader;
 import io.causeline.wire.Notice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The news of peers with no agent in batches that no monitor has confirmed. A hole in the batches
