@@ -156,8 +156,8 @@ public final class PeerBook {
     long knownAt = rest.knownAt();
     for (int other : rest.knowers()) {
       NodeState state = entry.node(other);
-      boolean isSilent = state != null && state.status() == Status.SILENT;
-      knownAt = Math.max(knownAt, isSilent ? state.since() : entry.time());
+      long until = state != null && state.status() == Status.SILENT ? state.since() : entry.time();
+      knownAt = Math.max(knownAt, until);
     }
     boolean isItsEnd = peer.goneAt() == 0 && at >= knownAt - PARTING_MICROS;
     keep(isItsEnd ? rest.withGoneAt(at) : rest, at, entry);
