@@ -1,5 +1,8 @@
 package io.causeline.monitor;
 
+import io.causeline.wire.LossCause;
+import io.causeline.wire.Notice;
+import io.causeline.wire.BatchWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
@@ -203,6 +206,39 @@ class RestoreTest extends WithMonitors {
                             List.of("app").equals(gap.nodes()) && gap.from().isBefore(rolledBack)));
   }
 
+  @Test
+  void aNodeThatWasDeclaredGoneGetsAGapOnlyIfItsRemainsShowThatItRanOn() throws IOException {
+    ApiClient client = start(1);
+    client.applyRules("test.rules", RULES);
+    var welcome =
+        (AgentMessage.Welcome) answerTo(new AgentMessage.Hello("app", 1, 0, 0, 0, 0, 0, 0, 0));
+    long end = welcome.joinedAt() + 10;
+    bring(welcome, new AgentMessage.Goodbye(-1, false, end));
+    for (long lastEvent : new long[] {end - 1, end + 1}) {
+      BatchWriter left = new BatchWriter(welcome.node());
+      left.notice(new Notice.Loss(lastEvent, lastEvent, Notice.Scope.ALL, LossCause.RING_FULL));
+      var batch = new AgentMessage.Batch(left.finish(end + 1000, 0, 1, false));
+      bring(welcome, batch, new AgentMessage.Goodbye(0, false, end + 1000));
+
+      assertThat(client.gaps())
+          .filteredOn(gap -> gap.reason().contains("declared gone"))
+          .hasSize(lastEvent > end ? 1 : 0);
+    }
+  }
+
+  /** Speaks as a finder, until the monitor hangs up. */
+  private void bring(AgentMessage.Welcome node, AgentMessage... messages) throws IOException {
+    try (Socket finder = connect(addresses.get(0).agentPort(), Access.AGENT)) {
+      var hello =
+          new AgentMessage.Hello("app", 1, node.cluster(), node.node(), 0, 0, 0, 0, 0, "", 0, true);
+      assertThat(ask(finder, AgentMessages.encode(hello))).isInstanceOf(AgentMessage.Welcome.class);
+      for (AgentMessage message : messages) {
+        finder.getOutputStream().write(AgentMessages.encode(message));
+      }
+      finder.getInputStream().readAllBytes();
+    }
+  }
+
   private AgentMessage answerTo(AgentMessage.Hello hello) {
     return eventually()
         .until(
@@ -241,7 +277,7 @@ class RestoreTest extends WithMonitors {
               1,
               0,
               "",
-              present.appliedAt() - earlier);
+              present.appliedAt() - earlier, false);
       assertThat(ask(port, Access.AGENT, AgentMessages.encode(hello)))
           .isInstanceOf(earlier == 0 ? AgentMessage.Welcome.class : AgentMessage.Refused.class);
     }

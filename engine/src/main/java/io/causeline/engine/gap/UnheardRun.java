@@ -27,8 +27,23 @@ public final class UnheardRun {
     if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD || loss.from() >= node.joinedAt()) {
       return List.of();
     }
-    var owner = new LossGaps.Node(node.name(), node.joinedAt(), /* hasEnded= */ false);
-    return Loss.of(Announcement.of(node.id(), loss)).stream()
+    return gaps(node.id(), node.name(), node.joinedAt(), loss, rules);
+  }
+
+  /** The gaps for a JVM that ran on until this time, after it was declared gone. */
+  public static List<Gap> afterItsEnd(NodeState node, long until, RuleEdition rules) {
+    String text = "it ran on after it was declared gone";
+    var loss =
+        new Notice.Loss(
+            node.since(), until, Notice.Scope.ALL, LossCause.of(LossCause.Kind.RAN_UNHEARD, text));
+    // Under the node's own number, these would merge with the gaps from before it joined.
+    return gaps(-node.id(), node.name(), Long.MAX_VALUE, loss, rules);
+  }
+
+  private static List<Gap> gaps(
+      int number, String name, long heardFrom, Notice.Loss loss, RuleEdition rules) {
+    var owner = new LossGaps.Node(name, heardFrom, /* hasEnded= */ false);
+    return Loss.of(Announcement.of(number, loss)).stream()
         .flatMap(each -> LossGaps.of(each, owner, rules).stream())
         .filter(part -> !part.rules().isEmpty())
         .map(UnheardRun::gap)

@@ -94,6 +94,9 @@ public final class Intake implements FetchServer.Spools {
     /** The welcome of a new node, while it waits for the latest rules to be compiled. */
     @Nullable Runnable postponed;
 
+    /** Null unless the caller brings what a node has left that was declared gone. */
+    @Nullable Afterlife afterlife;
+
     boolean off;
     AgentMessage.@Nullable Goodbye goodbye;
     boolean ending;
@@ -126,6 +129,8 @@ public final class Intake implements FetchServer.Spools {
       greet(link, hello);
     } else if (message instanceof AgentMessage.Ping ping && session != null) {
       answer(session, ping);
+    } else if (session != null && session.afterlife != null) {
+      hearOut(session, session.afterlife, message);
     } else if (message instanceof AgentMessage.Batch batch
         && session != null
         && session.node != 0) {
@@ -332,7 +337,10 @@ public final class Intake implements FetchServer.Spools {
   private void resume(Session session, AgentMessage.Hello hello) {
     View view = around.ledger().view();
     NodeState node = nodeOf(hello, view);
-    if (node != null) {
+    if (node != null && node.status() == Status.GONE && hello.bringsRemains()) {
+      session.afterlife = new Afterlife(node);
+      sendWelcome(session, node, hello.oldestBatch(), view);
+    } else if (node != null) {
       welcome(session, hello, node);
     } else if (RolledBackRuns.mayBeOne(hello, run(hello), view)) {
       long since = RolledBackRuns.unheardSince(view);
@@ -343,6 +351,23 @@ public final class Intake implements FetchServer.Spools {
               .registerNode(run(hello), hello.name(), hello.keyPrint(), since, null)
               .thenComposeAsync(this::endUnheard, thread),
           done -> disown(session));
+    } else {
+      disown(session);
+    }
+  }
+
+  /** The finder keeps its files until it is disowned, and by then any gap is stored. */
+  private void hearOut(Session session, Afterlife afterlife, AgentMessage message) {
+    if (message instanceof AgentMessage.Batch batch) {
+      BatchHeader header = vetted(session.link, afterlife.node.id(), batch.bytes());
+      if (header != null) {
+        afterlife.take(header);
+        session.link.send(new AgentMessage.Ack(header.number()));
+      }
+    } else if (afterlife.hasRunOn()) {
+      long until = Math.min(afterlife.ranUntil(), around.clock().now());
+      List<Gap> gaps = UnheardRun.afterItsEnd(afterlife.node, until, rulebook.current().rules());
+      whenStored(session, around.ledger().flag(gaps, 0), done -> disown(session));
     } else {
       disown(session);
     }
@@ -445,36 +470,49 @@ public final class Intake implements FetchServer.Spools {
     NodeMarks.Mark mark = marks.of(node.id());
     session.cursor = new SpoolCursor(mark);
     session.members = view.members();
+    sendWelcome(session, node, mark.nextBatch(), view);
+    sendPlan(session, view);
+    acknowledge(session);
+  }
+
+  private void sendWelcome(Session session, NodeState node, long nextBatch, View view) {
     session.link.send(
         new AgentMessage.Welcome(
             around.peers().lineage(),
             node.id(),
             node.joinedAt(),
             view.lineage().lostThrough(),
-            mark.nextBatch(),
+            nextBatch,
             addresses(view)));
-    sendPlan(session, view);
-    acknowledge(session);
   }
 
   private static List<String> addresses(View view) {
     return view.members().stream().map(Member::agentAddress).toList();
   }
 
-  private void take(Session session, byte[] batch) {
+  /** Null if the agent has been turned away for this batch. */
+  private @Nullable BatchHeader vetted(AgentLink link, int node, byte[] batch) {
     BatchHeader header;
     try {
       header = BatchHeader.read(batch);
     } catch (WireException e) {
-      reject(session.link, "a malformed batch: " + e.getMessage());
-      return;
+      reject(link, "a malformed batch: " + e.getMessage());
+      return null;
     }
-    if (header.node() != session.node) {
-      reject(session.link, "node " + session.node + " sent a batch of node " + header.node());
-      return;
+    if (header.node() != node) {
+      reject(link, "node " + node + " sent a batch of node " + header.node());
+      return null;
     }
     if (header.watermark() > around.clock().now() + AHEAD_MICROS_MAX) {
-      reject(session.link, "a batch is dated after the cluster's time");
+      reject(link, "a batch is dated after the cluster's time");
+      return null;
+    }
+    return header;
+  }
+
+  private void take(Session session, byte[] batch) {
+    BatchHeader header = vetted(session.link, session.node, batch);
+    if (header == null) {
       return;
     }
     for (Notice notice : header.notices()) {

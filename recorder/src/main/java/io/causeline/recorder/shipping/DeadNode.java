@@ -59,6 +59,7 @@ public final class DeadNode implements Uplink.Source {
   private long wanted;
 
   private @Nullable LeftBatches batches;
+  private boolean bringsRemains = true;
   private boolean othersMayHaveMore;
   private AgentMessage.@Nullable Goodbye goodbye;
   private @Nullable Outcome outcome;
@@ -67,7 +68,9 @@ public final class DeadNode implements Uplink.Source {
   public static DeadNode withoutFiles(
       Identity node, @Nullable KilledSegment segment, Dialer dialer, RecorderConfig config) {
     var remains = new Remains(node, null, null, () -> segment, false);
-    return new DeadNode(remains, new Death(config.localNanos().getAsLong()), dialer, config);
+    var dead = new DeadNode(remains, new Death(config.localNanos().getAsLong()), dialer, config);
+    dead.bringsRemains = segment != null;
+    return dead;
   }
 
   DeadNode(Remains remains, Death death, Dialer dialer, RecorderConfig config) {
@@ -183,6 +186,11 @@ public final class DeadNode implements Uplink.Source {
   public int planVersion() {
     BatchHeader latest = batches == null ? null : batches.latest();
     return latest == null ? 0 : latest.planVersion();
+  }
+
+  @Override
+  public boolean bringsRemains() {
+    return bringsRemains;
   }
 
   @Override

@@ -26,7 +26,7 @@ public record Identity(String name, long token, long cluster, int node, long key
       int planVersion,
       long earlierToken,
       String origin,
-      long planAppliedAt) {
+      long planAppliedAt, boolean bringsRemains) {
     return new AgentMessage.Hello(
         name,
         token,
@@ -38,6 +38,6 @@ public record Identity(String name, long token, long cluster, int node, long key
         planVersion,
         earlierToken,
         origin,
-        planAppliedAt);
+        planAppliedAt, bringsRemains);
   }
 }

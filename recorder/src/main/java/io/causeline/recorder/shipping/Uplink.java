@@ -49,6 +49,10 @@ final class Uplink {
       return "";
     }
 
+    default boolean bringsRemains() {
+      return false;
+    }
+
     void welcomed(AgentMessage.Welcome welcome);
 
     void planned(AgentMessage.Plan plan);
@@ -224,7 +228,7 @@ final class Uplink {
         source.planVersion(),
         source.earlierToken(),
         source.origin(),
-        source.planAppliedAt());
+        source.planAppliedAt(), source.bringsRemains() && !mayHaveEnded);
   }
 
   private void handle(MonitorCall from, AgentMessage message, long now) throws IOException {
@@ -256,7 +260,9 @@ final class Uplink {
   }
 
   private void refused(AgentMessage.Refused refused) throws IOException {
-    if (refused.reason() == AgentMessage.Reason.UNKNOWN_NODE && mayHaveEnded) {
+    // A monitor that takes a goodbye hangs up with no answer.
+    boolean hadEndedBefore = saidGoodbye && source.bringsRemains();
+    if (refused.reason() == AgentMessage.Reason.UNKNOWN_NODE && mayHaveEnded && !hadEndedBefore) {
       finished = true;
     } else if (refused.reason() == AgentMessage.Reason.UNKNOWN_NODE) {
       acked = -1;

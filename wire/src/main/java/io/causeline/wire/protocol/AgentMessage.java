@@ -27,6 +27,7 @@ public sealed interface AgentMessage {
    * @param earlierToken that of the node whose place a new one takes; 0 if there is none
    * @param origin the text of a new node's {@link io.causeline.wire.Origin}, or empty
    * @param planAppliedAt as in its latest {@link io.causeline.wire.DatedPlan}; 0 if it is not known
+   * @param bringsRemains whether the node is dead, and the caller has batches that it left
    */
   record Hello(
       String name,
@@ -39,7 +40,8 @@ public sealed interface AgentMessage {
       int planVersion,
       long earlierToken,
       String origin,
-      long planAppliedAt)
+      long planAppliedAt,
+      boolean bringsRemains)
       implements AgentMessage {
     public Hello(
         String name,
@@ -62,7 +64,7 @@ public sealed interface AgentMessage {
           planVersion,
           earlierToken,
           "",
-          0);
+          0, false);
     }
 
     /** For how long a new node's events may have gone unrecorded. */

@@ -146,11 +146,14 @@ public final class AgentMessages {
       out.writeLong(hello.micros());
       out.writeInt(hello.planVersion());
       out.writeLong(hello.earlierToken());
-      if (!hello.origin().isEmpty() || hello.planAppliedAt() != 0) {
+      if (!hello.origin().isEmpty() || hello.planAppliedAt() != 0 || hello.bringsRemains()) {
         out.writeUTF(hello.origin());
       }
-      if (hello.planAppliedAt() != 0) {
+      if (hello.planAppliedAt() != 0 || hello.bringsRemains()) {
         out.writeLong(hello.planAppliedAt());
+      }
+      if (hello.bringsRemains()) {
+        out.writeBoolean(true);
       }
     } else if (message instanceof AgentMessage.Welcome welcome) {
       out.writeByte(WELCOME);
@@ -265,7 +268,8 @@ public final class AgentMessages {
         in.readInt(),
         in.readLong(),
         in.available() > 0 ? in.readUTF() : "",
-        in.available() > 0 ? in.readLong() : 0);
+        in.available() > 0 ? in.readLong() : 0,
+ in.available() > 0 && in.readBoolean());
   }
 
   private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {
