@@ -92,11 +92,12 @@ final class GateCommand implements Callable<Integer> {
     GateWait wait = new GateWait();
     await(
         () -> {
+          jvms.watch();
           boolean ended = jvms.left().isEmpty();
           return wait.isOver(jvms.maySendMore(), client.status()) && ended;
         });
     List<ProcessHandle> left = jvms.left();
-    List<ProcessHandle> applications = left.stream().filter(GatedJvms::hasFramework).toList();
+    List<ProcessHandle> applications = left.stream().filter(it -> jvms.hasFramework(it.pid())).toList();
     Status status = wait.status();
 
     ReportSearch all = new ReportSearch(null, null, null, null, null, null);
@@ -111,6 +112,11 @@ final class GateCommand implements Callable<Integer> {
     long unheard = jvms.withActors() - status.nodes().size();
     if (unheard > 0) {
       failures.add(Text.count(unheard, "JVM") + " with an actor system never reached the monitor");
+    }
+    for (long pid : jvms.withoutAgent()) {
+      failures.add(
+          "process %d was a JVM with Pekko or Akka and no agent; pass JAVA_TOOL_OPTIONS on to it"
+              .formatted(pid));
     }
     if (status.nodes().stream().noneMatch(GateResult::isLive)) {
       applications.forEach(

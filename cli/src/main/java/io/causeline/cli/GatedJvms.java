@@ -1,5 +1,13 @@
 package io.causeline.cli;
 
+import java.io.File;
+import java.util.zip.ZipEntry;
+import java.util.regex.Pattern;
+import java.util.concurrent.TimeUnit;
+import java.util.HashSet;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Map;
 import io.causeline.wire.GateRoll;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +25,16 @@ final class GatedJvms {
   private static final List<String> ACTOR_SYSTEMS =
       List.of("org/apache/pekko/actor/ActorSystem.class", "akka/actor/ActorSystem.class");
 
+  /** The framework's jar inside an application's, as Spring Boot packs it. */
+  private static final Pattern INNER_JAR = Pattern.compile("(.*/)?(pekko|akka)-actor_[^/]*\\.jar");
+
+  /** Starting an actor system takes a JVM several times as long. */
+  private static final long WATCH_MILLIS = 50;
+
   private final Offspring offspring = new Offspring();
+  private final Set<Long> withoutAgent = new TreeSet<>();
+  private final Set<Long> unableToSign = new HashSet<>();
+  private final Set<Map<String, Object>> otherFiles = new HashSet<>();
   private final Path roll;
 
   GatedJvms(Path folder) throws IOException {
@@ -29,12 +46,50 @@ final class GatedJvms {
     ProcessBuilder builder = offspring.marked(command).inheritIO();
     String options = "\"%s\" \"-D%s=%s\"".formatted(agent, GateRoll.PROPERTY, roll);
     builder.environment().merge("JAVA_TOOL_OPTIONS", options, (own, added) -> own + " " + added);
-    return builder.start().waitFor();
+    Process process = builder.start();
+    while (!process.waitFor(WATCH_MILLIS, TimeUnit.MILLISECONDS)) {
+      watch();
+    }
+    return process.exitValue();
+  }
+
+  /** Notes the JVMs that would leave no trace once they have ended. */
+  void watch() {
+    for (long pid : offspring.glance()) {
+      if (withoutAgent.contains(pid) || unableToSign.contains(pid) || !isJvm(pid)) {
+        continue;
+      }
+      String options = Offspring.read(pid, "environ") + Offspring.read(pid, "cmdline");
+      if (options.contains("-D" + GateRoll.PROPERTY)) {
+        if (hasThread(pid, GateRoll.THREAD)) {
+          unableToSign.add(pid);
+        }
+      } else if (!options.contains(SENDER) && isJvm(pid) && hasFramework(pid)) {
+        // One that is exiting shows no options, and is then no JVM any more.
+        withoutAgent.add(pid);
+      }
+    }
+  }
+
+  /** The ids of the JVMs that had the framework and not the gate's agent. */
+  Set<Long> withoutAgent() {
+    return withoutAgent;
+  }
+
+  private static boolean isJvm(long pid) {
+    return Offspring.read(pid, "maps").contains("/libjvm.so");
+  }
+
+  private static boolean hasThread(long pid, String name) {
+    String[] threads = new File("/proc/" + pid + "/task").list();
+    return threads != null
+        && Stream.of(threads)
+            .anyMatch(id -> Offspring.read(pid, "task/" + id + "/comm").strip().equals(name));
   }
 
   /** How many JVMs have started an actor system, whether or not they reached the monitor. */
   long withActors() throws IOException {
-    return Files.size(roll);
+    return Files.size(roll) + unableToSign.size();
   }
 
   /** The command's processes that still run. Any of them may yet start an actor system. */
@@ -51,17 +106,35 @@ final class GatedJvms {
    * Tells an application from a build tool's daemon. A JVM opens every jar of its class path to
    * find the agent, which comes last.
    */
-  static boolean hasFramework(ProcessHandle process) {
-    try (Stream<Path> open = Files.list(Path.of("/proc", String.valueOf(process.pid()), "fd"))) {
-      return open.filter(Files::isRegularFile).anyMatch(GatedJvms::isFramework);
+  boolean hasFramework(long pid) {
+    try (Stream<Path> open = Files.list(Path.of("/proc", String.valueOf(pid), "fd"))) {
+      return open.filter(Files::isRegularFile).anyMatch(this::isFramework);
     } catch (IOException | UncheckedIOException ended) {
       return false;
     }
   }
 
-  private static boolean isFramework(Path file) {
+  private boolean isFramework(Path descriptor) {
+    try {
+      var file = Files.readAttributes(descriptor, "fileKey,size");
+      if (otherFiles.contains(file)) {
+        return false;
+      }
+      boolean found = holdsFramework(descriptor);
+      // The process may have given the descriptor to another file meanwhile.
+      if (!found && file.equals(Files.readAttributes(descriptor, "fileKey,size"))) {
+        otherFiles.add(file);
+      }
+      return found;
+    } catch (IOException closed) {
+      return false;
+    }
+  }
+
+  private static boolean holdsFramework(Path file) {
     try (ZipFile jar = new ZipFile(file.toFile())) {
-      return ACTOR_SYSTEMS.stream().anyMatch(name -> jar.getEntry(name) != null);
+      return ACTOR_SYSTEMS.stream().anyMatch(name -> jar.getEntry(name) != null)
+ || jar.stream().map(ZipEntry::getName).anyMatch(it -> it.endsWith(".jar") && INNER_JAR.matcher(it).matches());
     } catch (IOException noJar) {
       return false;
     }

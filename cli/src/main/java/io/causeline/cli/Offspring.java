@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.causeline.api.Refusal;
@@ -30,6 +31,8 @@ final class Offspring {
    */
   private final long limit = ThreadLocalRandom.current().nextLong(1L << 59, 1L << 60);
 
+  private final Set<String> strangers = new HashSet<>();
+
   ProcessBuilder marked(List<String> command) throws IOException, InterruptedException {
     var lookUp = new ProcessBuilder("/bin/sh", "-c", "command -v -- \"$0\"", command.get(0));
     if (lookUp.redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor() != 0) {
@@ -56,8 +59,8 @@ final class Offspring {
     Set<String> listed = new HashSet<>();
     // The second listing also finds a child whose id has wrapped around to below its parent's.
     for (int calmListings = 0; calmListings < 2; calmListings++) {
-      for (String name : Objects.requireNonNullElse(new File("/proc").list(), new String[0])) {
-        if (Character.isDigit(name.charAt(0)) && listed.add(name)) {
+      for (String name : allIds()) {
+        if (listed.add(name)) {
           long pid = Long.parseLong(name);
           boolean marked = isMarked(pid);
           Optional<ProcessHandle> process = ProcessHandle.of(pid);
@@ -70,6 +73,32 @@ final class Offspring {
       }
     }
     return found;
+  }
+
+  /** A quick look for those that run now, which reads no other process twice. */
+  List<Long> glance() {
+    Set<String> all = Set.copyOf(allIds());
+    strangers.retainAll(all);
+    List<Long> found = new ArrayList<>();
+    for (String name : all) {
+      if (strangers.contains(name)) {
+        continue;
+      }
+      long pid = Long.parseLong(name);
+      if (isMarked(pid)) {
+        found.add(pid);
+      } else if (!read(pid, "cmdline").isEmpty() && !isMarked(pid)) {
+        // The first reading may have fallen in an exec.
+        strangers.add(name);
+      }
+    }
+    return found;
+  }
+
+  private static List<String> allIds() {
+    return Stream.of(Objects.requireNonNullElse(new File("/proc").list(), new String[0]))
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .toList();
   }
 
   private boolean isMarked(long pid) {

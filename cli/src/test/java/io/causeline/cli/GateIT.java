@@ -110,6 +110,22 @@ class GateIT {
   }
 
   @Test
+  void failsOnAJvmWithNoAgentAndOnOneThatReachesNeitherMonitorNorFolder() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String sandbox =
+          "s/monitors=[0-9.:]*/monitors=127.0.0.1:%d/; s#/roll#/absent/roll#"
+              .formatted(silent.getLocalPort());
+      String script =
+          "env -i %2$s & JAVA_TOOL_OPTIONS=$(echo \"$JAVA_TOOL_OPTIONS\" | sed '%1$s') %2$s; wait"
+              .formatted(sandbox, "\"$0\" -cp \"$1\" \"$2\"");
+
+      assertThat(gateOfScript(60, APPLICATION, script).out())
+          .containsOnlyOnce("was a JVM with Pekko or Akka and no agent")
+          .contains("FAILED: 1 JVM with an actor system never reached the monitor");
+    }
+  }
+
+  @Test
   void failsOnAJvmThatMayStillStartAnActorSystem() throws Exception {
     String waits =
         """

@@ -1,5 +1,6 @@
 package io.causeline.wire;
 
+import java.util.concurrent.Semaphore;
 import java.io.FileOutputStream;
 import java.io.IOException;
 
@@ -11,6 +12,9 @@ public final class GateRoll {
   /** The system property that names the file. */
   public static final String PROPERTY = "causeline.roll";
 
+  /** A JVM that cannot write to the file has a thread of this name, which Linux shows the gate. */
+  public static final String THREAD = "causeline-roll";
+
   private GateRoll() {}
 
   public static void sign() {
@@ -20,7 +24,14 @@ public final class GateRoll {
         roll.write('+');
       } catch (IOException e) {
         System.err.println("causeline: the gate may not know of this JVM: " + e.getMessage());
+        Thread sign = new Thread(GateRoll::stay, THREAD);
+        sign.setDaemon(true);
+        sign.start();
       }
     }
+  }
+
+  private static void stay() {
+    new Semaphore(0).acquireUninterruptibly();
   }
 }
