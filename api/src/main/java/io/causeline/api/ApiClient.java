@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.wire.Origin;
 import io.causeline.ledger.ReportSearch;
 import io.causeline.ledger.Retention;
 import io.causeline.ledger.StoredFindings;
@@ -371,6 +372,10 @@ public final class ApiClient {
 
   public void allNodesAreBack() {
     write("/api/v1/nodes/all-back", new Requests.Nothing());
+  }
+
+  public void noteEnd(int id, Origin.SeenEnd end) {
+    write("/api/v1/nodes/end-seen", new Requests.EndSeen(id, end));
   }
 
   public void runGone(int id) {

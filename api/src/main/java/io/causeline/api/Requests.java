@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import io.causeline.wire.Origin;
 import java.util.List;
 
 /** The small JSON bodies that the client and the server share. */
@@ -33,6 +34,8 @@ final class Requests {
 
   /** One run of a node. */
   record Run(int id) {}
+
+  record EndSeen(int id, Origin.SeenEnd end) {}
 
   record Replace(String name, String with) {}
 

@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.wire.Origin.SeenEnd;
 import io.causeline.wire.Origin;
 import io.fabric8.kubernetes.api.model.ContainerState;
 import io.fabric8.kubernetes.api.model.ContainerStateTerminated;
@@ -54,19 +55,27 @@ final class KubernetesEnds {
   /** By name, the boots of the nodes that are not shut down. Several nodes can share a kernel. */
   private final Map<String, String> runningBoots = new LinkedHashMap<>();
 
+  /** A machine's end is taken back if that boot turns out to run. */
+  synchronized SeenEnd endOf(Origin origin) {
+    Instant end = lastEnds.get(origin.container());
+    // An earlier end is that of a predecessor. Its time is rounded down.
+    if (origin.seenEnd() == SeenEnd.CONTAINER || (end != null && end.isAfter(origin.aliveAt()))) {
+      return SeenEnd.CONTAINER;
+    }
+    boolean bootEnded =
+        origin.seenEnd() == SeenEnd.MACHINE || endedBoots.containsKey(origin.boot());
+    return bootEnded && !runningBoots.containsValue(origin.boot()) ? SeenEnd.MACHINE : SeenEnd.NONE;
+  }
+
   synchronized Fate of(Origin origin) {
     String container = origin.container();
-    Instant end = lastEnds.get(container);
-    // An earlier end is that of a predecessor. Its time is rounded down.
-    boolean containerEnded = end != null && end.isAfter(origin.aliveAt());
-    boolean bootEnded =
-        endedBoots.containsKey(origin.boot()) && !runningBoots.containsValue(origin.boot());
-    if (!containerEnded && !bootEnded) {
+    SeenEnd end = endOf(origin);
+    if (end == SeenEnd.NONE) {
       return Fate.MAY_RUN;
     }
     // Until a machine's kubelet is back, its containers still show as running.
     Instant start = restartableRunningSince.get(container);
-    boolean showsOldRun = !containerEnded && start != null && !start.isAfter(origin.aliveAt());
+    boolean showsOldRun = end == SeenEnd.MACHINE && start != null && !start.isAfter(origin.aliveAt());
     return showsOldRun || awaitingStart.contains(container) ? Fate.TO_BE_RESTARTED : Fate.ENDED;
   }
 

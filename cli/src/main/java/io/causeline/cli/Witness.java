@@ -50,6 +50,18 @@ final class Witness {
     return due;
   }
 
+  /** By node, the ends that the monitors must keep, since Kubernetes may not show them again. */
+  Map<Integer, Origin.SeenEnd> news(List<Status.Node> nodes) {
+    Map<Integer, Origin.SeenEnd> news = new HashMap<>();
+    for (Status.Node node : nodes) {
+      Origin origin = node.origin() == null ? null : Origin.parse(node.origin());
+      if (origin != null && ends.endOf(origin) != origin.seenEnd()) {
+        news.put(node.id(), ends.endOf(origin));
+      }
+    }
+    return news;
+  }
+
   /** No successor can ship while the monitors are away, so each gets its whole time afterwards. */
   void noteOutage() {
     waits = Map.of();

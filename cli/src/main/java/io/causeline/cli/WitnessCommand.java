@@ -98,6 +98,7 @@ final class WitnessCommand implements Callable<Integer> {
     if (status.problem() != null) {
       throw Refusal.unavailable(status.problem());
     }
+    witness.news(status.nodes()).forEach(client::noteEnd);
     waitedNanos += LOOK_EVERY.toNanos();
     for (Status.Node node : witness.due(status.nodes(), waitedNanos)) {
       client.runGone(node.id());

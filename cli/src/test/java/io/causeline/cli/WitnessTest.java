@@ -24,6 +24,32 @@ class WitnessTest {
 
   private final KubernetesEnds ends = new KubernetesEnds();
   private final Witness witness = new Witness(ends, Duration.ofSeconds(30));
+  private Origin.SeenEnd stored = Origin.SeenEnd.NONE;
+
+  @Test
+  void anEndIsToldToTheMonitorsOnceAndBeforeItsNodeFallsSilent() {
+    notePod("uid-1", "name: app, state: " + ENDED);
+    assertThat(witness.news(listed("live"))).containsEntry(1, Origin.SeenEnd.CONTAINER);
+    stored = Origin.SeenEnd.CONTAINER;
+    assertThat(witness.news(listed("live"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CONTAINER", "MACHINE"})
+  void aNewWitnessGoesOnFromAnEndThatAnotherSaw(Origin.SeenEnd end) {
+    stored = end;
+    assertDueAfter(30);
+  }
+
+  @Test
+  void itTakesBackTheEndOfAMachineThatRuns() {
+    stored = Origin.SeenEnd.MACHINE;
+    Node node = node("machine-1", "boot-1", "True", "none");
+    ends.note(node, node);
+
+    assertThat(witness.news(listed("silent"))).containsEntry(1, Origin.SeenEnd.NONE);
+    assertNeverDue();
+  }
 
   @Test
   void aContainerIsGoneOnceItsSuccessorHasHadItsTime() {
@@ -149,8 +175,12 @@ class WitnessTest {
   }
 
   private boolean isDue(String state, long second) {
-    var node = new Status.Node(1, "web-0", state, Instant.EPOCH, null, null, null, ORIGIN.text());
-    return !witness.due(List.of(node), Duration.ofSeconds(second).toNanos()).isEmpty();
+    return !witness.due(listed(state), Duration.ofSeconds(second).toNanos()).isEmpty();
+  }
+
+  private List<Status.Node> listed(String state) {
+    String origin = ORIGIN.with(stored).text();
+    return List.of(new Status.Node(1, "web-0", state, Instant.EPOCH, null, null, null, origin));
   }
 
   private void notePod(String uid, String status) {

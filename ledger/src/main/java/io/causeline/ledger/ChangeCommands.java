@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Origin;
 import io.causeline.ledger.store.Codec;
 import io.causeline.ledger.store.Command;
 import io.causeline.report.NodeState;
@@ -56,6 +57,11 @@ abstract class ChangeCommands implements Changes {
   @Override
   public CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since) {
     return make("gone " + name, new Command.DeclareGone(silent, since));
+  }
+
+  @Override
+  public CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end) {
+    return make("end of " + node, new Command.NoteEnd(node, end));
   }
 
   @Override

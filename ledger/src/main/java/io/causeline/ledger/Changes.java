@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Origin;
 import io.causeline.report.NodeState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,9 @@ public interface Changes {
 
   /** Ends these silent runs of a node as of a time, unless one has been heard from since. */
   CompletableFuture<Void> declareGone(String name, List<NodeState> silent, long since);
+
+  /** Keeps in a node's origin what a witness has seen. It does nothing to one that has none. */
+  CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end);
 
   /** Says that the roster lacks no running JVM, which a recovery leaves in doubt. */
   CompletableFuture<Void> declareAllBack();

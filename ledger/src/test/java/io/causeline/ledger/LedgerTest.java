@@ -1,5 +1,6 @@
 package io.causeline.ledger;
 
+import io.causeline.wire.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +119,17 @@ class LedgerTest {
     ledger.peerGone(PeerGaps.closed(Digest.of("a"), open, ledger.view().rosterTime())).get();
     ledger.applyRules("two", List.of(new Definition("s", "1"))).get();
     assertThat(ledger.view().openLosses()).isEmpty();
+  }
+
+  @Test
+  void anEndThatAWitnessHasSeenIsKeptInTheNodesOrigin() throws Exception {
+    int id = ledger.registerNode("run", "dock", 0, 0, "pod/app boot 5").get().id();
+    ledger.noteEnd(id, Origin.SeenEnd.CONTAINER).get();
+    ledger.setNodeStatus(id, NodeState.Status.SILENT, 9).get();
+
+    assertThat(ledger.view().roster())
+        .map(NodeState::origin)
+        .containsExactly("pod/app boot 5 CONTAINER");
   }
 
   @Test

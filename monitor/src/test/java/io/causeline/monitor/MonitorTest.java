@@ -1,5 +1,6 @@
 package io.causeline.monitor;
 
+import io.causeline.wire.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -315,6 +316,7 @@ class MonitorTest extends WithMonitors {
         new ApiClient(
             List.of(address.member().httpAddress()), Credentials.load(credentials(Access.WITNESS)));
     assertThat(witness.status().nodes()).hasSize(1);
+    witness.noteEnd(999, Origin.SeenEnd.CONTAINER);
     assertThatThrownBy(() -> witness.runGone(999)).hasMessageContaining("no node has the id");
     assertThatThrownBy(() -> witness.report("0")).hasMessageContaining("a witness's credential");
     assertThatThrownBy(() -> witness.deleteReports(List.of("0")))

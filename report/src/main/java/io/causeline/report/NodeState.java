@@ -39,4 +39,8 @@ public record NodeState(
     /** Its agent or an operator has said that it stopped, with no clean exit. */
     GONE
   }
+
+  public NodeState withOrigin(String text) {
+    return new NodeState(id, name, joinedAt, status, since, begunAt, text);
+  }
 }

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.wire.Origin;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AddToCatalog.class),
   @JsonSubTypes.Type(Command.Change.class),
   @JsonSubTypes.Type(Command.DeclareGone.class),
+  @JsonSubTypes.Type(Command.NoteEnd.class),
   @JsonSubTypes.Type(Command.PeerGone.class),
   @JsonSubTypes.Type(Command.NotePeers.class),
   @JsonSubTypes.Type(Command.NameClauses.class),
@@ -97,6 +99,12 @@ public sealed interface Command {
 
   /** It holds only while the nodes are as given. */
   record DeclareGone(List<NodeState> silent, long since) implements Command {}
+
+  record NoteEnd(int node, Origin.SeenEnd end) implements Command {
+ public NoteEnd {
+ requireNonNull(end);
+}
+}
 
   record NotePeers(PeerNews news) implements Command {}
 

@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import io.causeline.wire.Origin;
 import io.causeline.ledger.RefusedException;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
@@ -72,6 +73,16 @@ public final class Roster {
       }
     }
     silent.forEach(node -> setStatus(node.id(), Status.GONE, since, head, writing));
+  }
+
+  void noteEnd(Command.NoteEnd seen, Head head, Database.Writing writing) {
+    StoredNode node = byId.get(seen.node());
+    String text = node == null ? null : node.state().origin();
+    Origin origin = text == null ? null : Origin.parse(text);
+    if (node != null && origin != null) {
+      NodeState next = node.state().withOrigin(origin.with(seen.end()).text());
+      store(new StoredNode(node.run(), next, node.keyPrint()), head, writing);
+    }
   }
 
   void forget(int id, Head head, Database.Writing writing) {

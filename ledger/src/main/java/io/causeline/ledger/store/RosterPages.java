@@ -1,5 +1,6 @@
 package io.causeline.ledger.store;
 
+import java.util.Objects;
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import java.util.Collections;
@@ -50,7 +51,7 @@ public record RosterPages(
 
   /** The id and the time of joining stand for all that never changes. */
   private static long digest(NodeState node) {
-    long digest = 0;
+    long digest = Objects.hashCode(node.origin());
     for (long part :
         new long[] {node.id(), node.joinedAt(), node.status().ordinal(), node.since()}) {
       digest = new SplittableRandom(digest ^ part).nextLong();

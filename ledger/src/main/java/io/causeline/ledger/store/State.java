@@ -190,6 +190,8 @@ public final class State {
       roster.setStatus(change.node(), change.status(), since, head, writing);
     } else if (command instanceof Command.DeclareGone gone) {
       roster.declareGone(gone.silent(), gone.since(), head, writing);
+    } else if (command instanceof Command.NoteEnd seen) {
+      roster.noteEnd(seen, head, writing);
     } else if (command instanceof Command.AllBack) {
       UnheardTime.noteAllBack(head);
     } else if (command instanceof Command.NameClauses file) {

@@ -1,5 +1,6 @@
 package io.causeline.monitor.sim;
 
+import io.causeline.wire.Origin;
 import io.causeline.ledger.Basis;
 import io.causeline.ledger.Changes;
 import io.causeline.ledger.GroupMark;
@@ -151,6 +152,11 @@ abstract class UnusedLedgerParts implements Ledger {
 
   @Override
   public CompletableFuture<Void> peerGone(List<Gap> closed) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> noteEnd(int node, Origin.SeenEnd end) {
     throw new UnsupportedOperationException();
   }
 
