@@ -49,6 +49,11 @@ public final class RecentStates {
   private final UnseenSlices unseen = new UnseenSlices();
   private final FingerprintLog log;
 
+  /** What late passes have added to slices that it had seen, and may have lent. */
+  private final List<Fingerprints> readLate = new ArrayList<>();
+
+  private long lentThrough = -1;
+
   /** There was no room for some states that were reached up to this time. 0 while there is. */
   private long droppedThrough;
 
@@ -98,6 +103,7 @@ public final class RecentStates {
     for (Span span : wanted) {
       Span seen = unseen.lastSeenOf(Math.max(first, span.first()), span.last());
       if (seen != null) {
+        lentThrough = Math.max(lentThrough, seen.last());
         return log.latestOf(seen);
       }
     }
@@ -114,6 +120,22 @@ public final class RecentStates {
       }
     }
     return any;
+  }
+
+  /** What its borrowers lack, since a late pass has read it after the loan. */
+  public List<Fingerprints> takeAdditions() {
+    List<Fingerprints> all = List.copyOf(readLate);
+    readLate.clear();
+    return all;
+  }
+
+  /** Takes a lender's additions. They are not all of their slices, so those stay as seen or not. */
+  public void addToLoan(List<Fingerprints> additions) {
+    for (Fingerprints part : additions) {
+      IntList lacked = new IntArrayList(part.fingerprints());
+      lacked.removeIf(this::hasFingerprint);
+      add(part.slices().first(), lacked, Slices.lastMicro(part.slices().last()));
+    }
   }
 
   private void add(long slice, Announcement reached, boolean isNew) {
@@ -139,6 +161,9 @@ public final class RecentStates {
       newest.through = Math.max(newest.through, through);
     }
     log.add(slice, fingerprints);
+    if (slice <= lentThrough && !fingerprints.isEmpty()) {
+      readLate.add(new Fingerprints(new Span(slice, Math.max(slice, Slices.of(through))), fingerprints));
+    }
   }
 
   private Generation withRoom() {
@@ -152,8 +177,12 @@ public final class RecentStates {
   }
 
   private boolean has(long state) {
+    return hasFingerprint(fingerprintOf(state));
+  }
+
+  private boolean hasFingerprint(int fingerprint) {
     for (Generation generation : generations) {
-      if (generation.fingerprints.contains(fingerprintOf(state))) {
+      if (generation.fingerprints.contains(fingerprint)) {
         return true;
       }
     }

@@ -324,6 +324,7 @@ public final class KeyOwner {
         case QUESTION -> overlaps.asked(letter.from, in, now);
         case STATES_WANTED -> loans.asked(letter.from, in);
         case STATES -> loans.answered(letter.from, in, now);
+        case STATES_ADDED -> loans.added(in);
         case LATE_AT -> lateStep.told(letter.from, in.int64(), now);
         case HELD_BACK -> pacing.stored.told(in, now);
         default -> throw new WireException("a key's owner was sent what is for a slice's owner");

@@ -1,5 +1,6 @@
 package io.causeline.engine.owner;
 
+import java.util.TreeSet;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -26,6 +27,7 @@ final class StateLoans {
   /** Those that have not yet said that they have none of what is wanted. */
   private final Set<String> awaited = new HashSet<>();
 
+  private final Set<String> borrowers = new TreeSet<>();
   private long wantedThrough;
   private long awaitedUntil;
   private long askedAt;
@@ -41,6 +43,12 @@ final class StateLoans {
 
   /** Asks at once for slices that were just missed, and ever more seldom for what nobody had. */
   void review(Situation situation) {
+    List<Fingerprints> additions = states.takeAdditions();
+    if (!additions.isEmpty()) {
+      borrowers.stream()
+          .filter(situation.owners()::isLive)
+          .forEach(monitor -> send(monitor, Messages.Part.STATES_ADDED, additions));
+    }
     List<Span> wanted = states.wanted();
     if (wanted.isEmpty()) {
       awaited.clear();
@@ -69,8 +77,19 @@ final class StateLoans {
 
   void asked(String by, ByteReader in) {
     List<Fingerprints> lent = states.lend(in.list(Span::read));
-    ByteWriter out = toKeys.begin(by, Messages.Part.STATES).varint(lent.size());
-    lent.forEach(part -> part.write(out));
+    if (!lent.isEmpty()) {
+      borrowers.add(by);
+    }
+    send(by, Messages.Part.STATES, lent);
+  }
+
+  private void send(String monitor, Messages.Part kind, List<Fingerprints> parts) {
+    ByteWriter out = toKeys.begin(monitor, kind).varint(parts.size());
+    parts.forEach(part -> part.write(out));
+  }
+
+  void added(ByteReader in) {
+    states.addToLoan(in.list(Fingerprints::read));
   }
 
   void answered(String by, ByteReader in, long now) {

@@ -48,6 +48,8 @@ public final class Messages {
     STATES_WANTED,
     /** The reply to that: a list of {@link Fingerprints}, which is empty if it has none of them. */
     STATES,
+    /** To one that was lent states: the {@link Fingerprints} that a late pass has since added. */
+    STATES_ADDED,
     /**
      * From one key's owner to all: as bits, its partitions in which a verdict waits for an outcome.
      */

@@ -161,9 +161,7 @@ class RecentStatesTest {
         extent, 0, StatedErrors.NONE, KEPT_MICROS, List.of(), new long[0], new long[0], List.of());
   }
 
-  /** The open find tally-1-early. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void aMonitorThatBorrowsBeforeTheLendersLatePassBlamesNoOtherWriter() {
     RecentStates away = new RecentStates(new EngineConfig(1 << 24));
     RecentStates other = new RecentStates(new EngineConfig(1 << 24));
@@ -174,7 +172,18 @@ class RecentStatesTest {
     away.take(outline(LAST, LAST), Slices.firstMicro(FIRST));
 
     while (away.borrow(other.lend(away.wanted()))) {
-      assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+      assertThat(other.takeAdditions()).isEmpty();
     }
+    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil())
+        .as("while no monitor has read those writes")
+        .isEqualTo(other.explain(LAST, allWrites()).unmonitoredUntil());
+
+    for (long slice = 1100; slice < 1200; slice++) {
+      other.take(outline(slice, slice), Slices.firstMicro(FIRST));
+    }
+    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isPositive();
+    away.addToLoan(other.takeAdditions());
+    assertThat(away.explain(LAST, allWrites()).unmonitoredUntil()).isZero();
+    assertThat(away.explain(LAST, allWrites()).forgotten()).isEmpty();
   }
 }
