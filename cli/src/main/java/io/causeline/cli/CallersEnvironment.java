@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.util.zip.GZIPInputStream;
  * or rewrites some variables, and the launcher changes others for the gate's own JVM.
  */
 final class CallersEnvironment {
+  /** It names a file that has the environment in Base64. */
   private static final String SAVED = "CAUSELINE_CALLER";
 
   private CallersEnvironment() {}
@@ -37,9 +40,7 @@ final class CallersEnvironment {
   }
 
   private static String unpack(String saved) throws IOException {
-    byte[] packed = Base64.getMimeDecoder().decode(saved);
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
-      return new String(in.readAllBytes(), Charset.forName(System.getProperty("native.encoding")));
-    }
+    byte[] bytes = Base64.getMimeDecoder().decode(Files.readAllBytes(Path.of(saved)));
+    return new String(bytes, Charset.forName(System.getProperty("native.encoding")));
   }
 }

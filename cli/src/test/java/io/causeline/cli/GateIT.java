@@ -1,5 +1,7 @@
 package io.causeline.cli;
 
+import java.math.BigInteger;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -175,11 +177,17 @@ class GateIT {
             "SHELLOPTS", "errexit:nounset",
             "BASH_ENV", startUp.toString());
     command.environment().putAll(own);
+    // Even packed, these are more than Linux allows in one variable.
+    Random random = new Random(1);
+    for (int number = 0; number < 4; number++) {
+      command.environment().put("large" + number, new BigInteger(400_000, random).toString(32));
+    }
 
     Packaged.Result result = Packaged.run(command);
     assertThat(result.err()).doesNotContain("gzip");
     assertThat(result.out().lines())
         .containsAll(own.entrySet().stream().map(Object::toString).toList())
+        .contains("large3=" + command.environment().get("large3"))
         .noneMatch(line -> line.startsWith("CAUSELINE_CALLER"));
   }
 
