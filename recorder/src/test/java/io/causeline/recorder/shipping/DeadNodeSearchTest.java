@@ -394,7 +394,7 @@ class DeadNodeSearchTest {
       Files.delete(jvm.ring);
       Files.delete(jvm.spool);
       var frames = new ByteArrayOutputStream();
-      frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0)));
+      frames.write(AgentMessages.encode(jvm.node.hello(0, 0, 0, 0, "", 0, false)));
       int steps = 0;
       for (int batch = 0; batch < FEW_BATCHES; batch++) {
         frames.write(AgentMessages.encode(new AgentMessage.Batch(jvm.batches.get(batch))));
