@@ -251,6 +251,21 @@ class LastingLossTest {
   }
 
   @Test
+  void aPeerThatCameAndWentWhileTheAgentWasPausedIsAGapForThatPause() {
+    scene.pass(ofSeconds(3));
+    scene.west.fallsSilent();
+    scene.west.paused = true;
+    Instant present = peerComesAndGoes();
+    scene.pass(ofMinutes(15));
+    scene.west.paused = false;
+    scene.west.becomes(Status.LIVE);
+    scene.pass(ofSeconds(10));
+
+    assertThat(scene.isUnderGap("paid", 7, present)).isTrue();
+    assertThat(scene.isUnderGap("paid", 7, scene.now())).isFalse();
+  }
+
+  @Test
   void peersThatAreLeftTogetherShareAGapUntilEachIsAccountedFor() {
     scene.west.hasPeerWithNoAgent(true);
     scene.west.hasSecondPeerWithNoAgent();

@@ -161,7 +161,9 @@ final class Scene {
   private void round() {
     List<byte[]> batches = new ArrayList<>();
     for (Node node : nodes) {
-      node.agent.flush();
+      if (!node.paused) {
+        node.agent.flush();
+      }
       node.agent.setClock();
       if (node.byHand != null) {
         node.unsent.clear();
@@ -345,6 +347,9 @@ final class Scene {
 
     /** Its batches are on their way, though it is live. */
     boolean delayed;
+
+    /** Its agent makes no batches. */
+    boolean paused;
 
     private Node(int id, String name) {
       agent = new MemoryNode(id, plan, 1 << 16, () -> now * 1_000, unsent::add);

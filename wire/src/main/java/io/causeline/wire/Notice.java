@@ -87,7 +87,7 @@ public sealed interface Notice {
    */
   record OwnNames(List<Long> codes) implements Notice {}
 
-  /** News of one peer with no agent, from the batch that began at that time. */
+  /** News of one peer with no agent. It went by that time, or was met or left behind no earlier. */
   record Peer(String name, Change change, long at) implements Notice {
     /** The order is part of the wire format. */
     public enum Change {

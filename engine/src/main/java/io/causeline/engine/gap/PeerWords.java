@@ -15,6 +15,9 @@ public final class PeerWords {
   private String least = "";
   private long toldAt;
 
+  /** The end of the latest word. After a pause of the agent it lies far beyond the watermark. */
+  private long knownThrough;
+
   /**
    * Null if the batch has no news.
    *
@@ -23,15 +26,16 @@ public final class PeerWords {
   public @Nullable PeerNews take(BatchHeader batch, boolean isListed, boolean isLive) {
     String before = least;
     least = "";
-    long at = batch.since();
+    long at = Math.max(batch.since(), knownThrough);
     List<PeerNews.Change> changes = new ArrayList<>(0);
     for (Notice notice : batch.notices()) {
       if (notice instanceof Notice.Peer peer) {
         var kind = PeerNews.Kind.valueOf(peer.change().name());
         changes.add(new PeerNews.Change(peer.name(), kind, peer.at()));
       } else if (notice instanceof Notice.Loss loss && loss.scope() == Notice.Scope.PEER) {
-        at = loss.from();
         if (loss.cause().kind() != LossCause.Kind.PEER_LEFT_BEHIND) {
+          at = Math.max(loss.from(), knownThrough);
+          knownThrough = loss.to();
           least = loss.cause().peer();
         } else if (!least.isEmpty()) {
           changes.add(new PeerNews.Change(least, PeerNews.Kind.LEFT_BEHIND, at));

@@ -258,7 +258,7 @@ public final class Losses {
     boolean blind = isRaised(BLIND);
     if (lower(PEERS_CHANGED) || toldPeers == null) {
       toldPeers = toldPeers == null ? new ToldPeers() : toldPeers;
-      toldPeers.update(peers.take(memory, from));
+      toldPeers.update(peers.take(memory, from), Math.max(from, clock.now()));
     }
     long to = Math.max(from, clock.now());
 

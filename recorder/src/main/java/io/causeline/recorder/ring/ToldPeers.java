@@ -13,8 +13,11 @@ final class ToldPeers {
   private NavigableSet<String> present = new TreeSet<>();
   private final List<Notice.Peer> untold = new ArrayList<>();
 
-  /** Takes all that the {@link PeerSlots} hold. */
-  void update(List<Notice.Peer> slots) {
+  /**
+   * Takes all that the {@link PeerSlots} hold, dated as early as they can be. The sender may have
+   * been paused, so a peer that went may have been there until {@code now}.
+   */
+  void update(List<Notice.Peer> slots, long now) {
     NavigableSet<String> before = present;
     present = new TreeSet<>();
     for (Notice.Peer slot : slots) {
@@ -25,7 +28,15 @@ final class ToldPeers {
       }
     }
     // A peer that went and came back has two slots.
-    slots.stream().filter(slot -> !present.contains(slot.name())).forEach(untold::add);
+    for (Notice.Peer slot : slots) {
+      if (present.contains(slot.name())) {
+        continue;
+      }
+      if (!before.contains(slot.name())) {
+        untold.add(new Notice.Peer(slot.name(), Change.MET, slot.at()));
+      }
+      untold.add(slot.change() == Change.WENT ? new Notice.Peer(slot.name(), Change.WENT, now) : slot);
+    }
   }
 
   void repeat(List<Notice.Peer> dropped) {
