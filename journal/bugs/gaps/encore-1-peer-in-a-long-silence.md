@@ -8,7 +8,7 @@
 
 **Fix.** Now [the ledger keeps the peers](../../decisions/peers-in-the-ledger.md). The first batch of a silent node that names a peer opens a gap from that batch's time, and the one that says it went closes the gap there.
 
-**The first try failed** on real processes, though the engine's test passed. It dated a peer's going by the start of its batch, and a paused agent makes one batch for the whole pause. It is now dated by the time at which the agent looked.
+**The first try failed** on real processes, though the engine's test passed. It dated a peer's going by the start of its batch, and a paused agent makes one batch for the whole pause. It is now dated by the time at which the agent looked. A second fault hid behind that: a peer that was met and went in one entry opened no gap at all. `aPeerThatCameAndWentWhileTheAgentWasPausedIsAGapForThatPause` was seen failing on it.
 
 **Cost.** That gap reaches a second beyond the peer on each side. Its reason names `nodes gone`, though it closes by itself.
 

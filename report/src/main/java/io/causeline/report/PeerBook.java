@@ -152,6 +152,10 @@ public final class PeerBook {
   }
 
   private void part(KnownPeer peer, int node, long at, Entry entry) {
+    if (peer.unwatchedSince() != 0) {
+      // It may have been met in this very entry, and its gap must open before it can close.
+      finish(entry);
+    }
     KnownPeer rest = peer.without(node, at);
     long knownAt = rest.knownAt();
     for (int other : rest.knowers()) {

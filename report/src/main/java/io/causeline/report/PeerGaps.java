@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gaps of the {@link PeerBook}. Peers that went out of sight together share an open gap, which
- * names one of them. Its id has that peer's digest, a node's id or 0, and a time.
+ * names one of them. Its id begins with that peer's digest.
  */
 public final class PeerGaps {
   public static final String PREFIX = Gap.DECLARED_LOSS + "peer-";
@@ -70,7 +70,7 @@ public final class PeerGaps {
     byPrefix.forEach(
         (prefix, peer) -> {
           if (peer.unwatchedSince() != 0 && covered.add(peer.unwatchedSince())) {
-            String id = prefix + "0-" + entry.time();
+            String id = prefix + "0-" + peer.unwatchedSince() + "-" + entry.time();
             stateNew(id, peer.unwatchedSince(), null, reason(peer, peers), entry);
           }
         });
