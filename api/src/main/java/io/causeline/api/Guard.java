@@ -32,7 +32,7 @@ final class Guard implements Handler {
           "GET /api/v1/status",
           "GET /api/v1/basis",
           "POST /api/v1/nodes/end-seen",
-"POST /api/v1/nodes/ended");
+          "POST /api/v1/nodes/ended");
   private static final String TRUSTED = "causeline.trusted";
   private static final String RECHECK = "causeline.recheck";
 

@@ -65,7 +65,11 @@ final class WriteRoutes {
     change(routes, "switches", Requests.SetSwitch.class, this::setSwitch);
     change(routes, "nodes/gone", Requests.Named.class, (it, to) -> backend.nodeGone(it.name(), to));
     change(routes, "nodes/all-back", Requests.Nothing.class, (it, to) -> to.declareAllBack());
-    change(routes, "nodes/end-seen", Requests.EndSeen.class, (it, to) -> to.noteEnd(it.id(), it.end()));
+    change(
+        routes,
+        "nodes/end-seen",
+        Requests.EndSeen.class,
+        (it, to) -> to.noteEnd(it.id(), it.end()));
     change(routes, "nodes/ended", Requests.Run.class, (it, to) -> backend.runGone(it.id(), to));
     change(
         routes, "monitors/add", Requests.Named.class, (it, to) -> to.addMonitor(member(it.name())));

@@ -1,15 +1,12 @@
 package io.causeline.cli;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 
 /**
  * The environment in which {@code gate} was called. The launcher saves it, since each shell drops

@@ -97,7 +97,8 @@ final class GateCommand implements Callable<Integer> {
           return wait.isOver(jvms.maySendMore(), client.status()) && ended;
         });
     List<ProcessHandle> left = jvms.left();
-    List<ProcessHandle> applications = left.stream().filter(it -> jvms.hasFramework(it.pid())).toList();
+    List<ProcessHandle> applications =
+        left.stream().filter(it -> jvms.hasFramework(it.pid())).toList();
     Status status = wait.status();
 
     ReportSearch all = new ReportSearch(null, null, null, null, null, null);

@@ -1,20 +1,20 @@
 package io.causeline.cli;
 
-import java.io.File;
-import java.util.zip.ZipEntry;
-import java.util.regex.Pattern;
-import java.util.concurrent.TimeUnit;
-import java.util.HashSet;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Map;
 import io.causeline.wire.GateRoll;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Runs the gate's command, and tells what the processes that it leaves may still do. */
@@ -134,7 +134,9 @@ final class GatedJvms {
   private static boolean holdsFramework(Path file) {
     try (ZipFile jar = new ZipFile(file.toFile())) {
       return ACTOR_SYSTEMS.stream().anyMatch(name -> jar.getEntry(name) != null)
- || jar.stream().map(ZipEntry::getName).anyMatch(it -> it.endsWith(".jar") && INNER_JAR.matcher(it).matches());
+          || jar.stream()
+              .map(ZipEntry::getName)
+              .anyMatch(it -> it.endsWith(".jar") && INNER_JAR.matcher(it).matches());
     } catch (IOException noJar) {
       return false;
     }

@@ -1,7 +1,7 @@
 package io.causeline.cli;
 
-import io.causeline.wire.Origin.SeenEnd;
 import io.causeline.wire.Origin;
+import io.causeline.wire.Origin.SeenEnd;
 import io.fabric8.kubernetes.api.model.ContainerState;
 import io.fabric8.kubernetes.api.model.ContainerStateTerminated;
 import io.fabric8.kubernetes.api.model.ContainerStatus;
@@ -75,7 +75,8 @@ final class KubernetesEnds {
     }
     // Until a machine's kubelet is back, its containers still show as running.
     Instant start = restartableRunningSince.get(container);
-    boolean showsOldRun = end == SeenEnd.MACHINE && start != null && !start.isAfter(origin.aliveAt());
+    boolean showsOldRun =
+        end == SeenEnd.MACHINE && start != null && !start.isAfter(origin.aliveAt());
     return showsOldRun || awaitingStart.contains(container) ? Fate.TO_BE_RESTARTED : Fate.ENDED;
   }
 

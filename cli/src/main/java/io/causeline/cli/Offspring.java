@@ -1,6 +1,5 @@
 package io.causeline.cli;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.causeline.api.Refusal;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Knows all that a command has started, whoever is its parent now, by marks that it inherits. */
 final class Offspring {

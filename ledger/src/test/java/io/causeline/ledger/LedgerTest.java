@@ -1,6 +1,5 @@
 package io.causeline.ledger;
 
-import io.causeline.wire.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.causeline.report.Report;
 import io.causeline.report.RuleCounts;
 import io.causeline.report.Times;
 import io.causeline.wire.Digest;
+import io.causeline.wire.Origin;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

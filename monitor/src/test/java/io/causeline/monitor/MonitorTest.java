@@ -1,6 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.wire.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.causeline.recorder.shipping.Sender;
 import io.causeline.report.Gap;
 import io.causeline.report.Report;
 import io.causeline.report.RuleCost;
+import io.causeline.wire.Origin;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials;

@@ -1,8 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.wire.LossCause;
-import io.causeline.wire.Notice;
-import io.causeline.wire.BatchWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
@@ -11,7 +8,10 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipping.Sender;
+import io.causeline.wire.BatchWriter;
 import io.causeline.wire.DatedPlan;
+import io.causeline.wire.LossCause;
+import io.causeline.wire.Notice;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
 import io.causeline.wire.protocol.Credentials.Access;
@@ -277,7 +277,8 @@ class RestoreTest extends WithMonitors {
               1,
               0,
               "",
-              present.appliedAt() - earlier, false);
+              present.appliedAt() - earlier,
+              false);
       assertThat(ask(port, Access.AGENT, AgentMessages.encode(hello)))
           .isInstanceOf(earlier == 0 ? AgentMessage.Welcome.class : AgentMessage.Refused.class);
     }

@@ -1,8 +1,8 @@
 package io.causeline.wire;
 
-import java.util.concurrent.Semaphore;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 
 /**
  * A file to which each JVM under {@code gate} adds one byte when it starts an actor system. The

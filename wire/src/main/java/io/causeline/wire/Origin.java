@@ -27,23 +27,31 @@ public record Origin(String container, String boot, Instant aliveAt, SeenEnd see
       Pattern.compile("(" + CONTAINER + ") ([\\w-]{1,64}) (\\d{1,15})(?: (CONTAINER|MACHINE))?");
 
   public Origin(String container, String boot, Instant aliveAt) {
- this(container, boot, aliveAt, SeenEnd.NONE);
- }
+    this(container, boot, aliveAt, SeenEnd.NONE);
+  }
 
   /** Null unless it is the {@link #text} of one. */
   public static @Nullable Origin parse(String text) {
     Matcher parts = TEXT.matcher(text);
     return parts.matches()
         ? new Origin(
-            parts.group(1), parts.group(2), Instant.ofEpochMilli(Long.parseLong(parts.group(3))), parts.group(4) == null ? SeenEnd.NONE : SeenEnd.valueOf(parts.group(4)))
+            parts.group(1),
+            parts.group(2),
+            Instant.ofEpochMilli(Long.parseLong(parts.group(3))),
+            parts.group(4) == null ? SeenEnd.NONE : SeenEnd.valueOf(parts.group(4)))
         : null;
   }
 
   public Origin with(SeenEnd end) {
- return new Origin(container, boot, aliveAt, end);
- }
+    return new Origin(container, boot, aliveAt, end);
+  }
 
   public String text() {
-    return container + " " + boot + " " + aliveAt.toEpochMilli() + (seenEnd == SeenEnd.NONE ? "" : " " + seenEnd);
+    return container
+        + " "
+        + boot
+        + " "
+        + aliveAt.toEpochMilli()
+        + (seenEnd == SeenEnd.NONE ? "" : " " + seenEnd);
   }
 }

@@ -162,7 +162,8 @@ public final class RecentStates {
     }
     log.add(slice, fingerprints);
     if (slice <= lentThrough && !fingerprints.isEmpty()) {
-      readLate.add(new Fingerprints(new Span(slice, Math.max(slice, Slices.of(through))), fingerprints));
+      readLate.add(
+          new Fingerprints(new Span(slice, Math.max(slice, Slices.of(through))), fingerprints));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.causeline.engine.owner;
 
-import java.util.TreeSet;
 import io.causeline.engine.host.Owners;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
@@ -14,6 +13,7 @@ import io.causeline.wire.ByteWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Gets the {@link RecentStates} of slices that this monitor has missed from those that saw them.

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import io.causeline.wire.Origin;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -20,6 +19,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.NodeState;
 import io.causeline.report.PeerNews;
 import io.causeline.report.ViolatedTrigger;
+import io.causeline.wire.Origin;
 import io.causeline.wire.Sighting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,10 +101,10 @@ public sealed interface Command {
   record DeclareGone(List<NodeState> silent, long since) implements Command {}
 
   record NoteEnd(int node, Origin.SeenEnd end) implements Command {
- public NoteEnd {
- requireNonNull(end);
-}
-}
+    public NoteEnd {
+      requireNonNull(end);
+    }
+  }
 
   record NotePeers(PeerNews news) implements Command {}
 

@@ -1,9 +1,9 @@
 package io.causeline.ledger.store;
 
-import io.causeline.wire.Origin;
 import io.causeline.ledger.RefusedException;
 import io.causeline.report.NodeState;
 import io.causeline.report.NodeState.Status;
+import io.causeline.wire.Origin;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.store;
 
-import java.util.Objects;
 import io.causeline.ledger.View;
 import io.causeline.report.NodeState;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;

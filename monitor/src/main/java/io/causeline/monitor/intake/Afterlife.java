@@ -20,7 +20,8 @@ final class Afterlife {
   }
 
   void take(BatchHeader batch) {
-    // A finder's own batches reach to the time at which it found the node, so watermarks say nothing.
+    // A finder's own batches reach to the time at which it found the node, so watermarks say
+    // nothing.
     long latest = Math.max(batch.latest(), batch.number() > nextBatch ? batch.latestEarlier() : 0);
     for (Notice notice : batch.notices()) {
       if (notice instanceof Notice.Loss loss

@@ -35,7 +35,8 @@ final class ToldPeers {
       if (!before.contains(slot.name())) {
         untold.add(new Notice.Peer(slot.name(), Change.MET, slot.at()));
       }
-      untold.add(slot.change() == Change.WENT ? new Notice.Peer(slot.name(), Change.WENT, now) : slot);
+      untold.add(
+          slot.change() == Change.WENT ? new Notice.Peer(slot.name(), Change.WENT, now) : slot);
     }
   }
 

@@ -26,7 +26,8 @@ public record Identity(String name, long token, long cluster, int node, long key
       int planVersion,
       long earlierToken,
       String origin,
-      long planAppliedAt, boolean bringsRemains) {
+      long planAppliedAt,
+      boolean bringsRemains) {
     return new AgentMessage.Hello(
         name,
         token,
@@ -38,6 +39,7 @@ public record Identity(String name, long token, long cluster, int node, long key
         planVersion,
         earlierToken,
         origin,
-        planAppliedAt, bringsRemains);
+        planAppliedAt,
+        bringsRemains);
   }
 }

@@ -228,7 +228,8 @@ final class Uplink {
         source.planVersion(),
         source.earlierToken(),
         source.origin(),
-        source.planAppliedAt(), source.bringsRemains() && !mayHaveEnded);
+        source.planAppliedAt(),
+        source.bringsRemains() && !mayHaveEnded);
   }
 
   private void handle(MonitorCall from, AgentMessage message, long now) throws IOException {

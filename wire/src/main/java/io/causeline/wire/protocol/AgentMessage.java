@@ -64,7 +64,8 @@ public sealed interface AgentMessage {
           planVersion,
           earlierToken,
           "",
-          0, false);
+          0,
+          false);
     }
 
     /** For how long a new node's events may have gone unrecorded. */

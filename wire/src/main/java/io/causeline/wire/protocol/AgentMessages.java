@@ -269,7 +269,7 @@ public final class AgentMessages {
         in.readLong(),
         in.available() > 0 ? in.readUTF() : "",
         in.available() > 0 ? in.readLong() : 0,
- in.available() > 0 && in.readBoolean());
+        in.available() > 0 && in.readBoolean());
   }
 
   private static AgentMessage.Reason readReason(DataInputStream in) throws IOException {
