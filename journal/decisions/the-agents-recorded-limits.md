@@ -27,7 +27,6 @@
 | noted-39 | An `allOf` that nobody reads keeps its asks' replies | A later read must still be their receive |
 | turns-5b | The thread that first meets a namesake reads class files | Reading in the background would leave the first such messages under a gap |
 | public-5b | Two long texts that were made to share their hash are equal. A search of 50 million found the pair | A stronger hash would make one text differ between old and new agents |
-| close-1c | A task that is put straight in a queue passes for a waiting root's with the same identity hash | An exact table takes more memory than `HeapIT` allows |
 
 No fix was built for these.
 

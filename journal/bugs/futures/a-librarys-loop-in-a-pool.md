@@ -19,7 +19,7 @@ Any other is in doubt from its first send of an application's message, as a long
 **Cost.** Two look-ups by class for each task that has a giver, one for any other, and a few fields read for a wrapper. It was not measured by itself.
 If a library's task calls a listener that sends, verdicts on who sent or caused that are gaps.
 
-**Still open (loop-completes).** A future that such a loop completes in its first second counts as completed for the loop's giver. Only the third option would mend that.
+**Left.** A future that such a loop completed in its first second counted as completed for the loop's giver, until [loop-completes](loop-completes.md).
 An unknown library's future that runs its callbacks itself runs no code of the agent's, and stays under K6b.
 
 **Tests.** `librarysLoop` in `OrderIT`, and the two runs of `Workers.Serial`, failed without the fix. `librarysWrapper` passes with and without it.

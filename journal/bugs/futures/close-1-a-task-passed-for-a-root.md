@@ -21,4 +21,4 @@ A cancelled task's hash goes when the pool reaches it. Once there are 65,536 mor
 If over 65,536 later tasks are discarded while one waits, its past is unknown.
 
 **Left.** A task that was discarded from the queue kept its hash, until [close-1b](close-1b-discarded-tasks.md).
-A task that is put straight in still passes for a root if its hash equals a kept one, which has a chance of one in two billion for each that is kept.
+A task that is put straight in passed for a root if its hash equalled a kept one, until [close-1c](close-1c-a-task-with-a-roots-hash.md).

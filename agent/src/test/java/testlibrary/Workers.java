@@ -1,6 +1,7 @@
 package testlibrary;
 
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -20,6 +21,11 @@ public final class Workers {
   /** A task that gives the handler whatever waits in the queue. */
   public static Runnable drain(Queue<String> jobs, Consumer<String> handler) {
     return () -> jobs.forEach(handler);
+  }
+
+  /** A task that is made for one call, as a database's driver makes them. */
+  public static Runnable answer(CompletableFuture<String> result) {
+    return () -> result.complete("row");
   }
 
   /** Queues its tasks, and runs them inside one of its own. */

@@ -16,6 +16,7 @@ object HeapApp {
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     queueWithNoPast()
+    clearedUnseen()
     val shared = new Shared(ActorSystem("heap", Scene.config("")))
     import shared._
     def measure(name: String)(program: => Any): Unit = {
@@ -140,6 +141,18 @@ object HeapApp {
     for (i <- 1 to 200000) pool.execute(() => require(i > 0))
     println(s"longQueue ${heapInUse() - before}")
     gate.countDown()
+    pool.shutdown()
+  }
+
+  /** No hook sees the tasks leave this queue. */
+  private def clearedUnseen(): Unit = {
+    val held = new java.util.ArrayList[Runnable]
+    val queue = new java.util.concurrent.LinkedBlockingQueue[Runnable] { override def offer(task: Runnable): Boolean = held.add(task) }
+    val pool = new java.util.concurrent.ThreadPoolExecutor(1, 1, 1, java.util.concurrent.TimeUnit.SECONDS, queue)
+    val before = heapInUse()
+    for (_ <- 1 to 1000) { val load = bulk(); pool.execute(() => require(load != null)) }
+    held.clear()
+    println(s"clearedUnseen ${heapInUse() - before}")
     pool.shutdown()
   }
 

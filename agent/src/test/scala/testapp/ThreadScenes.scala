@@ -38,12 +38,25 @@ final class ThreadScenes(shared: Shared) {
       val jobs = new LinkedBlockingQueue(List("job").asJava)
       for (give <- ways) startedFor(work => give(testlibrary.Workers.drain(jobs, _ => work.run())))(Claims.mayCause)
     }
-    if (java.lang.Boolean.getBoolean("open")) play("librarysLoopCompletes") {
+    play("librarysLoopCompletes") {
       val (done, marks) = (new CompletableFuture[String], new LinkedBlockingQueue[Note])
       step(done.thenRun(() => marks.add(mark())))
       val jobs = new LinkedBlockingQueue(List("another's job").asJava)
       Claims.notKnownToCause(request(ways.head(testlibrary.Workers.drain(jobs, done.complete(_)))), take(marks))
     }
+    play("librarysLoopHandsOn") {
+      val (promise, marks) = (scala.concurrent.Promise[String](), new LinkedBlockingQueue[Note])
+      val work: Runnable = () => marks.add(mark())
+      step(promise.future.foreach(_ => work.run())(system.dispatcher))
+      val jobs = new LinkedBlockingQueue(List("another's job").asJava)
+      for (handOn <- ((_: Runnable) => { promise.success(""); () }) :: ways)
+        Claims.notKnownToCause(request(ways.head(testlibrary.Workers.drain(jobs, _ => handOn(work)))), take(marks))
+    }
+    play("librarysCall")(for (give <- ways) {
+      val (done, marks) = (new CompletableFuture[String], new LinkedBlockingQueue[Note])
+      step(done.thenRun(() => marks.add(mark())))
+      Claims.causes(request(give(testlibrary.Workers.answer(done))), take(marks))
+    })
     play("threadAsTask")(threadAsTask())
     play("cancelledTask")(cancelledTask())
     play("parallelStreamCauses")(handsOut(inParallel))

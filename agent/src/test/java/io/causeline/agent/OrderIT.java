@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,11 +38,7 @@ class OrderIT {
   Stream<DynamicTest> everyClaimHolds() throws Exception {
     try (FakeMonitor monitor = new FakeMonitor(FakeMonitor.NAMED, FakeMonitor.Manner.KEEPS)) {
       // With two cores, JDK 17's futures have another default executor.
-      List<String> options =
-          List.of(
-              App.agent(monitor, "order"),
-              "-XX:ActiveProcessorCount=2",
-              "-Dopen=" + Boolean.getBoolean("open"));
+      List<String> options = List.of(App.agent(monitor, "order"), "-XX:ActiveProcessorCount=2");
       App.Result result = App.run(options, "OrderApp");
       Records records = monitor.records();
       assertThat(result.errors()).doesNotContain("causeline");
@@ -83,7 +78,6 @@ class OrderIT {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void norIsOneWithTheHashOfARootsTask() throws Exception {
     assertNoRoot("waiting", "-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=2");
   }

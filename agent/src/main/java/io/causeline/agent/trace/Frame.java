@@ -352,6 +352,9 @@ public final class Frame extends OwnCarrier {
 
   /** Sends a set-up or a completion. A relay's own futures do not carry the message it relays. */
   public void sendBuiltIn(BuiltIn message, OwnCarrier out) {
+    if (message != BuiltIn.COMPLETION) {
+      continuation.beforeHandingOn();
+    }
     SetUp same = SetUp.unchangedIn(this);
     if (same != null) {
       out.causelineCarry(same.record, same.tick, message);
@@ -521,7 +524,7 @@ public final class Frame extends OwnCarrier {
     }
     if (applications) {
       untouchedRequest = false;
-      continuation.beforeApplicationsSend();
+      continuation.beforeHandingOn();
     }
     open();
     Node.recorder().send(context, applications ? content : MessageClasses.asRecorded(content));

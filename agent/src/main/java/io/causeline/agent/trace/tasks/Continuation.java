@@ -62,7 +62,10 @@ public final class Continuation {
 
   boolean gaveTask;
 
-  LibraryTasks.@Nullable Work work;
+  /** A library's task that may be anybody's, until it is in doubt. */
+  private @Nullable Object librarysTask;
+
+  private boolean runsUnseenQueue;
 
   /** Whether it has handed its input on unchanged, which makes it transport. */
   private boolean passedOn;
@@ -81,10 +84,16 @@ public final class Continuation {
 
   /** The same for one that may be a library's. */
   static Frame beginTask(SetUp setUp, Object task) {
-    LibraryTasks.Work work = LibraryTasks.workOf(task);
     Frame frame = begin(setUp);
-    frame.continuation.work = work;
+    frame.continuation.noteTask(task);
     return frame;
+  }
+
+  /** Call it before the task runs. */
+  void noteTask(Object task) {
+    LibraryTasks.Work work = LibraryTasks.workOf(task);
+    librarysTask = work == LibraryTasks.Work.GIVERS ? null : task;
+    runsUnseenQueue = work == LibraryTasks.Work.QUEUED_UNSEEN;
   }
 
   /** Enters the run of a callback, which has received these completions. */
@@ -308,16 +317,28 @@ public final class Continuation {
     return setUp != null && !open && !gaveTask;
   }
 
-  /** Notes that it sends an application's message. A library's loop may do that for anybody. */
-  public void beforeApplicationsSend() {
-    LibraryTasks.Work doubted = work;
-    if (doubted != null && doubted != LibraryTasks.Work.GIVERS) {
-      work = null;
+  /** Notes that it sends a message or hands work on. A library's loop may do that for anybody. */
+  public void beforeHandingOn() {
+    if (librarysTask != null) {
+      librarysTask = null;
       beganIn(Ticks.longAgo());
-      if (doubted == LibraryTasks.Work.QUEUED_UNSEEN) {
+      if (runsUnseenQueue) {
         Waits.receive(frame, BuiltIn.COMPLETION, Stamp.NONE, 0, "", false);
       }
     }
+  }
+
+  /** The same for completing a future, unless that came with the task from its giver. */
+  void beforeCompleting(Object future) {
+    Object task = librarysTask;
+    if (task != null && !isMadeByGiver(future) && !LibraryTasks.wasMadeWith(task, future)) {
+      beforeHandingOn();
+    }
+  }
+
+  private boolean isMadeByGiver(Object future) {
+    long giver = setUp().turn;
+    return giver != 0 && Outcomes.noted(future).causelineMaker() == giver;
   }
 
   /** Says that the run began earlier than its frame did. */
@@ -439,7 +460,7 @@ public final class Continuation {
       holdsReply = false;
       bare = false;
       ranInside = null;
-      work = null;
+      librarysTask = null;
       oweNoReply();
     }
     passedOn = false;

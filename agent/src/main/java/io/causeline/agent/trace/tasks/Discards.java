@@ -80,7 +80,13 @@ public final class Discards {
   private Discards() {}
 
   public static void register(Object pool, Object queue) {
+    Object other = poolOf(queue);
     POOLS.update(queue, earlier -> new WeakReference<>(pool));
+    // Pools that share a queue take each other's tasks, and only the JDK's queues have hooks.
+    RootTasks.seeRemovals(pool, other == null && queue.getClass().getClassLoader() == null);
+    if (other != null) {
+      RootTasks.seeRemovals(other, false);
+    }
   }
 
   /** Begins or ends a call that accounts for what it removes, as the pool's own do. */

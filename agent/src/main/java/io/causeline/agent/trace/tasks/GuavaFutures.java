@@ -82,6 +82,7 @@ public final class GuavaFutures {
 
   /** Notes that the running code is about to give an incomplete future its result. */
   public static void complete(Noted noted, boolean cancels) {
+    Frames.current().top().continuation.beforeCompleting(noted);
     if (isCacheInUnsettledStep()) {
       String thread = Thread.currentThread().getName();
       noted.causelineSwap(null, Frames.current().pastlessCompletion(thread));
@@ -107,7 +108,9 @@ public final class GuavaFutures {
     if (noted.causelineOutcome() != null) {
       return;
     }
-    Completion told = Completion.send(Frames.current().top(), null);
+    Frame frame = Frames.current().top();
+    frame.continuation.beforeCompleting(future);
+    Completion told = Completion.send(frame, null);
     if (source instanceof Noted known) {
       noted.causelineSwap(null, new Delegation(noted, told, known));
     } else {

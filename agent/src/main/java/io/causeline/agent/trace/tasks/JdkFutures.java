@@ -46,6 +46,7 @@ public final class JdkFutures {
   public static void complete(Object future, @Nullable Object result) {
     Frame frame = Frames.current().top();
     Noted noted = Outcomes.noted(future);
+    frame.continuation.beforeCompleting(future);
     if (!OwnFutures.wouldSettle(frame, noted)
         || WAITERS.getVolatile(future) != null
         || !OwnFutures.completeLater(frame, noted)) {
@@ -55,7 +56,9 @@ public final class JdkFutures {
 
   /** Notes that the running code is about to set a future's result, whether it has one or not. */
   public static void overwrite(Object future, @Nullable Object result) {
-    Outcomes.noted(future).causelineNote(Completion.send(Frames.current().top(), result));
+    Frame frame = Frames.current().top();
+    frame.continuation.beforeCompleting(future);
+    Outcomes.noted(future).causelineNote(Completion.send(frame, result));
   }
 
   /** Notes that the JDK fires a dependent future, which lasts until {@link #fired}. */

@@ -32,8 +32,10 @@ final class LibraryTasks {
    * What a task's class shows.
    *
    * @param inner the fields that can hold another task
+   * @param fixed the final fields that can hold a future
    */
-  private record Layout(boolean isKnown, boolean isOfExecutor, List<StoredField> inner) {}
+  private record Layout(
+      boolean isKnown, boolean isOfExecutor, List<StoredField> inner, List<StoredField> fixed) {}
 
   private static final ClassFacts<Layout> LAYOUTS = ClassFacts.from(LibraryTasks::layoutOf);
 
@@ -65,6 +67,22 @@ final class LibraryTasks {
     return found;
   }
 
+  /** Whether the task is this future, or has held it since it was made. */
+  static boolean wasMadeWith(Object task, Object future) {
+    Object layer = task;
+    for (int left = DEPTH_MAX; left > 0 && layer != null && layer != future; left--) {
+      Layout layout = LAYOUTS.get(layer.getClass());
+      for (StoredField field : layout.fixed) {
+        if (field.in(layer) == future) {
+          return true;
+        }
+      }
+      // A library's loop may hold the job that it is running.
+      layer = layout.isKnown && !layout.inner.isEmpty() ? layout.inner.get(0).in(layer) : null;
+    }
+    return layer == future;
+  }
+
   static boolean runsUnseenQueue(Object task) {
     return LAYOUTS.get(task.getClass()).isOfExecutor && workOf(task) == Work.QUEUED_UNSEEN;
   }
@@ -82,9 +100,14 @@ final class LibraryTasks {
           fields.stream()
               .filter(field -> isTask(field.getType()) && field.trySetAccessible())
               .map(StoredField::new)
+              .toList(),
+          fields.stream()
+              .filter(field -> Modifier.isFinal(field.getModifiers()))
+              .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
+              .map(StoredField::new)
               .toList());
     } catch (NoClassDefFoundError optionalDependency) {
-      return new Layout(isKnown, false, List.of());
+      return new Layout(isKnown, false, List.of(), List.of());
     }
   }
 

@@ -50,6 +50,7 @@ public final class Promises {
       return;
     }
     Frame frame = Frames.current().top();
+    frame.continuation.beforeCompleting(promise);
     Object from = frame.resultFrom();
     if (from == null
         && OwnFutures.wouldSettle(frame, promise)

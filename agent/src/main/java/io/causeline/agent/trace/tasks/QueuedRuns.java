@@ -9,6 +9,7 @@ import io.causeline.agent.trace.Node;
 import io.causeline.recorder.BuiltIn;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.LossCause;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.Consumer;
@@ -24,8 +25,8 @@ final class QueuedRuns {
 
   private static final IdentityTable<QueuedRuns> BY_TASK = new IdentityTable<>();
 
-  /** Only its hash, since the pool keeps the task alive. */
-  private final int pool;
+  /** Weak, since the pool keeps the task alive. */
+  private final WeakReference<Object> pool;
 
   /** The same task's, in another pool. */
   private @Nullable QueuedRuns other;
@@ -40,8 +41,8 @@ final class QueuedRuns {
   private @Nullable SetUp refused;
   private boolean refusedToSeveral;
 
-  private QueuedRuns(int pool) {
-    this.pool = pool;
+  private QueuedRuns(Object pool) {
+    this.pool = new WeakReference<>(pool);
   }
 
   @DontInline
@@ -133,11 +134,12 @@ final class QueuedRuns {
             found[0] =
                 task instanceof ScheduledFuture ? backlog.setUps.peek() : backlog.setUps.remove();
           } else if (backlog.refusals > 0) {
-            backlog.refusals--;
             found[0] = backlog.refused;
             // The refused run may have been dropped, and this be one that a root gave.
-            known[0] =
-                !backlog.refusedToSeveral && (found[0] == null || !RootTasks.has(pool, task));
+            boolean mayBeRoots = RootTasks.take(pool, task);
+            backlog.refusals -= mayBeRoots ? 0 : 1;
+            backlog.refusedToSeveral |= mayBeRoots && found[0] != null;
+            known[0] = !backlog.refusedToSeveral;
           } else {
             known[0] = task instanceof ScheduledFuture || RootTasks.take(pool, task);
           }
@@ -155,14 +157,13 @@ final class QueuedRuns {
   }
 
   private static void change(Object pool, Object task, Consumer<QueuedRuns> change) {
-    int hash = System.identityHashCode(pool);
-    BY_TASK.update(task, first -> changed(first, hash, change));
+    BY_TASK.update(task, first -> changed(first, pool, change));
   }
 
   /** The list after one pool's backlog has changed, without it if it is then empty. */
   private static @Nullable QueuedRuns changed(
-      @Nullable QueuedRuns first, int pool, Consumer<QueuedRuns> change) {
-    if (first != null && first.pool != pool) {
+      @Nullable QueuedRuns first, Object pool, Consumer<QueuedRuns> change) {
+    if (first != null && !first.pool.refersTo(pool)) {
       first.other = changed(first.other, pool, change);
       return first;
     }

@@ -2,42 +2,44 @@ package io.causeline.agent.trace.tasks;
 
 import io.causeline.agent.trace.IdentityTable;
 import java.util.Objects;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /**
- * The tasks that wait in a thread pool whose givers had no past. A batch may queue millions, so
- * only a hash of each is kept.
+ * The tasks that wait in one thread pool whose givers had no past. A batch may queue millions,
+ * which is too many for a weak reference each. So a long queue's are held as the queue holds them,
+ * if none can leave it unseen.
  */
 final class RootTasks {
-  /** Beyond so many more than the queue holds, the oldest were discarded behind the pool's back. */
-  private static final long UNQUEUED_MAX = 1 << 16;
+  private static final IdentityTable<RootTasks> BY_POOL = new IdentityTable<>();
 
-  private static final IdentityTable<IntBag> BY_POOL = new IdentityTable<>();
+  private final IdentityBag waiting = new IdentityBag();
+  private volatile boolean seesRemovals;
 
   private RootTasks() {}
 
-  static void add(Object pool, Object task) {
-    IntBag waiting = BY_POOL.get(pool);
-    if (waiting == null) {
-      waiting = BY_POOL.update(pool, old -> old == null ? new IntBag() : old);
-    }
-    if (Objects.requireNonNull(waiting).add(hashOf(task))) {
-      waiting.trimTo(((ThreadPoolExecutor) pool).getQueue().size() + UNQUEUED_MAX);
-    }
+  /** Says whether {@link #take} is called for each task that leaves this pool's queue. */
+  static void seeRemovals(Object pool, boolean all) {
+    of(pool).seesRemovals = all;
   }
 
-  static boolean has(Object pool, Object task) {
-    IntBag waiting = BY_POOL.get(pool);
-    return waiting != null && waiting.contains(hashOf(task));
+  static void add(Object pool, Object task) {
+    RootTasks tasks = of(pool);
+    if (tasks.seesRemovals && !tasks.waiting.isSmall()) {
+      tasks.waiting.add(task);
+    } else {
+      tasks.waiting.addWeakly(task);
+    }
   }
 
   /** Returns false if it does not wait. */
   static boolean take(Object pool, Object task) {
-    IntBag waiting = BY_POOL.get(pool);
-    return waiting != null && waiting.remove(hashOf(task));
+    RootTasks tasks = BY_POOL.get(pool);
+    return tasks != null && tasks.waiting.remove(task);
   }
 
-  private static int hashOf(Object task) {
-    return System.identityHashCode(task) ^ task.getClass().getName().hashCode();
+  private static RootTasks of(Object pool) {
+    RootTasks known = BY_POOL.get(pool);
+    return known != null
+        ? known
+        : Objects.requireNonNull(BY_POOL.update(pool, old -> old == null ? new RootTasks() : old));
   }
 }

@@ -130,6 +130,7 @@ public final class SetUp extends OwnCarrier {
   }
 
   private static SetUp of(Frame frame, BuiltIn kind, boolean completes) {
+    frame.continuation.beforeHandingOn();
     OwnCarrier relayed = frame.mode == Mode.FRAMEWORK ? relayedBy(frame) : null;
     if (completes || relayed != null || frame.timerMessage != null || frame.zipped != null) {
       return new SetUp(

@@ -137,7 +137,7 @@ public abstract class StageCallback {
       }
       Frame frame = Continuation.begin(setUp, received(input, given), callback, input);
       if (first == null) {
-        frame.continuation.work = LibraryTasks.workOf(callback);
+        frame.continuation.noteTask(callback);
       }
       return frame;
     } catch (Throwable failure) {

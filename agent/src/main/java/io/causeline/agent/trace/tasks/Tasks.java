@@ -120,12 +120,10 @@ public final class Tasks {
   public static @Nullable SetUp takeBack(Object pool, Object task) {
     if (task instanceof FutureTask<?> future) {
       Object note = Outcomes.get(future);
-      if (note instanceof SetUp setUp) {
-        return setUp;
-      } else if (note != null || future.isDone() || task instanceof ScheduledFuture) {
-        // It may be a root's that was cancelled.
+      if (note != null || future.isDone() || task instanceof ScheduledFuture) {
+        // It may be a root's that was cancelled, or that another has given too.
         RootTasks.take(pool, task);
-        return null;
+        return note instanceof SetUp setUp ? setUp : null;
       }
     }
     return isApplications(task) ? QueuedRuns.take(pool, task) : null;
@@ -223,6 +221,7 @@ public final class Tasks {
     Frame frame = Frames.current().top();
     // A task that was cancelled may still run to its end, which nobody then waits for.
     if (frame.hasPast() && !(task instanceof Future<?> future && future.isDone())) {
+      frame.continuation.beforeCompleting(task);
       add(Outcomes.noted(task), Completion.send(frame, result));
     }
   }
