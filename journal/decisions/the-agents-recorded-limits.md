@@ -18,17 +18,10 @@
 | noted-35 | admitted-23 |
 | noted-37 | admitted-2. A method that a rule names runs because the rule says so |
 
-## Open, each with a test that fails
+## Given a test, and then a file of their own
 
-| Find | What it shows | Why it is not fixed |
-|---|---|---|
-| noted-36 | An exit took 4.4 s while the monitor was paused | Without the wait, a container's clean exit would lose its last records |
-| agent-17b | The agent's process outlives a `SIGTERM` | [Obeying it](../bugs/agent/agent-17-child-wait.md) would give each slow shutdown a gap |
-| noted-39 | An `allOf` that nobody reads keeps its asks' replies | A later read must still be their receive |
-| turns-5b | The thread that first meets a namesake reads class files | Reading in the background would leave the first such messages under a gap |
-| public-5b | Two long texts that were made to share their hash are equal. A search of 50 million found the pair | A stronger hash would make one text differ between old and new agents |
-
-No fix was built for these.
+[noted-36](../bugs/agent/noted-36-the-exit-waits.md), [agent-17b](../bugs/agent/agent-17b-sigterm.md), [noted-39](../bugs/futures/noted-39-replies-kept-alive.md), [turns-5b](../bugs/agent/turns-5b-an-actor-read-class-files.md),
+[public-5b](../bugs/rules/public-5b-texts-with-one-hash.md) and [close-1c](../bugs/futures/close-1c-a-task-with-a-roots-hash.md).
 
 ## Not seen to break a promise
 

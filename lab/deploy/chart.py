@@ -28,6 +28,7 @@ applications:
   - {name: desk, container: jvm, namespace: shop, variable: JDK_JAVA_OPTIONS, options: {spool-mb: 8}}
   - {name: till, namespace: shop, sysNice: true}
   - {name: tuned, namespace: shop}
+  - {name: fed, namespace: shop}
 """
 
 
@@ -92,15 +93,21 @@ def install() -> None:
             secret = f"create secret generic causeline-{role} -n {namespace}".split()
             server.kubectl(*secret, f"--from-file={run.keys / role}")
     server.kubectl("label", "namespace", "watch", "pod-security.kubernetes.io/enforce=restricted")
-    for name, image in {"desk": "jvm", "till": "till", "tuned": "tuned"}.items():
+    for name, image in {"desk": "jvm", "till": "till", "tuned": "tuned", "fed": "fed"}.items():
         server.kubectl(
             "-n", "shop", "create", "deployment", name, f"--image={image}", "--replicas=0"
         )
     server.kubectl(*"-n shop set resources deployment/desk --limits=cpu=1,memory=1Gi".split())
     server.kubectl(*"-n shop set env deployment/desk JAVA_TOOL_OPTIONS=-Down=1".split())
     server.kubectl(*"-n shop set env deployment/tuned _JAVA_OPTIONS=-Down=1".split())
+    server.kubectl(*"-n shop create configmap plain --from-literal=A=1".split())
+    server.kubectl(*"-n shop create secret generic jvm --from-literal=_JAVA_OPTIONS=-Da".split())
+    sources = [{"configMapRef": {"name": "plain"}}, {"secretRef": {"name": "jvm"}}]
+    fed = {"spec": {"template": {"spec": {"containers": [{"name": "fed", "envFrom": sources}]}}}}
+    server.kubectl(*"-n shop patch deployment/fed -p".split(), json.dumps(fed))
     own = {
         "name": "till",
+        "envFrom": sources[:1],
         "env": [{"name": "JAVA_TOOL_OPTIONS", "value": "-Down=2"}],
         "securityContext": {"capabilities": {"add": ["KILL"]}},
     }
@@ -110,6 +117,9 @@ def install() -> None:
         if "deployment/tuned" in line:
             refusal = server.execute("sh", "-c", line, check=False).stdout
             expect("a variable that is in use is refused", "sets _JAVA_OPTIONS" in refusal, True)
+        elif "deployment/fed" in line:
+            refusal = server.execute("sh", "-c", line, check=False).stdout
+            expect("so is one from an envFrom", "sets _JAVA_OPTIONS" in refusal, True)
         elif line.startswith("  kubectl "):
             server.execute("sh", "-c", line)
     for name, kept in {

@@ -53,13 +53,22 @@ spec:
 {{- define "causeline.agentVariable" }}{{ .variable | default "_JAVA_OPTIONS" }}{{ end }}
 
 {{/*
-A patch replaces a variable or a list of capabilities whole. So these two give templates for
+A patch replaces a variable or a list of capabilities whole. So these give templates for
 `kubectl get`, which reads the workload first. Each takes one application.
 */}}
 {{- define "causeline.refuseOwnVariable" -}}
 {{- $variable := include "causeline.agentVariable" . -}}
 {{- $ours := "-javaagent:/causeline/causeline-agent.jar=" -}}
 {{ printf `{{range .spec.template.spec.containers}}{{if eq .name %q}}{{range .env}}{{if and (eq .name %q) (ne (printf "%%.%dv" .value) %q)}}The container sets %s itself. Name another variable in the values.{{end}}{{end}}{{end}}{{end}}` (.container | default .name) $variable (len $ours) $ours $variable }}
+{{- end }}
+
+{{/* For what the next one lists. */}}
+{{- define "causeline.refuseVariableFrom" -}}
+{{ printf `{{define "one"}}{{range $key, $_ := .data}}{{if eq $key %[1]q}}An envFrom sets %[1]s. Name another variable in the values.{{end}}{{end}}{{end}}{{template "one" .}}{{range .items}}{{template "one" .}}{{end}}` (include "causeline.agentVariable" .) }}
+{{- end }}
+
+{{- define "causeline.listEnvFrom" -}}
+{{ printf `{{range .spec.template.spec.containers}}{{if eq .name %q}}{{range .envFrom}}{{if not .prefix}}{{with .configMapRef}}configmap/{{.name}} {{end}}{{with .secretRef}}secret/{{.name}} {{end}}{{end}}{{end}}{{end}}{{end}}` (.container | default .name) }}
 {{- end }}
 
 {{- define "causeline.addSysNice" -}}

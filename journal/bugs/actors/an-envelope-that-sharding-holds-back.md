@@ -11,7 +11,7 @@ Dating the shard's gap from the send was rejected, unbuilt: the false report wou
 
 **Cost.** If a buffered message is no envelope, but has a field whose class a rule names as sent, that rule has a needless gap for that moment. That proved too dear, and relay-4 narrowed the fix to known envelopes.
 
-**Still open (envelope-made).** An extractor may build its message, take it from deeper down, or from a field of a platform's type such as `String`. The agent may not run the extractor to find out,
+**Left, until [envelope-made](envelope-made.md).** An extractor may build its message, take it from deeper down, or from a field of a platform's type such as `String`. The agent may not run the extractor to find out,
 and a gap for every rule on a send would come with each shard's start.
 
 **Test.** `SideDoorsIT.soItIsWhileShardingHoldsItsEnvelopeBack`, seen failing.

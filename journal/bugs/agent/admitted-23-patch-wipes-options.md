@@ -14,8 +14,12 @@
 | Append with `$(JAVA_TOOL_OPTIONS)` | A merge replaces the entry that it would refer to. An unset variable stays as that text, and the JVM does not start |
 | Helm's `lookup` | It needs the workload to exist, and rights in its namespace. Its copy would be stale by the time that the patch is applied |
 
-**What is open (admitted-23b).** An application that uses `_JAVA_OPTIONS` still loses it if the variable comes from its image or an `envFrom`, or if the patch is applied without that command. No patch can see an image's variables.
-All three of the JVM's variables can be in use, so another default only moves the bug. Appending by `$(_JAVA_OPTIONS)` cannot see an image's value,
-and a JVM that was given that text unexpanded refused to start. What remains is a preloaded native library or an admission webhook that reads images. Neither was built.
+**admitted-23b.** The variable was still lost if it came from an `envFrom`. Helm's command now reads those config maps and secrets, and leaves such a workload untouched.
+
+Two other ways were tried. `$(_JAVA_OPTIONS)` appends an `envFrom`'s value, and JDK 17, 21 and 25 do start with that text unexpanded if `-XX:+IgnoreUnrecognizedVMOptions` is given too.
+But that flag would hide every mistyped option of every patched application. A `.hotspotrc` file needs no variable, but the JVM ignores it unless an option names it.
+
+**What is open.** The variable is still lost if it comes from the image, or if the patch is applied without that command. Two images that differ only in that variable give the same workload, so no patch can suit both, whichever of the JVM's three variables it takes.
+What remains is a preloaded native library or an admission webhook that reads images. Neither was built.
 
 **Tests.** The find, and `install` in `lab/deploy/chart.py`, which runs the printed commands twice against a real API server.

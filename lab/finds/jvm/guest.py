@@ -5,6 +5,7 @@ Promise: the monitor never blocks or delays the application (the brief).
 exit: the JVM exits while its monitor is paused, and takes over two seconds.
 signal: a supervisor ends the JVM's children first, and one outlives its SIGTERM.
 reply: an allOf that nobody reads keeps an ask's reply alive.
+named-reply: so it does if a rule names that reply's receive.
 Control: there is no agent.
 """
 
@@ -17,7 +18,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, "lab/finds/jvm")
-from shared import Run
+from shared import PAID, Run
 from harness.script import CONTROL
 
 
@@ -28,7 +29,9 @@ def children(pid):
     return [int(child) for child in listed.stdout.split()]
 
 
-with Run("Guest") as run:
+RECEIVED = PAID.replace("sends Ack", "receives Ack")
+
+with Run("Guest", RECEIVED if sys.argv[1] == "named-reply" else PAID) as run:
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(run.command(not CONTROL), text=True, **pipes) as app:
         found = next(line for line in app.stdout if line.startswith("kept")) == "kept true\n"

@@ -89,6 +89,14 @@ object HeapApp {
         all
       }
     }
+    measure("unreadReplies") {
+      val bulky = Doer.spawn(system, "unread", (_, context) => context.sender() ! bulk())
+      List.fill(500) {
+        val all = CompletableFuture.allOf(Patterns.ask(bulky, Note.root("ask"), java.time.Duration.ofSeconds(1)).toCompletableFuture)
+        while (!all.isDone) Thread.`yield`()
+        all
+      }
+    }
     measure("scalaLoop") {
       var gate = Promise[Unit]()
       // Each callback sets up the next before it waits, so that neither stands for the other.
@@ -142,6 +150,7 @@ object HeapApp {
     println(s"longQueue ${heapInUse() - before}")
     gate.countDown()
     pool.shutdown()
+    require(pool.awaitTermination(1, java.util.concurrent.TimeUnit.MINUTES))
   }
 
   /** No hook sees the tasks leave this queue. */

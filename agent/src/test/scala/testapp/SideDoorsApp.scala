@@ -31,6 +31,8 @@ object SideDoorsApp {
   final case class Cooler(entity: String, ice: Ice)
   final case class Recipe(id: String)
   final case class Dish(id: String)
+  final case class Spice(id: String)
+  final case class Jar(spice: Spice)
 
   private val done = new Semaphore(0)
 
@@ -41,9 +43,10 @@ object SideDoorsApp {
     """))
 
   def main(arguments: Array[String]): Unit = Scene.main { () =>
+    Extractions.checkAll()
     val system = node()
     Cluster(system).join(Cluster(system).selfAddress)
-    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, wrapForColdShard, holdBack, count, countFromAfar))
+    for (scene <- List[ActorSystem => Int](leaveUnhandled, drop, makeForSelf, replicate, wrap, wrapForColdShard, holdBack, holdBackTyped, count, countFromAfar))
       require(done.tryAcquire(scene(system), 60, SECONDS))
   }
 
@@ -158,13 +161,24 @@ object SideDoorsApp {
     val proxy = ClusterSharding(system).startProxy("Nowhere", None, {
       case Crate(cargo) => ("one", cargo)
       case it: Command  => ("one", it)
+      case it: Jar      => ("one", it)
       case Recipe(id)   => ("one", Dish(id))
     }, _ => "1")
     proxy ! Crate(Cargo("held"))
     proxy ! Command(Cargo("left whole"))
     proxy ! Recipe("held")
+    proxy ! Jar(Spice("for a region that unwraps it"))
     Await.result(Patterns.ask(proxy, Identify(0), 60000), 1.minute)
     0
+  }
+
+  /** It holds back a command that stays whole, so it must leave no record. */
+  private def holdBackTyped(system: ActorSystem): Int = {
+    import org.apache.pekko.cluster.sharding.typed.{scaladsl, ShardingMessageExtractor}
+    val entity = scaladsl.Entity(scaladsl.EntityTypeKey[Command]("Typed"))(_ => Behaviors.receiveMessage[Command] { _ => done.release(); Behaviors.same })
+    val extractor = ShardingMessageExtractor.noEnvelope[Command](1, Command(null))(_.cargo.id)
+    scaladsl.ClusterSharding(system.toTyped).init(entity.withMessageExtractor(extractor)) ! Command(Cargo("typed"))
+    1
   }
 
   private def untilTheEnd(actor: AbstractActor) = actor.receiveBuilder().`match`(classOf[String], (_: String) => done.release()).build()

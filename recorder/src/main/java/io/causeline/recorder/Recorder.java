@@ -149,6 +149,12 @@ public final class Recorder implements AutoCloseable {
         && current.appliedPlan().readerOf(actorOfStrand(owner)).wouldWatchReceive(reply);
   }
 
+  /** False if no rule names anybody's receive of this message. */
+  public boolean mayWatchReceive(Object message) {
+    Recording current = recordWriter.recording();
+    return current == null || current.appliedPlan().mayNameReceive.of(message) != 0;
+  }
+
   /**
    * Counts the callbacks that run with such a reply before its receive is recorded. If the JVM is
    * killed while there is one, rules on receives lose its last moment.
@@ -258,9 +264,13 @@ public final class Recorder implements AutoCloseable {
     omit(context, whose, type, events -> events.reading(framework, event, type));
   }
 
-  /** The same for the send of a message that went inside an envelope of the application's. */
-  public void omitSendInside(Context context, Class<?> envelope, Class<?> type) {
-    omit(context, framework, type, events -> events.ofExtracted(framework, envelope, type));
+  /**
+   * The same for the send of a message that went inside an envelope of the application's.
+   *
+   * @param type null if it may be any
+   */
+  public void omitSendInside(Context context, Class<?> envelope, @Nullable Class<?> type) {
+    omit(context, framework, envelope, events -> events.ofExtracted(framework, envelope, type));
   }
 
   private void omit(

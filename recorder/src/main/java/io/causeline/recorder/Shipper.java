@@ -20,6 +20,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
@@ -36,6 +37,7 @@ public final class Shipper {
   static final String UNASSIGN = "unassign";
   static final String MEMBERS = "members ";
   static final String ALLOW_EXIT = "allow exit";
+  static final String SIGNALLED = "signalled";
   static final int EXIT_SHORT_OF_MEMORY = 75;
 
   /** It leaves when its container has less than this free. */
@@ -43,6 +45,9 @@ public final class Shipper {
 
   /** For how long it tries after its application's end, unless a container ends with that. */
   private static final Duration LINGER = Duration.ofSeconds(15);
+
+  /** A signal to a whole group has reached the application too by this time. */
+  static final Duration SIGNAL_SPREAD = Duration.ofSeconds(3);
 
   private static final Duration CHECK_EVERY = Duration.ofMillis(100);
 
@@ -179,7 +184,10 @@ public final class Shipper {
     sender.close(LINGER);
   }
 
+  /** The application decides whether the signal ends this process. */
   private static void waitForHalt() {
+    Application.await(new CountDownLatch(1), System.nanoTime() + SIGNAL_SPREAD.toNanos());
+    System.out.println(SIGNALLED);
     while (true) {
       LockSupport.park();
     }

@@ -204,6 +204,11 @@ public final class ShipperKeeper implements Recorder.Lifecycle {
           worked = true;
         } else if (line.equals(Shipper.ALLOW_EXIT)) {
           mayExit.countDown();
+        } else if (line.equals(Shipper.SIGNALLED)) {
+          // A supervisor that signals the process alone may wait for it to end.
+          if (!Departure.mayHaveBegun()) {
+            started.toHandle().destroyForcibly();
+          }
         } else {
           Log.warn(line.startsWith(Log.PREFIX) ? line.substring(Log.PREFIX.length()) : line);
         }

@@ -89,6 +89,24 @@ class ShipperTest {
     }
   }
 
+  @Test
+  void aSignalToTheProcessAloneEndsIt() throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    Process victim =
+        new ProcessBuilder(java, "-cp", CLASSES, Victim.class.getName(), options).start();
+    try (BufferedReader output = victim.inputReader()) {
+      assertThat(output.readLine()).isEqualTo("ready");
+      ProcessHandle shipper = victim.children().findFirst().orElseThrow();
+      shipper.destroy();
+      Await.until("it has ended", () -> !shipper.isAlive());
+      assertThat(awaitGoodbye(1).clean()).as("its successor has ended its node").isFalse();
+      victim.getOutputStream().close();
+      awaitGoodbye(2);
+    } finally {
+      victim.destroyForcibly();
+    }
+  }
+
   static final class InMemory implements TempDirFactory {
     @Override
     public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)

@@ -64,8 +64,14 @@ public final class OwnClasses {
    * has.
    *
    * @param companions the hashes of the files that may be those of Scala 3 enums' companions
+   * @param frameworks those of the names that classes of the framework or the platform have
    */
-  private record Place(Listing listing, int[] names, int[] companions, Map<String, Integer> roots) {
+  private record Place(
+      Listing listing,
+      int[] names,
+      int[] companions,
+      int[] frameworks,
+      Map<String, Integer> roots) {
     boolean mayHave(String simpleName) {
       return Arrays.binarySearch(names, simpleName.hashCode()) >= 0;
     }
@@ -100,12 +106,16 @@ public final class OwnClasses {
   private void add(Listing listing) {
     IntStream.Builder names = IntStream.builder();
     IntStream.Builder companions = IntStream.builder();
+    IntStream.Builder frameworks = IntStream.builder();
     Map<String, Integer> roots = new HashMap<>();
     visitAll(
         listing,
         (name, contents) -> {
-          names.add(simpleName(name).hashCode());
-          if (!isFrameworks(name)) {
+          int hash = simpleName(name).hashCode();
+          names.add(hash);
+          if (isFrameworks(name)) {
+            frameworks.add(hash);
+          } else {
             roots.merge(rootOf(name), 1, Integer::sum);
             int anonymous = name.lastIndexOf("$anon$");
             if (anonymous > 0) {
@@ -120,7 +130,15 @@ public final class OwnClasses {
             listing,
             names.build().sorted().toArray(),
             companions.build().distinct().sorted().toArray(),
+            frameworks.build().toArray(),
             roots));
+  }
+
+  /** Whether a listed class of the framework or the platform may have this simple name. */
+  public boolean mayBeFrameworks(String simpleName) {
+    return places.stream()
+        .flatMapToInt(place -> IntStream.of(place.frameworks))
+        .anyMatch(hash -> hash == simpleName.hashCode());
   }
 
   /**

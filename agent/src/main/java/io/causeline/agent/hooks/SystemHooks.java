@@ -13,6 +13,7 @@ import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.Return;
 import io.causeline.agent.weave.Advice.This;
 import io.causeline.agent.weave.Hook;
+import io.causeline.recorder.Departure;
 import io.causeline.recorder.LastingClasses;
 import io.causeline.recorder.OwnProcess;
 import io.causeline.recorder.Privileged;
@@ -55,6 +56,14 @@ public final class SystemHooks {
     @OnMethodExit(replacesResult = true)
     public static Stream<ProcessHandle> exit(@Return Stream<ProcessHandle> processes) {
       return processes.filter(process -> !OwnProcess.is(process));
+    }
+  }
+
+  @Hook(in = "jdk.internal.misc.Signal", method = "dispatch")
+  public static final class Signalled {
+    @OnMethodEnter
+    public static void enter() {
+      Departure.noteSignal();
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,9 @@ public final class AppliedPlan {
 
   /** 0 for a class whose {@link UnrecordedEvents} no rule names, whatever the actor. */
   public final ClassBits mayNameUnrecorded = new ClassBits(256, this::countUnrecordedCaptures);
+
+  /** 0 for a class whose receive no rule names, whatever the actor. */
+  public final ClassBits mayNameReceive = new ClassBits(256, this::countReceiveCaptures);
 
   /**
    * What decides a role. Its methods are written out because a record's own are linked at their
@@ -132,6 +136,15 @@ public final class AppliedPlan {
     watched.clear();
     watchedTraffic.clear();
     readers.forEach(RoleReader::forgetMessages);
+  }
+
+  private int countReceiveCaptures(Class<?> type) {
+    return (int)
+        plan.captures().stream()
+            .filter(capture -> capture.event() == EventKind.RECEIVE)
+            .flatMap(capture -> Stream.ofNullable(capture.type()))
+            .filter(written -> means(written, type, Role.THREAD) != Fit.NO)
+            .count();
   }
 
   private int countUnrecordedCaptures(Class<?> type) {

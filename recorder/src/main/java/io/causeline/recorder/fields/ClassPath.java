@@ -98,7 +98,7 @@ public final class ClassPath {
       search = new MessageSearch(list(), finder, loader);
     }
     if (search != null) {
-      found.forEach(search::prepareFor);
+      search.prepareFor(found);
     }
     return new Namesakes(Set.copyOf(found), search);
   }

@@ -1,12 +1,13 @@
 package io.causeline.recorder.fields;
 
-import io.causeline.recorder.Privileged;
 import io.causeline.recorder.fields.Namesakes.Fit;
 import io.causeline.recorder.shipping.Sender;
 import io.causeline.wire.OwnClasses;
 import io.causeline.wire.TypeNames;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out from the application's class files which of its classes are messages. */
 final class MessageSearch {
-  /** More classes than this are read by a thread of the agent's, so that no actor waits. */
+  /** A plan does not wait for a search of more classes than this. */
   static final int READ_AT_ONCE_MAX = 1_000;
+
+  private static final long WAIT_MILLIS_MAX = 1_000;
 
   /** The framework often sends these, so a large application is read for them ahead of time. */
   private static final Set<String> COMMON =
@@ -38,28 +41,57 @@ final class MessageSearch {
     onLateAnswer = action;
   }
 
-  void prepareFor(String name) {
-    if (COMMON.contains(TypeNames.simpleName(name)) && isLarge(name)) {
-      isMessage(name);
+  /**
+   * Begins on those of these classes that have a namesake. It waits for the short searches, so that
+   * a plan's first messages are not in doubt.
+   */
+  void prepareFor(Set<String> names) {
+    List<String> small = new ArrayList<>();
+    for (String name : names) {
+      String simple = TypeNames.simpleName(name);
+      if (isLarge(name) && COMMON.contains(simple)) {
+        isMessage(name);
+      } else if (!isLarge(name)
+          && (classes.mayBeFrameworks(simple) || isInJdk(simple))
+          && answers.putIfAbsent(name, Fit.MAYBE) == null) {
+        small.add(name);
+      }
+    }
+    try {
+      if (!small.isEmpty()) {
+        begin(small).join(WAIT_MILLIS_MAX);
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  /** Maybe, while the search goes on. */
+  /** Maybe, while the search goes on. The caller, which may be an actor, reads no file. */
   Fit isMessage(String name) {
-    if (!isLarge(name)) {
-      return Privileged.get(() -> answers.computeIfAbsent(name, this::search));
-    }
     Fit known = answers.putIfAbsent(name, Fit.MAYBE);
     if (known != null) {
       return known;
     }
+    begin(List.of(name));
+    return Fit.MAYBE;
+  }
+
+  private Thread begin(List<String> names) {
     Runnable task =
         () -> {
-          answers.put(name, search(name));
+          names.forEach(name -> answers.put(name, search(name)));
           onLateAnswer.run();
         };
-    Sender.daemon(task, "causeline-names").start();
-    return Fit.MAYBE;
+    Thread thread = Sender.daemon(task, "causeline-names");
+    thread.start();
+    return thread;
+  }
+
+  private static boolean isInJdk(String simpleName) {
+    Module base = Object.class.getModule();
+    return base.getPackages().stream()
+        .anyMatch(
+            it -> it.startsWith("java.") && Class.forName(base, it + '.' + simpleName) != null);
   }
 
   private boolean isLarge(String name) {

@@ -11,6 +11,7 @@ import io.causeline.recorder.ring.Ring;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.Role;
 import io.causeline.wire.Shape;
+import io.causeline.wire.Values;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,10 @@ public final class Reading {
     packJournalState(message, into);
     if (message instanceof Snapshot early && early.reading == this) {
       into.putWords(early.words);
+    } else if (message instanceof Collected) {
+      for (int left = fields.length; left > 0; left--) {
+        into.put(Values.UNREADABLE);
+      }
     } else if (fields.length > 0) {
       packFields(Snapshot.messageOf(Objects.requireNonNull(message)), into);
     } else if (message instanceof Marked marked) {

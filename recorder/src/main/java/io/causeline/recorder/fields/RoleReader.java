@@ -140,7 +140,7 @@ public final class RoleReader implements LastingClasses.Holder {
     int word = Direct.classWordToKeep(message);
     int at = placeOf(word, event == EventKind.SEND);
     if (byWord[at] == null
-        && !(message instanceof Marked)
+        && !(message instanceof Marked || message instanceof Collected)
         && LastingClasses.mayBeHeld(message.getClass(), this)) {
       reading.type = message.getClass();
       reading.classWord = word;
@@ -212,6 +212,9 @@ public final class RoleReader implements LastingClasses.Holder {
     Reading known = table.get(message.getClass());
     if (known != null) {
       return known;
+    } else if (message instanceof Collected gone) {
+      known = table.get(gone.type());
+      return known != null ? known : learn(table, event, gone.type());
     }
     return message instanceof Marked withFields
         ? mark(withFields.mark, withFields.fromIds)

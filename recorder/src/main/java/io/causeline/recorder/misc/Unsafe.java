@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Unsafe {
   private static final MethodHandle OFFSET = find("objectFieldOffset", long.class, Field.class);
+  private static final MethodHandle UNINITIALIZED =
+      find("shouldBeInitialized", boolean.class, Class.class);
   private static final MethodHandle REFERENCE = getter("getReference", Object.class);
   private static final MethodHandle INT = getter("getInt", int.class);
   private static final MethodHandle LONG = getter("getLong", long.class);
@@ -31,6 +33,14 @@ public final class Unsafe {
   public long objectFieldOffset(Field field) {
     try {
       return (long) OFFSET.invokeExact(field);
+    } catch (Throwable e) {
+      throw (Error) e;
+    }
+  }
+
+  public boolean shouldBeInitialized(Class<?> type) {
+    try {
+      return (boolean) UNINITIALIZED.invokeExact(type);
     } catch (Throwable e) {
       throw (Error) e;
     }

@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClassPathTest {
@@ -52,7 +51,6 @@ class ClassPathTest {
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
   void theThreadThatMeetsANamesakeReadsNoFile(@TempDir Path folder) throws IOException {
     Files.writeString(Files.createDirectory(folder.resolve("freight")).resolve("Done.class"), "");
     Set<Thread> readers = ConcurrentHashMap.newKeySet();
@@ -62,6 +60,23 @@ class ClassPathTest {
             new WeakReference<>(null))
         .isMessage("freight.Done");
     assertThat(readers).doesNotContain(Thread.currentThread());
+  }
+
+  @Test
+  void theAnswerIsThereByTheTimeThatThePlanApplies(@TempDir Path folder) throws IOException {
+    for (String name : List.of("freight/Ack", "freight/Duration", "freight/Stowed", "akka/Ack")) {
+      Files.createDirectories(folder.resolve(name).getParent());
+      Files.writeString(folder.resolve(name + ".class"), "");
+    }
+    Set<String> sought = ConcurrentHashMap.newKeySet();
+    var search =
+        new MessageSearch(
+            new OwnClasses(List.of(folder)),
+            (file, names, loader) -> sought.addAll(names),
+            new WeakReference<>(null));
+    search.prepareFor(Set.of("freight.Ack", "freight.Duration", "freight.Stowed"));
+    assertThat(sought).containsOnly("freight.Ack", "freight.Duration");
+    assertThat(search.isMessage("freight.Ack")).isEqualTo(Namesakes.Fit.YES);
   }
 
   @Test

@@ -4,20 +4,21 @@ import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
+import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.MessageClasses.Kind;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
+import io.causeline.agent.trace.sharding.Extractors;
+import io.causeline.agent.trace.sharding.Extractors.Content;
 import io.causeline.recorder.Privileged;
-import io.causeline.recorder.fields.StoredField;
 import io.causeline.recorder.jit.DontInline;
 import io.causeline.wire.EventKind;
+import io.causeline.wire.Stamp;
 import io.causeline.wire.Unrecorded;
-import java.io.Serializable;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the recorder each event that may be {@link Unrecorded}, in case a rule names it. */
@@ -31,12 +32,11 @@ public final class Omissions {
   private static final ClassFacts<Optional<Class<?>>> SPELLED =
       ClassFacts.from(Omissions::spelling);
 
-  private static final ClassFacts<List<StoredField>> CONTENTS =
-      ClassFacts.from(Omissions::contentsOf);
+  /** The envelopes that sharding has held back here. */
+  private static final IdentityTable<Foreseen> HELD = new IdentityTable<>();
 
-  /** Whether an extractor in this JVM has taken another message out of one of this class. */
-  private static final ClassFacts<AtomicBoolean> IS_ENVELOPE =
-      ClassFacts.from(type -> new AtomicBoolean());
+  /** What has been owned up to for the send with this stamp. */
+  private record Foreseen(long record, long tick, Set<Content> contents) {}
 
   private Omissions() {}
 
@@ -76,40 +76,42 @@ public final class Omissions {
    */
   @DontInline
   public static void extracted(Frame relay, Object sent, Object message) {
-    if (MessageClasses.isApplications(sent) && MessageClasses.isApplications(message)) {
-      IS_ENVELOPE.get(sent.getClass()).setRelease(true);
+    if (MessageClasses.isApplications(sent)
+        && MessageClasses.isApplications(message)
+        && !isForeseen(relay, sent, new Content(message.getClass(), true))) {
       Node.recorder().omitSendInside(relay.context, sent.getClass(), message.getClass());
     }
   }
 
   /**
-   * Notes that a relay holds a message back. If that is a known envelope, a verdict on the send of
-   * its content cannot wait until the extractor has run.
+   * Notes that a relay holds a message back. If that is an envelope, a verdict on the send of its
+   * content cannot wait until the extractor has run.
    */
   public static void heldBack(Frame relay, Object sent) {
-    if (relay.traced != null
-        && relay.traced.doesSharding
-        && IS_ENVELOPE.get(sent.getClass()).get()) {
-      for (StoredField field : CONTENTS.get(sent.getClass())) {
-        Object content = field.in(sent);
-        if (content != null) {
-          extracted(relay, sent, content);
-        }
+    if (relay.traced == null
+        || !relay.traced.doesSharding
+        || !MessageClasses.isApplications(sent)) {
+      return;
+    }
+    Set<Content> contents = Extractors.contentsAt(relay.traced.instance(), sent);
+    for (Content content : contents) {
+      if (!isForeseen(relay, sent, content)) {
+        Class<?> type = content.isExact() ? content.type() : null;
+        Node.recorder().omitSendInside(relay.context, sent.getClass(), type);
       }
+    }
+    if (!contents.isEmpty()) {
+      HELD.update(sent, earlier -> new Foreseen(relay.record, relay.tick, contents));
     }
   }
 
-  /** Ids, amounts and other fields of the platform's types are left out. */
-  private static List<StoredField> contentsOf(Class<?> envelope) {
-    return Reflect.instanceFields(envelope).stream()
-        .filter(
-            field ->
-                field.getType() == Object.class
-                    || field.getType() == Serializable.class
-                    || !Framework.isPlatform(field.getType().getName()))
-        .filter(field -> !field.getType().isPrimitive() && field.trySetAccessible())
-        .map(StoredField::new)
-        .toList();
+  private static boolean isForeseen(Frame relay, Object sent, Content content) {
+    Foreseen held = HELD.isEmpty() ? null : HELD.get(sent);
+    return held != null
+        && Stamp.isRecord(held.record)
+        && held.record == relay.record
+        && held.tick == relay.tick
+        && held.contents.contains(content);
   }
 
   public static boolean hasOtherSpelling(Class<?> type) {

@@ -350,6 +350,11 @@ public final class TracedActor extends ActorState implements Carrier, Supplier<S
     return typed && name(self).equals("user") && get().equals("/user");
   }
 
+  /** The framework's object for an actor that is running. */
+  Object instance() {
+    return Reflect.call(self, "underlying", "actor");
+  }
+
   /** The actor's path. */
   @Override
   public String get() {

@@ -1,22 +1,45 @@
 package io.causeline.agent.trace.tasks;
 
+import io.causeline.agent.trace.Node;
+import io.causeline.recorder.fields.Collected;
+import java.lang.ref.WeakReference;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An ask's reply as it was sent. A future that only waited for it, as {@code allOf} does, holds a
- * part instead, which lets go of the message once it has been received.
+ * part instead. That keeps the message alive only if a rule needs its fields, and only until it has
+ * been received.
  */
 final class AskReply {
   final boolean isPart;
   private @Nullable Object message;
+
+  /** In place of the message, for a part that does not keep it alive. */
+  private @Nullable Unkept unkept;
+
+  /** Whether its send has no record until it is received. */
+  private boolean owesSend;
+
   private boolean received;
   private @Nullable AskReply part;
 
   /** For one of two arguments of a callback: the reply that it stands for. */
   private @Nullable AskReply argument;
 
-  AskReply(Object message) {
-    this(message, false);
+  private static final class Unkept extends WeakReference<Object> {
+    final Class<?> type;
+
+    Unkept(Object message) {
+      super(message);
+      type = message.getClass();
+    }
+  }
+
+  static AskReply of(Object message, boolean owesSend) {
+    AskReply made = new AskReply(message, false);
+    made.owesSend = owesSend;
+    return made;
   }
 
   private AskReply(@Nullable Object message, boolean isPart) {
@@ -31,7 +54,10 @@ final class AskReply {
   AskReply asPart() {
     AskReply made = isPart ? this : part;
     if (made == null) {
-      made = new AskReply(message, true);
+      Object held = message;
+      boolean keeps = held == null || owesSend || Node.recorder().mayWatchReceive(held);
+      made = new AskReply(keeps ? held : null, true);
+      made.unkept = held == null || keeps ? null : new Unkept(held);
       made.received = received;
       part = made;
     }
@@ -65,6 +91,11 @@ final class AskReply {
   /** Null if this is a part that has been received before. */
   @Nullable Object receive() {
     Object taken = message;
+    Unkept weak = unkept;
+    if (weak != null) {
+      taken = Objects.requireNonNullElseGet(weak.get(), () -> new Collected(weak.type));
+      unkept = null;
+    }
     received = true;
     if (argument != null) {
       argument.receive();

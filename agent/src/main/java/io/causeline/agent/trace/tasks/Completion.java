@@ -64,7 +64,8 @@ public final class Completion {
   private static Completion sendAnew(Frame frame, @Nullable Object result) {
     String thread = Thread.currentThread().getName();
     if (frame.replying && frame.payload != null) {
-      return new Completion(frame.record, frame.tick, 0, new AskReply(frame.payload), thread, null);
+      AskReply reply = AskReply.of(frame.payload, Stamps.hasNoPast(frame.record, frame.tick));
+      return new Completion(frame.record, frame.tick, 0, reply, thread, null);
     }
     Completion passed = frame.continuation.passOn(result);
     if (passed != null) {

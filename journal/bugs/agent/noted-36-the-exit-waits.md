@@ -1,0 +1,16 @@
+# noted-36: an exit waits for up to 4 s while no monitor answers (open)
+
+**Found by** a review of the limits that the manual states. `lab/finds/run noted-36` pauses the monitor, and the exit takes over 4 s.
+
+**Why no fix is possible.** Take two runs in which no monitor has answered two seconds into the exit.
+
+- In the first, the monitors stay paused. Any further wait is a useless delay.
+- In the second, two monitors are cut off, and the third that the agent tries would take the last records. The container ends with the JVM, and nobody inherits its files. To leave now loses those records for good, under faults that Causeline promises to survive.
+
+With one monitor that is paused for three seconds or for good, the agent sees exactly the same in both. Losing records is the worse of the two, so it waits.
+
+| Considered, and not built | Why not |
+|---|---|
+| Leave at once outside a container, since the agent's process goes on trying | systemd's `KillMode=mixed`, a CI job's end and a machine's shutdown kill it too, and nothing shows that beforehand |
+| Leave once the records are in the `spool` folder | The chart's is an `emptyDir`, which goes with the pod |
+| Leave once each monitor has been tried | It passes the script, but only by losing the records of every exit during a pause of 1.2 to 4 s |
