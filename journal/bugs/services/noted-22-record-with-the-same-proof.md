@@ -6,12 +6,16 @@
 
 **Cause.** The proof has only the timestamp and the sizes. If both writes are monitored and in the rule's window, the link is unsure, as it should be.
 
-| Considered, and not built | Why |
+**Fix.** Placings and reads have a second proof, a code of the batch's producer id. It is compared only if both have it, so agents of 0.6.0 still link with new ones. A read with another producer's id is an unsure link, as one with another timestamp is.
+We had feared a change of format. But shapes name their own fields, and a witness only ever proves an order: if its two codes differ, a search decides.
+
+| Other option, not built | Why not |
 |---|---|
-| A hash of the bytes in the proof | It tells of the payload, and equal records still defeat it |
-| The producer's id in the proof | It would cover a remade topic, but not producers without idempotence, or two new clusters, whose ids start alike |
-| Either in a part of the proof that is compared only if both sides have it | Agents of 0.6.0 must still link with new ones, but `WriteWitness` hashes the whole proof into one code. It needs a new field in both records and in the witnesses |
+| A hash of the bytes | It tells of the payload, and equal records still defeat it |
+| The topic's id | Clients before 3.1 do not know it, and a producer's can be out of date by minutes |
 
-The manual said that such records are always told apart, and no longer does.
+**Cost.** Each Kafka read and placing has one more number. While only one end has a new agent, each verdict across that topic takes a search. Neither was timed.
 
-It is open. `lab/finds/run noted-22` shows it.
+**What is open (noted-22b).** Producers without idempotence all have the id -1. Their records are told apart only as before.
+
+**Tests.** `CrossingsTest.aRecordOfAnotherProducerIsNotLinked`. `KafkaIT` now links only if both ends give one producer. Also `lab/finds/run noted-22`.

@@ -8,9 +8,12 @@
 
 **Cause of the rest.** That of K6b. The value is the application's own object, and a use of it runs no hook.
 
-| Considered, and not built | Why |
-|---|---|
-| Knowing the value by its identity when it is sent | Code mostly parses it first. An enum or a cached number is shared among records, and would give false links |
-| Recording the JDK's queues | Pools, loggers and drivers use them too, and their order would hide races. The contract leaves shared variables out |
+**Fix.** Two ideas had been rejected singly. Knowing the value by its identity gives false links for shared objects, and recording all of the JDK's queues hides races behind pools and loggers. Together they are narrow enough.
+If a thread puts the value that it has last taken out of a record in one of six blocking queues, whoever takes or drains it from that queue reads the record.
+If the value is an enum, a small number or another constant, or is queued from two sources, the taker's past is unknown.
 
-It is open. `lab/finds/run noted-9` shows it.
+**Cost.** In a JVM that reads Kafka, `value()` makes a weak reference, and each insertion in such a queue reads a thread-local. Elsewhere it reads one flag. It was not timed.
+
+**What is left** is K6b: anything that the application makes from the value, and any other kind of shared memory. Nothing ties such an object to its record.
+
+**Tests.** `KafkaIT`'s rows `after one value` and `after the next value`, and `lab/finds/run noted-9`.

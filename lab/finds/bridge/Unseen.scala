@@ -26,13 +26,13 @@ object Main extends KafkaService {
       worker.start()
       read("paid")(values.put)
       worker.join()
-    case List("dated", k, timestamp) =>
+    case List("dated", k, timestamp, plain @ _*) =>
       Await.result(capture("dated/1"), timeout.duration)
-      producer().send(new ProducerRecord("dated", 0, timestamp.toLong, k, k)).get()
-    case List("remake", k, timestamp) =>
+      producer(plain.map(_ => "enable.idempotence" -> "false"): _*).send(new ProducerRecord("dated", 0, timestamp.toLong, k, k)).get()
+    case List("remake", k, timestamp, plain @ _*) =>
       Admin.create(JavaMap.of[String, AnyRef]("bootstrap.servers", broker)).deleteTopics(JavaList.of("dated")).all.get()
       Thread.sleep(2000)
-      producer().send(new ProducerRecord("dated", 0, timestamp.toLong, k, k)).get()
+      producer(plain.map(_ => "enable.idempotence" -> "false"): _*).send(new ProducerRecord("dated", 0, timestamp.toLong, k, k)).get()
     case List("dated-docks") => read("dated", 1) { k => release(k); expect(k, held = "not-after", violated = "paid") }
   }
 }

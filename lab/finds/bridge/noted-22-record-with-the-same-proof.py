@@ -6,6 +6,7 @@ Situation: the payments capture one key, and then publish another with a timesta
 A program with no agent makes the topic anew, and publishes the first key with the same timestamp.
 The docks release it, though nothing has told them of its payment.
 Control: the second record has another timestamp.
+With an argument, neither producer is idempotent.
 """
 
 import sys
@@ -21,7 +22,9 @@ with Crossings() as lab:
     lab.build("Topics.scala", "Unseen.scala")
     lab.start_kafka()
     lab.monitor()
-    lab.service("payments", "dated", "dated/0", DATE).await_line("done")
-    lab.service("tool", "remake", "dated/1", DATE + CONTROL, agent=False).await_line("done")
+    lab.service("payments", "dated", "dated/0", DATE, *sys.argv[1:]).await_line("done")
+    lab.service("tool", "remake", "dated/1", DATE + CONTROL, *sys.argv[1:], agent=False).await_line(
+        "done"
+    )
     docks = lab.service("docks", "dated-docks").await_line("done")
     conclude(lab.judge(docks, may_have_gaps=["dated"]))

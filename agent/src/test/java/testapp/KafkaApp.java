@@ -3,6 +3,7 @@ package testapp;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class KafkaApp {
             app.interceptors();
             app.pollWithinPoll();
             app.lateReaders();
+            app.queueValues();
             app.lookAndStash();
             app.waits();
             app.sameNames();
@@ -259,6 +261,26 @@ public final class KafkaApp {
         };
     Errand.run(system, "start", () -> new Thread(work).start());
     Errand.await(done, 1);
+  }
+
+  private void queueValues() {
+    BlockingQueue<String> queue = new LinkedBlockingQueue<>();
+    Errand.run(
+        system, "fill with values", () -> poll("batch").forEach(it -> queue.add(it.value())));
+    Errand.run(
+        system,
+        "take a value",
+        () -> {
+          queue.remove();
+          Errand.run(system, "after one value", () -> {});
+        });
+    Errand.run(
+        system,
+        "drain a value",
+        () -> {
+          queue.drainTo(new ArrayList<>(), 1);
+          Errand.run(system, "after the next value", () -> {});
+        });
   }
 
   private void lookAndStash() {

@@ -61,6 +61,8 @@ class KafkaIT {
     "read outer second, write first + write second",
     "read by an actor first, write first",
     "read by a new thread second, write second",
+    "after one value, write first",
+    "after the next value, write second",
     "after the stash, write first",
     "read old, write old",
     "read older, write older",

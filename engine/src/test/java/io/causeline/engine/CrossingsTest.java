@@ -96,6 +96,23 @@ class CrossingsTest {
     assertVerdicts(verdicts);
   }
 
+  /** An older agent knows no producer. */
+  @ParameterizedTest
+  @CsvSource({"5, 5, HHHHH", "0, 5, HHHHH", "5, 0, HHHHH", "5, 7, ?????"})
+  void aRecordOfAnotherProducerIsNotLinked(long writer, long read, String verdicts)
+      throws RuleException {
+    begin("sends");
+    Sent write = acks(publishes("paid"));
+    scene
+        .east
+        .thread("producer")
+        .records(
+            (recorder, in) ->
+                recorder.crossings().placed(in, write.id(), write.bits(), 17, 99, writer, ONCE));
+    releaseAfter(reads(new Read(Transport.KAFKA, "paid", 17, 99, 1, 17, 0, 0, read)));
+    assertVerdicts(verdicts);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0", "0, 3", "1, 3", "15, 0", "3600, 0"})
   void aTopicThatWasMadeAnewIsToldApartByTheReadsOwnWrite(int age, int placedAfter)
@@ -109,7 +126,7 @@ class CrossingsTest {
     Strand other = scene.east.thread("other");
     Sent own = other.records(publishes("paid"));
     BiConsumer<Recorder, Context> placing =
-        (recorder, in) -> recorder.crossings().placed(in, own.id(), own.bits(), 17, 98, ONCE);
+        (recorder, in) -> recorder.crossings().placed(in, own.id(), own.bits(), 17, 98, 0, ONCE);
     if (placedAfter == 0) {
       other.records(placing);
     }

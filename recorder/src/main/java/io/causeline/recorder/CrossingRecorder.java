@@ -61,9 +61,16 @@ public final class CrossingRecorder {
 
   /** Says where the write with this stamp went. Does not change what the thread is doing. */
   public void placed(
-      Context context, long id, long bits, long position, long proof, WriteOutcome outcome) {
+      Context context,
+      long id,
+      long bits,
+      long position,
+      long proof,
+      long producer,
+      WriteOutcome outcome) {
     Marked placed =
-        new Numbers(Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits));
+        new Numbers(
+            Mark.PLACED, false, position, proof, outcome.ordinal(), Stamp.clock(bits), producer);
     noteOfWrite(context, placed, id, bits);
   }
 
@@ -148,6 +155,7 @@ public final class CrossingRecorder {
       into.putWhole(read.offset());
       into.putWhole(read.age());
       into.putWhole(read.requestClock());
+      into.putWhole(read.producer());
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     others
  * @param age milliseconds since the write, by the store's clock
  * @param requestClock for a response, the clock of its request's write
+ * @param producer a code of the id that a Kafka broker gave to the record's writer
  */
 public record Read(
     Transport transport,
@@ -20,18 +21,21 @@ public record Read(
     int partition,
     long offset,
     long age,
-    long requestClock) {
+    long requestClock,
+    long producer) {
   /** A request or a response, which has no position. */
   public static Read ofCall(Transport transport, @Nullable String host, long requestClock) {
-    return new Read(transport, host, 0, 0, 0, 0, 0, requestClock);
+    return new Read(transport, host, 0, 0, 0, 0, 0, requestClock, 0);
   }
 
   /** The same part, which surely belongs to the call whose writes give this clock. */
   public Read within(long call) {
-    return new Read(transport, place, position, proof, partition, call, age, requestClock);
+    return new Read(
+        transport, place, position, proof, partition, call, age, requestClock, producer);
   }
 
   public Read withAge(long millis) {
-    return new Read(transport, place, position, proof, partition, offset, millis, requestClock);
+    return new Read(
+        transport, place, position, proof, partition, offset, millis, requestClock, producer);
   }
 }

@@ -18,9 +18,9 @@ public enum Mark {
 
   /**
    * Says where a {@link #WRITE} to Kafka went. It is a strand of its own, whose cause is that
-   * write. It can come after the reads.
+   * write. It can come after the reads. The producer is a second proof, which older agents lack.
    */
-  PLACED("placed", "position", "proof", "outcome", "writeClock"),
+  PLACED("placed", "position", "proof", "outcome", "writeClock", "producer"),
 
   /** A {@link #WRITING} that will get a {@link #CONFIRMED}. */
   AWAITED_WRITING("writing", "state", "writer", "age"),
@@ -47,7 +47,8 @@ public enum Mark {
       "partition",
       "offset",
       "age",
-      "requestClock"),
+      "requestClock",
+      "producer"),
 
   /** As a {@link #READ}, where it is unknown what it causes, as on a polling thread. */
   READ_UNTRACED("read", READ.fields.toArray(String[]::new)),

@@ -12,6 +12,7 @@ import io.causeline.agent.trace.services.KafkaProducerState;
 import io.causeline.agent.trace.services.KafkaProducerState.Callbacks;
 import io.causeline.agent.trace.services.KafkaSend;
 import io.causeline.agent.trace.services.KafkaWrite;
+import io.causeline.agent.trace.services.QueuedValues;
 import io.causeline.agent.trace.streams.StreamPart;
 import io.causeline.agent.trace.streams.StreamStage;
 import io.causeline.agent.weave.Advice.AllArguments;
@@ -253,9 +254,7 @@ public final class KafkaHooks {
     @OnMethodExit
     public static void exit(
         @This Holder fetched, @FieldValue("currentBatch") @Nullable Object batch) {
-      if (fetched.causelineHeld() != null) {
-        KafkaPoll.takeFrom(fetched.causelineHeld() == batch ? batch : null);
-      }
+      KafkaPoll.takeFrom(batch, fetched.causelineHeld() == batch);
     }
   }
 
@@ -310,6 +309,14 @@ public final class KafkaHooks {
     @OnMethodEnter
     public static void enter(@This Holder record) {
       Element.lookAt(record);
+    }
+  }
+
+  @Hook(in = RECORD, method = "value")
+  public static final class TakeValue {
+    @OnMethodExit
+    public static void exit(@This Holder record, @Return @Nullable Object value) {
+      QueuedValues.takenFromRecord(record, value);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.trace.services.QueuedValues;
 import io.causeline.agent.trace.tasks.Discards;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each way to take something out of the JDK's queues that a pool can have; see {@link Discards}.
+ * {@link QueuedValues} also needs what is put in.
  */
 public final class QueueHooks {
   private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
@@ -52,10 +54,11 @@ public final class QueueHooks {
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
       method = {"poll", "take"})
-  public static final class TakeHead {
+  public static class TakeHead {
     @OnMethodExit
     public static void exit(@This Object queue, @Return @Nullable Object element) {
       Discards.removed(queue, element);
+      QueuedValues.taken(queue, element);
     }
   }
 
@@ -63,12 +66,22 @@ public final class QueueHooks {
   @Hook(
       in = DEQUE,
       method = {"pollFirst", "pollLast", "takeFirst", "takeLast"})
-  public static final class TakeEitherEnd {
-    @OnMethodExit
-    public static void exit(@This Object queue, @Return @Nullable Object element) {
-      Discards.removed(queue, element);
+  public static final class TakeEitherEnd extends TakeHead {}
+
+  @Hook(
+      in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},
+      method = {"put", "offer", "TransferQueue#add"})
+  public static class Put {
+    @OnMethodEnter
+    public static void enter(@This Object queue, @Argument(0) @Nullable Object element) {
+      QueuedValues.put(queue, element);
     }
   }
+
+  @Hook(
+      in = DEQUE,
+      method = {"putFirst", "putLast", "offerFirst", "offerLast"})
+  public static final class PutAtEitherEnd extends Put {}
 
   @Hook(
       in = {ARRAY, LINKED, PRIORITY, TRANSFER, DELAY},

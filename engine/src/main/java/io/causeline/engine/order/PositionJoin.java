@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionJoin {
   /** A write, as far as the record with its position shows it. */
-  record Write(long id, long clock, long proof) {
+  record Write(long id, long clock, long proof, long producer) {
     boolean hasOtherProof(CrossingRecord read) {
-      return proof != read.proof && proof != 0 && read.proof != 0;
+      return differ(proof, read.proof) || differ(producer, read.producer());
+    }
+
+    private static boolean differ(long one, long other) {
+      return one != other && one != 0 && other != 0;
     }
   }
 
@@ -168,7 +172,8 @@ final class PositionJoin {
   }
 
   private static boolean hasOwnWrite(List<Write> writes, CrossingRecord read) {
-    return writes.stream().anyMatch(write -> write.proof == read.proof);
+    return writes.stream()
+        .anyMatch(write -> write.proof == read.proof && !write.hasOtherProof(read));
   }
 
   /** The writes to a read's position that may precede it, whatever their proofs. */
@@ -204,14 +209,14 @@ final class PositionJoin {
 
   private static @Nullable Write writeOf(Vertex record) {
     if (record.type.mark().writesJournal()) {
-      return new Write(record.id, record.clock, new CrossingRecord(record).proof);
+      return new Write(record.id, record.clock, new CrossingRecord(record).proof, 0);
     } else if (record.type.mark() != Mark.PLACED) {
       return null;
     }
     CrossingRecord placing = new CrossingRecord(record);
     return placing.outcome() == WriteOutcome.NEVER
         ? null
-        : new Write(record.cause, placing.writeClock(), placing.proof);
+        : new Write(record.cause, placing.writeClock(), placing.proof, placing.producer());
   }
 
   /** No stamp carries the clock across, so a read's can be the lower one. */

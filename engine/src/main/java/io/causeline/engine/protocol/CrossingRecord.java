@@ -112,6 +112,11 @@ public final class CrossingRecord {
     return isAnyRead(record.type) && transport == Transport.KAFKA && position == 0;
   }
 
+  /** A code of the Kafka producer that wrote it; 0 if unknown. */
+  public long producer() {
+    return number("producer");
+  }
+
   public long writeClock() {
     return number("writeClock");
   }

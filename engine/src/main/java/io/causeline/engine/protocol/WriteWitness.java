@@ -30,11 +30,16 @@ public final class WriteWitness {
 
   private WriteWitness() {}
 
-  /** A position and its proof, in the form of a record of no node. 0 if either is unknown. */
+  /**
+   * A position and its proof, in the form of a record of no node. 0 if either is unknown. If only
+   * one end knows its producer, their codes differ, and a search links them.
+   */
   public static long code(CrossingRecord crossing) {
+    long producer = crossing.producer();
+    long proofs = producer == 0 ? crossing.proof : Keys.combine(crossing.proof, producer);
     return crossing.position == 0 || crossing.proof == 0
         ? ANY_CODE
-        : Stamp.seq(Keys.combine(crossing.position, crossing.proof) + crossing.transport.ordinal());
+        : Stamp.seq(Keys.combine(crossing.position, proofs) + crossing.transport.ordinal());
   }
 
   public static boolean isCode(long word) {

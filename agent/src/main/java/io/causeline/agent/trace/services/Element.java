@@ -97,18 +97,21 @@ public final class Element {
    * messages have brought the record, or the application's own queue, only the monitors can tell.
    */
   public static void lookAt(Holder holder) {
-    if (!(holder.causelineHeld() instanceof Element element)) {
-      return;
+    if (holder.causelineHeld() instanceof Element element) {
+      element.look();
     }
+  }
+
+  void look() {
     Frame frame = Frames.current().top();
     if (!canRead(frame)) {
       return;
-    } else if (element.isInsidePoll()) {
-      Objects.requireNonNull(element.poll).noteLook(element, frame);
-    } else if (element.turn == 0 || element.hasComeUnseenTo(frame)) {
-      element.readIn(frame, false);
+    } else if (isInsidePoll()) {
+      Objects.requireNonNull(poll).noteLook(this, frame);
+    } else if (turn == 0 || hasComeUnseenTo(frame)) {
+      readIn(frame, false);
     } else {
-      element.readAgainIn(frame);
+      readAgainIn(frame);
     }
   }
 

@@ -76,7 +76,8 @@ public final class KafkaAnswer {
   private Placement commitOf(Placement first) {
     return new Placement(
         KafkaCodes.commitPosition(first.position()),
-        KafkaCodes.commitProof(batch),
+        KafkaCodes.producer(batch),
+        0,
         first.outcome());
   }
 
@@ -96,6 +97,10 @@ public final class KafkaAnswer {
             timestamp,
             (Integer) Reflect.call(metadata, "serializedKeySize"),
             (Integer) Reflect.call(metadata, "serializedValueSize"));
-    return new Placement(position, proof, retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);
+    return new Placement(
+        position,
+        proof,
+        KafkaCodes.producer(batch),
+        retried ? WriteOutcome.AT_LEAST_ONCE : WriteOutcome.ONCE);
   }
 }

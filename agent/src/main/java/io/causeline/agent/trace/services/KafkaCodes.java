@@ -34,8 +34,11 @@ final class KafkaCodes {
     return first == 0 ? 0 : Keys.code(first) | 1;
   }
 
-  /** The proof of that commit. A producer's batch has the same method as a consumer's. */
-  static long commitProof(Object batch) {
+  /**
+   * A code of who wrote a batch, which is also the proof of its commit. Producers without
+   * idempotence share one. A producer's batch has the same method as a consumer's.
+   */
+  static long producer(Object batch) {
     return Keys.code(Reflect.call(batch, "producerId")) | 1;
   }
 }

@@ -42,6 +42,9 @@ public final class KafkaPoll {
   /** That of the record that is being made, or 0. */
   private long proof;
 
+  /** That of the batch in hand, or 0. */
+  private long producer;
+
   private KafkaPoll() {}
 
   public static KafkaPoll begin() {
@@ -89,16 +92,26 @@ public final class KafkaPoll {
     if (poll != null) {
       poll.fetched = true;
       poll.batch = null;
+      poll.producer = 0;
       poll.cluster =
           metadata == null || !Library.KAFKA.isUnderstood() ? 0 : KafkaCodes.cluster(metadata);
     }
   }
 
-  /** Notes the batch of the next record, for a consumer that reads only what is committed. */
-  public static void takeFrom(@Nullable Object batch) {
+  /**
+   * Notes the batch of the next record.
+   *
+   * @param awaited whether the consumer has waited for that batch's transaction
+   */
+  public static void takeFrom(@Nullable Object batch, boolean awaited) {
     KafkaPoll poll = CURRENT.get();
-    if (poll != null && poll.batch != batch) {
-      poll.batch = batch;
+    if (poll == null) {
+      return;
+    }
+    poll.producer = batch == null ? 0 : KafkaCodes.producer(batch);
+    Object committed = awaited ? batch : null;
+    if (poll.batch != committed) {
+      poll.batch = committed;
       poll.commit = null;
     }
   }
@@ -130,7 +143,16 @@ public final class KafkaPoll {
     long proof = position == 0 ? 0 : poll.proof;
     poll.proof = 0;
     Read read =
-        new Read(Transport.KAFKA, poll.sourceOf(topic), position, proof, partition, offset, 0, 0);
+        new Read(
+            Transport.KAFKA,
+            poll.sourceOf(topic),
+            position,
+            proof,
+            partition,
+            offset,
+            0,
+            0,
+            position == 0 ? 0 : poll.producer);
     Element commit = position == 0 ? null : poll.commitOf(topic, partition);
     Element element = new Element(read, byBroker ? timestamp : 0, commit);
     element.poll = poll;
@@ -153,9 +175,10 @@ public final class KafkaPoll {
     } else if (commit == null && (Boolean) Reflect.call(batch, "isTransactional")) {
       long first = (Long) Reflect.call(batch, "baseOffset");
       long at = KafkaCodes.commitPosition(KafkaCodes.position(cluster, topic, partition, first));
-      long proof = KafkaCodes.commitProof(batch);
+      long proof = KafkaCodes.producer(batch);
       commit =
-          new Element(new Read(Transport.KAFKA, topic, at, proof, partition, first, 0, 0), 0, null);
+          new Element(
+              new Read(Transport.KAFKA, topic, at, proof, partition, first, 0, 0, 0), 0, null);
     }
     return commit;
   }

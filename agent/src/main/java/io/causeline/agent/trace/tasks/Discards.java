@@ -4,6 +4,7 @@ import edu.umd.cs.findbugs.annotations.SuppressFBWarnings;
 import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.IdentityTable;
 import io.causeline.agent.trace.Node;
+import io.causeline.agent.trace.services.QueuedValues;
 import java.lang.ref.WeakReference;
 import java.util.AbstractCollection;
 import java.util.Collection;
@@ -60,6 +61,7 @@ public final class Discards {
       boolean changed = target.add(task);
       try {
         removed(queue, task);
+        QueuedValues.taken(queue, task);
       } catch (Throwable failure) {
         Node.hookFailed(failure);
       }
@@ -127,7 +129,7 @@ public final class Discards {
 
   /** What the queue is to be drained to in place of this. Null if its removals do not matter. */
   public static @Nullable Collection<Object> drain(Object queue, Collection<Object> target) {
-    return isWatched(queue) ? new Drain(queue, target) : null;
+    return isWatched(queue) || QueuedValues.hasHadAny(queue) ? new Drain(queue, target) : null;
   }
 
   /** Begins a removal that visits the whole queue. Returns what that holds, if it is a pool's. */
