@@ -21,8 +21,20 @@ With four monitors' checkpoints set back by 23 s, 7 of 8 seeds had gaps for miss
 
 **Test.** `CheckedLateTest.whatNoDiskHasAfterAnOutageComesFromTheSpools`, of the simulation.
 
-## What is left
+## A backlog that outran the disks
 
-The first simulation still gives such gaps in 1 of 12 seeds. A trace showed that the intake had received those batches twice, and that the asker still had none.
-The simulated log has 64 KB of memory, and gives up what it has not written when a backlog overflows that. With 4 MB the same seed has no such gap. A real monitor has far more, but a slow disk could do the same.
+The first simulation still gave such gaps in 1 of 12 seeds. A trace showed that the intake had received those batches twice, and that the asker still had none.
+The simulated log has 64 KB of memory, and gave up what it had not written when a backlog overflowed that. With 4 MB the same seed has no such gap. A real monitor has far more, but a slow disk could do the same.
 Asking a third time was not tried: with disks that are full, every slice would start a resend of the whole spool.
+
+**Cause.** A holder confirmed every piece at once, however much of its memory waited for the disk.
+
+**Fix.** While half of that memory is unwritten, a holder leaves pieces that are over 3 s old unconfirmed. They stay with their intake, which offers them to the other monitors and then again. The other half is left to the present.
+A disk that fails, or that cannot even keep up with the present, is not waited for: the node would never catch up.
+Before, 2 of 27 simulated outages of 40 to 150 s lost records. Now none of 16 of 60 and 150 s does, those two included.
+
+**Not chosen.** Pausing the agent when its intake's own disk is behind lets one slow disk hold a node up. A flag in the heartbeats comes too late for a backlog that arrives at the network's speed.
+
+**Cost.** A backlog arrives no faster than the disks take it, and its pieces can cross the monitors' network several times meanwhile.
+
+**Test.** `CheckedLateTest.aBacklogThatIsLargerThanTheLogsMemoryWaitsForTheDisks`.

@@ -131,7 +131,7 @@ public final class Stages {
     recentStates = new RecentStates(engineConfig(false));
     rulebook = new Rulebook(machine.compilerThread(), around.counters());
     store = new PieceStore(machine.segmentFiles(), limits.store(), around.counters());
-    relay = new Relay(around, assigned, marks, this::hold, bytes);
+    relay = new Relay(around, assigned, marks, this::holdForAgent, bytes);
     intake = new Intake(around, machine.exchangeThread(), rulebook, relay, marks);
     fetcher = new Fetcher(around, store, marks, assigned);
     refill = new Refill(around, store, fetcher, assigned, this::keepsUp);
@@ -308,6 +308,11 @@ public final class Stages {
         sliceLoop.busyMicros() + machine.linkingMicros(),
         keyLoop.busyMicros(),
         keys.judging().frontier());
+  }
+
+  /** A piece that is not held stays with its intake and its agent, and comes again. */
+  private boolean holdForAgent(BatchHeader header, byte[] batch) {
+    return !store.shouldWait(header, around.ledger().view().rosterTime()) && hold(header, batch);
   }
 
   private boolean hold(BatchHeader header, byte[] batch) {

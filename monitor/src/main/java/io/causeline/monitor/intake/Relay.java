@@ -264,6 +264,8 @@ public final class Relay {
         around.links().send(to.name, Topic.PIECE, piece.batch);
       } else if (holder.hold(piece.header, piece.batch)) {
         piece.markHeld(piece.addCopy(to));
+      } else {
+        wanted++;
       }
     }
   }

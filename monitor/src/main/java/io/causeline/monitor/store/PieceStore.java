@@ -89,6 +89,18 @@ public final class PieceStore {
     return open != null;
   }
 
+  /**
+   * Whether a piece is of a backlog that would push others out of memory before they are written.
+   */
+  public boolean shouldWait(BatchHeader header, long now) {
+    Segments open = segments;
+    return now - header.watermark() > Timing.AGENT_RESENDS
+        && open != null
+        && !writeFailed
+        && open.isCatchingUp()
+        && !index.has(header);
+  }
+
   List<byte @Nullable []> bytesOf(List<Piece> pieces) {
     Segments open = segments;
     return open == null ? Collections.nCopies(pieces.size(), null) : open.readAll(pieces);

@@ -66,6 +66,7 @@ final class Segments {
   private long totalBytes;
   private long totalPieces;
   private long newestWatermark;
+  private long overrunUntil;
 
   private static final class Segment {
     final long id;
@@ -324,6 +325,15 @@ final class Segments {
     return finished.written < finished.size;
   }
 
+  /**
+   * Whether half the memory waits for a disk that will catch up. One that has lately let pieces go
+   * unwritten is too slow even for the present, and waiting for it would save nothing.
+   */
+  synchronized boolean isCatchingUp() {
+    long unwritten = inMemory.stream().mapToLong(it -> it.size - it.written).sum();
+    return unwritten > limits.memoryBytes() / 2 && newestWatermark > overrunUntil;
+  }
+
   synchronized long bytes() {
     return totalBytes;
   }
@@ -421,6 +431,7 @@ final class Segments {
     for (Stored piece : segment.pieces) {
       if (piece.offset + PREFIX_BYTES + piece.length > segment.written) {
         index.forget(piece.header);
+        overrunUntil = newestWatermark + IN_MEMORY_MICROS;
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +50,17 @@ class CheckedLateTest {
               world.monitors.subList(0, 4).stream().map(it -> it.disk.stopSyncing()).toList();
           pass(world, 23 * SECOND);
           losses.forEach(Runnable::run);
+          assertAllCheckedAfterOutage(world, seconds);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,60", "2,150"})
+  void aBacklogThatIsLargerThanTheLogsMemoryWaitsForTheDisks(long seed, int seconds) {
+    play(
+        seed,
+        world -> {
+          world.monitors.subList(0, 4).forEach(it -> it.disk.list().forEach(it.disk::delete));
           assertAllCheckedAfterOutage(world, seconds);
         });
   }
