@@ -21,6 +21,12 @@ In one run on four cores that two clusters and a build shared, shift-3's five tu
 The 30 s were a way out of a hang, and let a monitor that was low on disk leave with its copies whenever checking stayed late that long. They are deleted.
 `SuccessionTest.soDoesOneThatIsLowOnDiskHoweverLongThatTakes` shows it. The cost is that reports stay a gap for longer if most voters are low on disk and checking is late.
 
-**What failed.** With only that, anew-2 hung again. Backups pull checkpoints from the owner's disk, so a partition whose owner can write none never gets a copy. A replacement now waits for all copies but those.
+**What failed.** With only that, anew-2 hung again. Backups pulled checkpoints from the owner's disk, so a partition whose owner could write none never got a copy.
+At first a replacement waited for all copies but those. That partition's older open matches then went with its monitor, under a gap. So they did if it merely died, while most disks were full.
 
-**What is left.** Such a partition's open matches that are older than the log still go with its monitor, under a gap. To save them, checkpoints would have to be served from the heap.
+**The fix of that.** A whole checkpoint that the disk refuses stays on the heap, and is offered to the backups like any other (`UnwrittenChains`). It leaves once a peer has it, or the disk takes it. A replacement waits for every checkpoint again.
+Keeping all of them could take 60% of the heap, so they get one buffer of 6%, and one checkpoint beyond it. Partitions take turns in that.
+
+**Its cost.** While a disk is full, each of its checkpoints crosses the network whole. A monitor is not replaced by one whose disk is full too.
+
+**Its tests.** `CheckedLateTest.checkpointsThatNoDiskTakesAreHandedOverFromTheHeap`, `UnwrittenChainsTest` and `WholeCopiesTest`.

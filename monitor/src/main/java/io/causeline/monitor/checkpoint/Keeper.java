@@ -175,7 +175,7 @@ public final class Keeper {
     }
     Chains chains = loaded;
     if (chains == null) {
-      chains = new Chains(files, around, lineage);
+      chains = new Chains(files, around, lineage, pullBytesMax);
       loaded = chains;
     }
     absentees.passTime(around.isCurrent(view), around.monotonic().getAsLong());
@@ -189,6 +189,7 @@ public final class Keeper {
     // An engine that has failed meanwhile never says that it has adopted one.
     handed.values().removeIf(chain -> now - chain.at > Timing.PROMISE);
     List<Peers.Peer> live = around.peers().live();
+    chains.freeHeap(live);
     absentees.follow(live, around.peers().members().size());
     for (var restore : restores.entrySet()) {
       restore(chains, restore.getKey(), restore.getValue(), live, view);
@@ -218,6 +219,9 @@ public final class Keeper {
     boolean written =
         (checkpoint.whole() || (id != 0 && id == before.id()))
             && chains.write(partition, tip, bytes);
+    if (!written && checkpoint.whole()) {
+      chains.keepOnHeap(partition, tip, bytes);
+    }
     ownChains[partition] = written ? id : 0;
     return written;
   }

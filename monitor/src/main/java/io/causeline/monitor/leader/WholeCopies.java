@@ -40,13 +40,9 @@ public final class WholeCopies {
     // One that is out of touch with the ledger fetches nothing, and counts as a dead one does.
     Map<String, MonitorState> able = new HashMap<>(live);
     able.values().removeIf(standing -> !standing.able());
-    // Until a full disk is replaced, new reports are lost too, so that waits for no impossible
-    // copy.
-    long impossible = CopyCounts.beyondCopying(view, able.values());
-    long leftOut = impossible == 0 || ledger.successors().isEmpty() ? 0 : impossible;
     if (now - changedAt >= SETTLED_MICROS
         && !unreachableMembers.twoAreAwaited()
-        && CopyCounts.areWhole(view, able.values(), leftOut)) {
+        && CopyCounts.areWhole(view, able.values())) {
       ledger.copiesAreWholeOn(Set.copyOf(able.keySet()));
     } else if (oneLeft || unreachableMembers.twoLackTheirCopies()) {
       ledger.copiesAreWholeOn(Set.of());

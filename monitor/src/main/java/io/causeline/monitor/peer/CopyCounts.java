@@ -28,25 +28,12 @@ public final class CopyCounts {
             .formatted(fetching, members, Status.STOP_NO_MONITOR);
   }
 
-  /**
-   * Whether these monitors have made all the copies that they can, and at least one of each.
-   *
-   * @param leftOut as bits, the partitions whose checkpoints are not awaited
-   */
-  public static boolean areWhole(View view, Collection<MonitorState> monitors, long leftOut) {
+  /** Whether these monitors have made all the copies that they can, and at least one of each. */
+  public static boolean areWhole(View view, Collection<MonitorState> monitors) {
     List<MonitorState> withRoom = monitors.stream().filter(it -> !it.diskFails()).toList();
     int wanted = Math.max(1, Math.min(MonitorState.COPIES, withRoom.size()));
-    return (partitionsInFewerThan(wanted, view, withRoom) & ~leftOut) == 0
+    return partitionsInFewerThan(wanted, view, withRoom) == 0
         && monitors.stream().allMatch(MonitorState::hasItsShare);
-  }
-
-  /** As bits, the partitions that have no current checkpoint, and whose owner can write none. */
-  public static long beyondCopying(View view, Collection<MonitorState> monitors) {
-    long unwritten = 0;
-    for (MonitorState standing : monitors) {
-      unwritten |= standing.diskFails() ? standing.judging().held() : 0;
-    }
-    return unwritten & partitionsInFewerThan(1, view, List.copyOf(monitors));
   }
 
   /** As bits. */

@@ -88,7 +88,7 @@ class WholeCopiesTest {
   }
 
   @Test
-  void onlyAReplacementGoesWithoutTheCheckpointsThatAFullDiskCannotWrite() {
+  void aReplacementTooWaitsForTheCheckpointsThatAFullDiskCannotWrite() {
     members.retainAll(Set.of("a", "b"));
     live.clear();
     var judgesAll = new MonitorState.Judging(-1, 0, 0, 0, 0, 0);
@@ -103,6 +103,8 @@ class WholeCopiesTest {
     stands("b", false, false, ChainTip.NONE_OF_ANY);
     assertThat(after(60)).isEmpty();
     stands("b", true, false, ChainTip.NONE_OF_ANY);
+    assertThat(after(60)).isEmpty();
+    stands("b", true, false, CHAINS);
     assertThat(after(1)).containsOnly("a", "b");
   }
 

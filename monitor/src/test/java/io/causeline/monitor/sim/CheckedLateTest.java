@@ -65,6 +65,19 @@ class CheckedLateTest {
         });
   }
 
+  @Test
+  void checkpointsThatNoDiskTakesAreHandedOverFromTheHeap() {
+    play(
+        1,
+        world -> {
+          world.monitors.subList(1, 5).forEach(it -> it.disk.refusesChains = true);
+          pass(world, 150 * SECOND);
+          world.monitors.get(4).kill();
+          pass(world, 30 * SECOND);
+          assertThat(world.ledger.gaps).isEmpty();
+        });
+  }
+
   private static void assertAllCheckedAfterOutage(World world, int seconds) {
     long began = world.timeline.now();
     world.monitors.forEach(SimMonitor::kill);

@@ -18,6 +18,10 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   private final Map<Integer, byte[]> chains = new TreeMap<>();
   private final Map<Integer, Integer> syncedLengths = new TreeMap<>();
   private boolean full;
+
+  /** As a disk with room for a few batches, and none for a checkpoint. */
+  boolean refusesChains;
+
   private byte[] warnings = new byte[0];
   final MemoryFiles archive = new MemoryFiles();
 
@@ -68,7 +72,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
 
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
-    requireRoom();
+    requireRoom(false);
     byte[] content =
         Arrays.copyOf(segments.getOrDefault(segment, new byte[0]), offset + bytes.remaining());
     bytes.get(content, offset, bytes.remaining());
@@ -108,7 +112,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   @Override
   public void append(int partition, int offset, Pages pages) throws IOException {
     byte[] bytes = pages.toArray();
-    requireRoom();
+    requireRoom(refusesChains);
     byte[] content = Arrays.copyOf(chain(partition), offset + bytes.length);
     System.arraycopy(bytes, 0, content, offset, bytes.length);
     chains.put(partition, content);
@@ -116,7 +120,7 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
 
   @Override
   public void replace(int partition, Pages bytes) throws IOException {
-    requireRoom();
+    requireRoom(refusesChains);
     chains.put(partition, bytes.toArray());
     syncedLengths.put(partition, bytes.length());
   }
@@ -126,8 +130,8 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
     chains.remove(partition);
   }
 
-  private void requireRoom() throws IOException {
-    if (full) {
+  private void requireRoom(boolean tooLarge) throws IOException {
+    if (full || tooLarge) {
       throw new IOException("No space left on device");
     }
   }
