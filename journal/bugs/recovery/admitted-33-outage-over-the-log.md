@@ -15,6 +15,24 @@ Such a copy goes at the log's age again. Within that age a late pass should do t
 
 **Cost.** Under a lasting overload the log grows to `--log-size`, and keeps records beyond `--log-minutes`.
 
-**What is left.** A copy that only waits for a silent node still goes at the log's age, or one dead node would keep every log at its full size. Of a longer silence, only the part since the last new copy is checked.
-
 **Tests.** `CheckedLateTest.anOutageThatOutlastsTheLogIsCheckedLate`, of the simulation, and `lab/finds/run admitted-33`.
+
+## A silence that is longer than the log's age
+
+**How it showed.** A copy that only waited for a silent node still went at the log's age, and a new one was made. With a simulated log of 30 s, none of a silence of 50 s was checked, and 3 s of one of 56 s.
+
+**Fix.** Such a copy stays while every monitor's log still reaches back to it. The logs keep that time within their size, unless the disk has under three times its reserve free, so it never takes the archive's room.
+For a silence that outgrows that, a further copy is made at every half of the log's reach, and the last two are kept. On short disks, 18 to 42 s of silences of 50 to 74 s are now checked, where it was 0 to 21 s.
+
+| Also needed | Why |
+|---|---|
+| Each heartbeat says where that monitor's log begins | A late pass over time that the logs have dropped would replace a whole pass with a worse one |
+| No log drops by age while a partition has no owner | After a restart, nobody knows yet what it waits for |
+| A new disk fetches only the log's usual reach | With one dead node in an idle cluster, it would ask for every slice since that death before it was steady |
+| An old copy goes if its node is declared gone and has sent nothing | Or `nodes gone` would have hours checked again for nothing |
+
+**Cost.** Until a dead node is declared gone, the logs grow to `--log-size`, and a partition holds up to three copies of its state in place of one. The further two are made only if the state's memory has never run out.
+
+**What no fix can have.** Records that fit in no log cannot be checked.
+
+**Tests.** `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole` and `ofASilenceThatOutgrowsTheLogItsLastPartIsChecked`.

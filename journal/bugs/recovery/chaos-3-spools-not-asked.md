@@ -33,6 +33,9 @@ Asking a third time was not tried: with disks that are full, every slice would s
 A disk that fails, or that cannot even keep up with the present, is not waited for: the node would never catch up.
 Before, 2 of 27 simulated outages of 40 to 150 s lost records. Now none of 16 of 60 and 150 s does, those two included.
 
+**What went wrong.** With only that, a silent node's backlog left holes in the slices of two restarted monitors. Their pieces had gone to the other monitors, and an owner linked a slice anew only if a piece reached the owner itself.
+An owner that was paused would have done the same. A slice is now sealed anew, and its pieces fetched, once a node that it lacks is no longer silent. `CheckedLateTest.aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole` showed it.
+
 **Not chosen.** Pausing the agent when its intake's own disk is behind lets one slow disk hold a node up. A flag in the heartbeats comes too late for a backlog that arrives at the network's speed.
 
 **Cost.** A backlog arrives no faster than the disks take it, and its pieces can cross the monitors' network several times meanwhile.

@@ -332,7 +332,7 @@ public final class Engine {
         }
       }
     }
-    long needed = monitors.stream().mapToLong(monitor -> monitor.keys.needsFrom()).min().orElse(0);
+    long needed = monitors.stream().mapToLong(monitor -> monitor.keys.waitsFrom()).min().orElse(0);
     // A key that still waits may ask about the time before its own, as on a real monitor.
     merged.through.forEach((partition, through) -> vouchedThrough[partition] = through);
     needed = Math.min(needed, Arrays.stream(vouchedThrough).min().orElseThrow());

@@ -311,6 +311,7 @@ public final class Exchange {
         Heartbeat.common(
             peers.lineage(),
             view.rosterTime(),
+            stages.store.firstSlice(),
             listening,
             standing,
             marks,

@@ -21,7 +21,6 @@ import io.causeline.monitor.peer.Heartbeat;
 import io.causeline.monitor.peer.MonitorState;
 import io.causeline.monitor.peer.NodeMarks;
 import io.causeline.monitor.peer.PeerLinks;
-import io.causeline.monitor.peer.Peers;
 import io.causeline.monitor.peer.Surroundings;
 import io.causeline.monitor.peer.Topic;
 import io.causeline.monitor.placement.Assignment;
@@ -48,9 +47,6 @@ import java.util.function.Supplier;
 /** Joins a monitor's stages, and routes the messages of other monitors to them. */
 public final class Stages {
   private static final long STORE_TICK_MICROS = 200_000;
-
-  /** A takeover starts from a checkpoint, and searches back from there. */
-  private static final long REPLAY_MICROS_MAX = 2 * Timing.PROMISE;
 
   /** With fewer agents, reading in rounds would save next to nothing. */
   private static final int AGENTS_WORTH_ROUNDS = 8;
@@ -352,6 +348,15 @@ public final class Stages {
     config.lostThrough = around.ledger().view().lineage().lostThrough();
     config.checkedThrough = () -> around.ledger().view().promisedThrough();
     config.logKeeps = slice -> !store.hasExpired(slice);
+    config.allLogsReach =
+        slice ->
+            store.firstSlice() <= slice
+                && around.peers().live().stream().allMatch(it -> it.latest().logBegins() <= slice);
+    config.heardThrough =
+        node -> {
+          BatchHeader newest = store.index().newest(node);
+          return newest == null ? 0 : newest.watermark();
+        };
     return new KeyOwner(config, post, recentStates);
   }
 
@@ -361,24 +366,20 @@ public final class Stages {
     if (lineage == 0) {
       return STORE_TICK_MICROS / 4;
     }
-    long needed = earlier(view.overallCheckedThrough() - REPLAY_MICROS_MAX, keys.judging());
-    for (Peers.Peer peer : around.peers().live()) {
-      needed = earlier(needed, peer.standing().judging());
-    }
+    List<MonitorState.Judging> all = new ArrayList<>(List.of(keys.judging()));
+    around.peers().live().forEach(peer -> all.add(peer.standing().judging()));
+    LogNeeds needs = LogNeeds.of(view, all, store.retentionMicros());
+    long keptFrom = store.hasRoomToSpare() ? needs.wantedFrom() : needs.neededFrom();
 
     // What only the leader's gap has passed is put aside, and must not keep the present out.
     long checked = view.promisedThrough();
-    boolean more = store.upkeep(lineage, view.rosterTime(), needed - searchMicros, checked);
-    boolean refilling = refill.tick(view, needed - searchMicros);
+    boolean more = store.upkeep(lineage, view.rosterTime(), keptFrom - searchMicros, checked);
+    boolean refilling = refill.tick(view, needs.neededFrom() - searchMicros);
     return more
         ? 0
         : refilling
             ? STORE_TICK_MICROS / 10
             : Surroundings.isIdle(view) ? Timing.RETRY : STORE_TICK_MICROS;
-  }
-
-  private static long earlier(long time, MonitorState.Judging judging) {
-    return judging.needsFrom() > 0 ? Math.min(time, judging.needsFrom()) : time;
   }
 
   private final class LinksWithSelf implements PeerLinks {

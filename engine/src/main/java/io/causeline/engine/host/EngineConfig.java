@@ -2,6 +2,7 @@ package io.causeline.engine.host;
 
 import java.nio.LongBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
@@ -72,6 +73,12 @@ public final class EngineConfig {
 
   /** Whether the log still has a slice that is older than it usually keeps them. */
   public LongPredicate logKeeps = slice -> false;
+
+  /** Whether every monitor's log reaches back to it. A new disk's does not. */
+  public LongPredicate allLogsReach = slice -> false;
+
+  /** By node, about how far its records in the log reach. */
+  public IntToLongFunction heardThrough = node -> Long.MAX_VALUE;
 
   public WorkGuard guard = WorkGuard.NONE;
 

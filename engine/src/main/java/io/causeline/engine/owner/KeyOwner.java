@@ -39,6 +39,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -429,11 +430,21 @@ public final class KeyOwner {
 
   /** The earliest time of a slice whose cells it may still ask for; 0 if it has no partition. */
   public long needsFrom() {
+    return earliestOf(Copy::isDue);
+  }
+
+  /** The same, if the nodes that have long been silent return. */
+  public long waitsFrom() {
+    return earliestOf(copy -> true);
+  }
+
+  private long earliestOf(Predicate<Copy> counts) {
     return partitions.values().stream()
         .mapToLong(
             partition ->
                 Slices.firstMicro(
                     partition.copies().stream()
+                        .filter(counts)
                         .mapToLong(copy -> copy.slice)
                         .min()
                         .orElse(partition.pass.nextSlice)))

@@ -44,6 +44,9 @@ final class LateChecking {
 
   private boolean isNewTurn;
 
+  /** One turn has time for only one large one. */
+  private boolean mayAddReserve;
+
   LateChecking(
       EngineConfig config,
       Plan plan,
@@ -64,6 +67,7 @@ final class LateChecking {
   /** Call it before each turn. */
   void keepWithinRoom(List<Partition> all) {
     isNewTurn = true;
+    mayAddReserve = true;
     all.forEach(this::dropLostCopies);
     room.tidy(all);
     if (!cells.isEmpty()) {
@@ -117,16 +121,58 @@ final class LateChecking {
     Pass late = partition.latePass;
     if (copy != null) {
       long next = late == null ? copy.slice : late.nextSlice;
-      // The log keeps what a copy needs beyond its age, which one that only waits must not cause.
-      // Nor must one that lacks a node, whose pass would state new gaps for time long passed.
-      boolean outlastsLog = copy.isDue() && copy.awaited.isEmpty();
-      if (Slices.firstMicro(next) < keptFrom && !(outlastsLog && config.logKeeps.test(next))) {
+      if (Slices.firstMicro(next) < keptFrom && !outlastsLog(copy, next)) {
         stop(partition);
         partition.copy = copy.successor(keptFrom);
       }
     }
-    if (partition.parked != null && Slices.firstMicro(partition.parked.slice) < keptFrom) {
-      partition.parked = partition.parked.successor(keptFrom);
+    Copy parked = partition.parked;
+    if (parked != null
+        && Slices.firstMicro(parked.slice) < keptFrom
+        && !outlastsLog(parked, parked.slice)) {
+      partition.parked = parked.successor(keptFrom);
+    }
+    addReserves(partition, outline.retentionMicros());
+  }
+
+  /** The log keeps what a copy needs beyond its age, as far as it has room. */
+  private boolean outlastsLog(Copy copy, long nextSlice) {
+    // To read skipped time without a node would state new gaps for time long passed.
+    boolean isOfUse =
+        copy.skipped || copy.gaveWay
+            ? copy.awaited.isEmpty()
+            : copy.nodes.intStream().anyMatch(node -> mayTellMore(node, copy));
+    return isOfUse
+        && config.logKeeps.test(nextSlice)
+        && (copy.isDue() || config.allLogsReach.test(nextSlice))
+        && !roster.lacksNodesSince(Slices.firstMicro(nextSlice));
+  }
+
+  /** A node that is declared gone as of now, and has sent nothing, leaves its silence as it was. */
+  private boolean mayTellMore(int node, Copy copy) {
+    return !hasStatus(node, NodeState.Status.GONE)
+        || roster.endedAt(node) < copy.lastLackAt - LONG_SILENCE_MICROS
+        || config.heardThrough.applyAsLong(node) > Slices.firstMicro(copy.slice);
+  }
+
+  /** If a silence outgrows the log, these let at least half of the log's usual reach be checked. */
+  private void addReserves(Partition partition, long retentionMicros) {
+    if ((partition.copy == null && partition.parked == null) || partition.owesLateCheck()) {
+      return;
+    }
+    long dueAfter = Slices.of(Math.max(Timing.PROMISE, retentionMicros / 2));
+    for (Copy waiting : partition.copies()) {
+      if (mayAddReserve
+          && !waiting.awaited.isEmpty()
+          && partition.pass.nextSlice - waiting.latestSlice() >= dueAfter
+          && pacing.hasTimeToSpare()
+          && room.isAmple()) {
+        Copy fresh = passes.copyOf(partition.pass);
+        mayAddReserve = fresh != null && fresh.snapshot.length() < LARGE_BYTES;
+        if (fresh != null) {
+          waiting.addReserve(fresh);
+        }
+      }
     }
   }
 
@@ -407,7 +453,7 @@ final class LateChecking {
     partition.pass = late;
     partition.latePass = null;
     partition.checkedGaps.add(copy.gaps.closed(), partition.covered);
-    copy.dropReserves();
+    partition.copies().forEach(each -> each.dropReservesAfter(copy.slice));
     copy.skipped = false;
     copy.gaveWay = false;
     copy.nodes.retainAll(copy.awaited);

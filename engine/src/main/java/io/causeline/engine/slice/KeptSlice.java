@@ -5,12 +5,16 @@ import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.Sealed;
 import io.causeline.engine.protocol.Messages;
 import io.causeline.engine.protocol.Request;
+import io.causeline.report.NodeState;
 import io.causeline.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -43,6 +47,10 @@ final class KeptSlice {
   long notBefore;
 
   long sealedAt;
+
+  /** The latest roster in which the nodes that it lacks stood as they did when it was sealed. */
+  List<NodeState> roster = List.of();
+
   long usedAt;
   @Nullable RecordFinder index;
 
@@ -168,5 +176,26 @@ final class KeptSlice {
 
   private int cellWords(int partition) {
     return cells.wordCount(partition) + lateCells.wordCount(partition);
+  }
+
+  /**
+   * Whether a node that it lacks has returned or ended. Its pieces may have gone to other monitors.
+   */
+  @SuppressWarnings("ReferenceEquality") // It is only a shortcut.
+  boolean aSilenceHasEnded(List<NodeState> latest) {
+    if (latest != roster && !lackedAndSilent(latest).containsAll(lackedAndSilent(roster))) {
+      return true;
+    }
+    roster = latest;
+    return false;
+  }
+
+  private IntSet lackedAndSilent(List<NodeState> nodes) {
+    IntSet lacked = new IntOpenHashSet(sealed.extent().lacking());
+    return IntOpenHashSet.toSet(
+        nodes.stream()
+            .filter(node -> node.status() == NodeState.Status.SILENT)
+            .mapToInt(NodeState::id)
+            .filter(lacked::contains));
   }
 }

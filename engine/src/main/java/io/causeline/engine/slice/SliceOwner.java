@@ -377,6 +377,7 @@ public final class SliceOwner {
       slice = new KeptSlice(sealed);
       slice.counted = kept.get(number) != null;
       slice.sealedAt = now;
+      slice.roster = situation.roster();
       kept.put(slice);
     }
     slice.usedAt = now;
@@ -387,7 +388,9 @@ public final class SliceOwner {
     // Linking takes a turn, so a slice that was sealed anew in every turn would never be served.
     boolean holdsNone =
         slice.sealed.pieces().isEmpty() && situation.now() - slice.sealedAt > Timing.RETRY / 2;
-    return holdsNone || source.index().changes(slice.number()) != slice.sealed.changes();
+    return holdsNone
+        || slice.aSilenceHasEnded(situation.roster())
+        || source.index().changes(slice.number()) != slice.sealed.changes();
   }
 
   private void link(KeptSlice slice, Product product, int threads, long now) {

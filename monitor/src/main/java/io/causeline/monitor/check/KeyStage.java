@@ -240,6 +240,7 @@ public final class KeyStage {
             partitions.awaited(),
             engine.frontier(),
             engine.needsFrom(),
+            engine.waitsFrom(),
             skippedAt,
             engine.skippedTo());
     stateBytes = engine.stateBytes();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineage the id of the history that the sender works in; 0 until it knows one
  * @param rosterTime how far its view of the ledger reaches
+ * @param logBegins the earliest slice in its log
  * @param marks those of its own agents, and with {@code details} those of all running nodes
  * @param details sent about once a second
  */
@@ -20,6 +21,7 @@ public record Heartbeat(
     Times times,
     long lineage,
     long rosterTime,
+    long logBegins,
     Listening listening,
     MonitorState standing,
     List<NodeMarks.Mark> marks,
@@ -65,11 +67,12 @@ public record Heartbeat(
   public static ByteWriter common(
       long lineage,
       long rosterTime,
+      long logBegins,
       Listening listening,
       MonitorState standing,
       List<NodeMarks.Mark> marks,
       @Nullable Details details) {
-    ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime);
+    ByteWriter out = new ByteWriter(2048).int64(lineage).int64(rosterTime).int64(logBegins);
     out.int64(listening.since()).int64(listening.through());
     standing.write(out);
     out.varint(marks.size());
@@ -110,6 +113,7 @@ public record Heartbeat(
     ByteReader in = new ByteReader(body);
     return new Heartbeat(
         readTimes(in),
+        in.int64(),
         in.int64(),
         in.int64(),
         new Listening(in.int64(), in.int64()),

@@ -46,12 +46,19 @@ public record MonitorState(
    * @param awaited those that are its own, and that it has yet to restore
    * @param frontier the earliest time that they have reached; 0 if it has none
    * @param needsFrom the earliest time of a slice that it may still ask for; 0 if it has none
+   * @param waitsFrom the same, if the silent nodes return
    * @param skippedAt when it last put time aside
    * @param skippedTo the slice from which it then went on
    */
   public record Judging(
-      long held, long awaited, long frontier, long needsFrom, long skippedAt, long skippedTo) {
-    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0);
+      long held,
+      long awaited,
+      long frontier,
+      long needsFrom,
+      long waitsFrom,
+      long skippedAt,
+      long skippedTo) {
+    public static final Judging NONE = new Judging(0, 0, 0, 0, 0, 0, 0);
 
     public boolean holds(int partition) {
       return (held & 1L << partition) != 0;
@@ -69,6 +76,7 @@ public record MonitorState(
     out.int64(judging.held).int64(judging.awaited);
     out.int64(judging.frontier)
         .int64(judging.needsFrom)
+        .int64(judging.waitsFrom)
         .int64(judging.skippedAt)
         .int64(judging.skippedTo);
     chains.forEach(chain -> chain.write(out));
@@ -79,7 +87,8 @@ public record MonitorState(
     int loadPercent = in.count();
     List<String> unheard = in.texts();
     var judging =
-        new Judging(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+        new Judging(
+            in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
     List<ChainTip> chains = new ArrayList<>(Keys.PARTITIONS);
     for (int partition = 0; partition < Keys.PARTITIONS; partition++) {
       chains.add(ChainTip.read(in));

@@ -52,6 +52,12 @@ public final class DiskSegments implements SegmentFiles {
     }
   }
 
+  /** The archive begins to give way at twice the reserve. */
+  @Override
+  public boolean hasRoomToSpare() {
+    return folder.toFile().getUsableSpace() > 3 * DiskRoom.bytesToLeave(folder);
+  }
+
   @Override
   public void write(long segment, int offset, ByteBuffer bytes) throws IOException {
     if (folder.toFile().getUsableSpace() < DiskRoom.bytesToLeave(folder)) {

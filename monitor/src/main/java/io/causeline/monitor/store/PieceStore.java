@@ -67,6 +67,16 @@ public final class PieceStore {
     return !isOpen() || slice <= unloadedThrough;
   }
 
+  /** The earliest slice that has a piece here; 0 until the disk has been read. */
+  public long firstSlice() {
+    return isLoading(0) ? 0 : index.firstSlice();
+  }
+
+  /** Call it on the thread of the upkeep, since it asks the disk. */
+  public boolean hasRoomToSpare() {
+    return files.hasRoomToSpare();
+  }
+
   public boolean hasExpired(long slice) {
     return slice < firstKept;
   }

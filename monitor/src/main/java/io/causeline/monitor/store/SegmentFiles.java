@@ -16,6 +16,9 @@ public interface SegmentFiles {
    */
   void cache(boolean worthIt);
 
+  /** Whether more segments would take no room from anything else that the monitor stores. */
+  boolean hasRoomToSpare();
+
   void write(long segment, int offset, ByteBuffer bytes) throws IOException;
 
   /** Fills {@code into}, or stops at the segment's end. */

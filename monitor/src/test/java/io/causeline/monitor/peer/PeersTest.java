@@ -58,7 +58,8 @@ class PeersTest {
     monotonic = 96_500;
     var times = new Heartbeat.Times(0, 104_000, 104_000, 0, 0, NOON);
     peers.heard(
-        "b", new Heartbeat(times, 0, 0, Listening.NEVER, MonitorState.STARTING, List.of(), null));
+        "b",
+        new Heartbeat(times, 0, 0, 0, Listening.NEVER, MonitorState.STARTING, List.of(), null));
 
     assertThat(peers.live("b")).isNotNull();
     assertThat(times.sentSince(monotonic)).isLessThanOrEqualTo(96_000);
@@ -67,6 +68,7 @@ class PeersTest {
   private void hear(String name, long wallClock) {
     var times = new Heartbeat.Times(0, monotonic, 0, 0, 0, wallClock);
     peers.heard(
-        name, new Heartbeat(times, 0, 0, Listening.NEVER, MonitorState.STARTING, List.of(), null));
+        name,
+        new Heartbeat(times, 0, 0, 0, Listening.NEVER, MonitorState.STARTING, List.of(), null));
   }
 }

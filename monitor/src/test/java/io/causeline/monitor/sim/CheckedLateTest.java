@@ -8,6 +8,7 @@ import io.causeline.report.Gap;
 import io.causeline.report.Times;
 import io.causeline.wire.Keys;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Faults that keep late checking from finishing. The oracle fails a violation that has no report if
- * all its gaps say that late checking left nothing. The simulated log keeps 30 s.
+ * all its gaps say that late checking left nothing. The simulated log keeps 30 s, and more only if
+ * a disk is not short.
  */
 class CheckedLateTest {
   @Test
@@ -26,12 +28,46 @@ class CheckedLateTest {
     play(
         1,
         world -> {
+          world.monitors.forEach(it -> it.disk.isShort = true);
           cutOff(world, 0, 100 * SECOND);
           pass(world, 125 * SECOND);
           assertThat(world.ledger.gaps.values())
               .filteredOn(Gap::isOfDeclaredLoss)
               .isNotEmpty()
               .allMatch(gap -> gap.checkedLate().isEmpty());
+        });
+  }
+
+  @ParameterizedTest(name = "meanwhile {0} monitors restart")
+  @ValueSource(ints = {0, 2})
+  void aSilenceThatIsOlderThanTheLogsAgeIsCheckedWhole(int restarted) {
+    play(
+        1,
+        world -> {
+          cutOff(world, 0, 70 * SECOND);
+          pass(world, 50 * SECOND);
+          world.monitors.subList(0, restarted).forEach(SimMonitor::kill);
+          pass(world, 3 * SECOND);
+          world.monitors.subList(0, restarted).forEach(SimMonitor::start);
+          pass(world, 57 * SECOND);
+          assertThat(world.ledger.view().counts().values()).allMatch(it -> it.unchecked() == 0);
+        });
+  }
+
+  @Test
+  void ofASilenceThatOutgrowsTheLogItsLastPartIsChecked() {
+    play(
+        1,
+        world -> {
+          world.monitors.forEach(it -> it.disk.isShort = true);
+          cutOff(world, 0, 50 * SECOND);
+          pass(world, 50 * SECOND);
+          long returnedAt = world.timeline.now();
+          Set<String> before = Set.copyOf(world.ledger.reports.keySet());
+          pass(world, 20 * SECOND);
+          assertThat(world.ledger.reports.values())
+              .filteredOn(report -> !before.contains(report.id()))
+              .anyMatch(report -> Times.micros(report.settledAt()) < returnedAt - 15 * SECOND);
         });
   }
 

@@ -22,6 +22,8 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   /** As a disk with room for a few batches, and none for a checkpoint. */
   boolean refusesChains;
 
+  boolean isShort;
+
   private byte[] warnings = new byte[0];
   final MemoryFiles archive = new MemoryFiles();
 
@@ -68,6 +70,11 @@ public final class SimDisk implements SegmentFiles, ChainFiles, WarningStore {
   @Override
   public List<Long> list() {
     return List.copyOf(segments.keySet());
+  }
+
+  @Override
+  public boolean hasRoomToSpare() {
+    return !full && !isShort;
   }
 
   @Override
