@@ -106,6 +106,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Packed checkpoints](decisions/packed-checkpoints.md)
 - [Where the manual disagreed with itself](decisions/pages-that-disagreed.md)
 - [Agents tell only the changes of their peers](decisions/peers-as-changes.md)
+- [The ledger keeps the peers with no agent](decisions/peers-in-the-ledger.md)
 - [The quick visit](decisions/quick-visit.md)
 - [Shadow rules, muted groups, and which reports page](decisions/quiet-reports.md)
 - [Does the agent change how often races occur?](decisions/races-in-a-burst.md)
@@ -189,6 +190,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-1: a typed restart counts a step for each child that it stops](bugs/actors/dialect-1-restart-with-children.md)
 - [edge-1: a child that was stopped for a throw died of its parent's latest message](bugs/actors/edge-1-supervisors-decision.md)
 - [edge-4: a pool's end came after none of its routees](bugs/actors/edge-4-ends-of-relays.md)
+- [envelope-made: a buffered envelope hid a send, unless its class had been unwrapped before](bugs/actors/envelope-made.md)
 - [guest-10: if another thread changes a message's concurrent map, a key is paired with another entry's value](bugs/actors/guest-10-entries-that-never-existed.md)
 - [guest-2: a typed router that a `Behaviors.setup` returns counts as an actor, so it hides races and its messages are received twice](bugs/actors/guest-2-router-in-a-set-up.md)
 - [guest-3: if an unstashed message stops a typed actor, what `PostStop` sends is caused by the message that unstashed it](bugs/actors/guest-3-stop-for-a-stashed-message.md)
@@ -239,6 +241,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [admitted-23: the chart's patch wiped out the application's options](bugs/agent/admitted-23-patch-wipes-options.md)
 - [A scheduled task never ran on a pool with a priority queue (agent-10)](bugs/agent/agent-10-scheduled-task-replaced.md)
 - [An application that waits for its children never exits (agent-17)](bugs/agent/agent-17-child-wait.md)
+- [agent-17b: the agent's process outlived a `SIGTERM`](bugs/agent/agent-17b-sigterm.md)
 - [Complete futures kept their sources (agent-2, agent-9, agent-11a)](bugs/agent/agent-2-futures-keep-their-sources.md)
 - [A clean exit left events unrecorded (agent-3, verdicts-3, leads-6)](bugs/agent/agent-3-clean-exit.md)
 - [A hole lay between a dead process's node and the next](bugs/agent/chaos-2-hole-between-two-nodes.md)
@@ -247,12 +250,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Pekko's builds for Scala 3](bugs/agent/late-2-scala-3.md)
 - [A torn spool gave reports about orders that never existed](bugs/agent/libs-10-torn-spool.md)
 - [noted-33: `agent-check` passed a node whose settings it had not read](bugs/agent/noted-33-agent-check-and-settings.md)
+- [noted-36: an exit waits for up to 4 s while no monitor answers (open)](bugs/agent/noted-36-the-exit-waits.md)
 - [outside-8: an application in a loader that shares only the JDK's packages was a gap](bugs/agent/outside-8-closed-loader.md)
 - [public-7: under a security manager, one send made a field unreadable for good](bugs/agent/public-7-security-manager.md)
 - [retry-3: each run of a `CountedCompleter` that is reused with `reinitialize` takes longer than the last](bugs/agent/retry-3-reused-completer.md)
 - [Without TLS, a crowd of agents locked each other out](bugs/agent/stress-2-agents-lock-each-other-out.md)
 - [An application read the agent's manifest for its own (jvm-6)](bugs/agent/the-manifest-was-shadowed.md)
 - [turns-1: the agent changed a checked exception](bugs/agent/turns-1-checked-exceptions.md)
+- [turns-5b: an actor's thread read up to 1,000 class files](bugs/agent/turns-5b-an-actor-read-class-files.md)
 - [An agent that stayed connected never heard of new monitors](bugs/agent/upkeep-6-agents-miss-new-members.md)
 - [wary-7: a long queue of tasks ran the application out of memory](bugs/agent/wary-7-long-queue.md)
 - [In a journal's outage, each actor that stopped cost more than the last (jvm-13)](bugs/agent/writes-left-in-a-journals-outage.md)
@@ -382,6 +387,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [apps-4: a `fallbackTo` that never fell back doubled the reply](bugs/futures/apps-4-fallback-doubles-a-reply.md)
 - [close-1: a task that was put in a pool's queue passed for a root](bugs/futures/close-1-a-task-passed-for-a-root.md)
 - [close-1b: a task that was taken out of a pool's queue kept its giver](bugs/futures/close-1b-discarded-tasks.md)
+- [close-1c: a task with the identity hash of a root's task passed for a root](bugs/futures/close-1c-a-task-with-a-roots-hash.md)
 - [With two cores, a task of the default executor was a root](bugs/futures/default-executor-on-two-cores.md)
 - [Edges of pools, publishers, timers and task scopes](bugs/futures/edges-of-pools-and-scopes.md)
 - [`applyToEither` could follow the future that lost](bugs/futures/either-passed-over.md)
@@ -390,7 +396,9 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [gone-6: two runs of one task swapped their givers](bugs/futures/gone-6-one-task-two-givers.md)
 - [`invokeAll` on virtual threads did not come after its tasks (jvm-8)](bugs/futures/invoke-all-on-virtual-threads.md)
 - [On JDK 21.0.2, joining a virtual thread ordered nothing (jvm-11)](bugs/futures/joining-a-virtual-thread-on-early-jdk-21.md)
+- [loop-completes: what a library's loop handed on was caused by the loop's giver](bugs/futures/loop-completes.md)
 - [noted-19: `runAfterEither` could follow the future that lost](bugs/futures/noted-19-a-tie-of-either.md)
+- [noted-39: an `allOf` that nobody read kept its asks' replies alive](bugs/futures/noted-39-replies-kept-alive.md)
 - [The order among a parallel stream's parts was lost (jvm-3)](bugs/futures/parts-of-a-parallel-stream.md)
 - [Under `through`, a periodic run did not follow the run before the last (admitted-9)](bugs/futures/periodic-runs-under-through.md)
 - [public-3: the runs of one periodic task counted as concurrent](bugs/futures/public-3-periodic-runs.md)
@@ -425,12 +433,14 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [chore-6: the witness's wait ran on through an outage](bugs/gaps/chore-6-witness-waits-through-an-outage.md)
 - [Gaps that were too narrow or ended too soon (core-3, core-4, upkeep-8)](bugs/gaps/core-3-late-joins-and-forgotten-peers.md)
 - [A peer's gap closed with the last node that knew it (core-4c)](bugs/gaps/core-4c-peer-outlives-its-witness.md)
-- [A node's second peer with no agent can run on under no gap (core-4c-second, open)](bugs/gaps/core-4c-second-peer.md)
+- [A node's second peer with no agent can run on under no gap (core-4c-second)](bugs/gaps/core-4c-second-peer.md)
 - [A peer's gap did not open if its last witness ended in unread time (core-4d)](bugs/gaps/core-4d-peer-left-in-unread-time.md)
+- [A peer that was met and left in unread time ran on under no gap (core-4d-unread)](bugs/gaps/core-4d-unread-peer.md)
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
 - [Correct flows through a node that was wrongly ended are reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
+- [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
@@ -816,7 +826,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `agent-14` | [agent-14-stashes](bugs/actors/agent-14-stashes.md) |
 | `agent-15` | [agent-14-stashes](bugs/actors/agent-14-stashes.md), [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `agent-16` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
-| `agent-17` | [agent-17-child-wait](bugs/agent/agent-17-child-wait.md) |
+| `agent-17` | [agent-17-child-wait](bugs/agent/agent-17-child-wait.md), [agent-17b-sigterm](bugs/agent/agent-17b-sigterm.md) |
 | `agent-18` | [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-19` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md), [agent-19-threads-and-tasks](bugs/futures/agent-19-threads-and-tasks.md) |
 | `agent-20` | [agent-20-unseen-hand-overs](bugs/futures/agent-20-unseen-hand-overs.md) |
@@ -907,7 +917,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `clients-9` | [clients-9-no-locale](bugs/clients/clients-9-no-locale.md) |
 | `clients-10` | [clients-10-place-in-the-feed](bugs/clients/clients-10-place-in-the-feed.md) |
 | `clients-11` | [clients-11-dropped-filter](bugs/clients/clients-11-dropped-filter.md) |
-| `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md) |
+| `close-1` | [close-1-a-task-passed-for-a-root](bugs/futures/close-1-a-task-passed-for-a-root.md), [close-1b-discarded-tasks](bugs/futures/close-1b-discarded-tasks.md), [close-1c-a-task-with-a-roots-hash](bugs/futures/close-1c-a-task-with-a-roots-hash.md) |
 | `close-2` | [wary-7-long-queue](bugs/agent/wary-7-long-queue.md) |
 | `connectors-1` | [connectors-1-unrecorded-hand-overs](bugs/actors/connectors-1-unrecorded-hand-overs.md) |
 | `connectors-2` | [connectors-2-late-writes](bugs/actors/connectors-2-late-writes.md) |
@@ -933,7 +943,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `core-1` | [core-1-misdated-records](bugs/clocks/core-1-misdated-records.md) |
 | `core-2` | [connectors-6-records-that-were-owed](bugs/actors/connectors-6-records-that-were-owed.md) |
 | `core-3` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md) |
-| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4c-second-peer](bugs/gaps/core-4c-second-peer.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
+| `core-4` | [core-3-late-joins-and-forgotten-peers](bugs/gaps/core-3-late-joins-and-forgotten-peers.md), [core-4c-peer-outlives-its-witness](bugs/gaps/core-4c-peer-outlives-its-witness.md), [core-4c-second-peer](bugs/gaps/core-4c-second-peer.md), [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [core-4d-unread-peer](bugs/gaps/core-4d-unread-peer.md), [ordeal-1-peer-of-a-silent-node](bugs/gaps/ordeal-1-peer-of-a-silent-node.md) |
 | `core-5` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
 | `core-6` | [core-6-suspect-before-a-takeover](bugs/gaps/core-6-suspect-before-a-takeover.md) |
 | `core-7` | [core-5-what-late-checking-says](bugs/gaps/core-5-what-late-checking-says.md) |
@@ -961,7 +971,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `edits` | [record-6-edits-pile-up](bugs/rules/record-6-edits-pile-up.md), [anew-1-edits-forget-writes](bugs/stores/anew-1-edits-forget-writes.md), [test-of-harmless-edits](decisions/test-of-harmless-edits.md) |
 | `encore-1` | [encore-1-peer-in-a-long-silence](bugs/gaps/encore-1-peer-in-a-long-silence.md) |
 | `encore-2` | [encore-2-neighbour-removes-a-run-past-a-restore](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md) |
-| `envelope-made` | [an-envelope-that-sharding-holds-back](bugs/actors/an-envelope-that-sharding-holds-back.md), [relay-4-buffered-command](bugs/actors/relay-4-buffered-command.md) |
+| `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
+| `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
 | `feed-behind` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
@@ -975,6 +986,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `fleet-witness` | [witness-keeps-whole-pods](bugs/overload/witness-keeps-whole-pods.md), [kubernetes-witness](decisions/kubernetes-witness.md) |
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
+| `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
@@ -1106,7 +1118,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `load-2` | [load-2-leader-waits-for-a-read](bugs/ledger/load-2-leader-waits-for-a-read.md) |
 | `load-3` | [load-3-counts-lose-a-report](bugs/ledger/load-3-counts-lose-a-report.md) |
 | `load-4` | [load-4-start-on-a-full-disk](bugs/ledger/load-4-start-on-a-full-disk.md) |
-| `loop-completes` | [a-librarys-loop-in-a-pool](bugs/futures/a-librarys-loop-in-a-pool.md) |
+| `loop-completes` | [loop-completes](bugs/futures/loop-completes.md) |
 | `mix-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
@@ -1136,10 +1148,10 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-32` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-33` | [noted-33-agent-check-and-settings](bugs/agent/noted-33-agent-check-and-settings.md) |
 | `noted-35` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
-| `noted-36` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-36` | [noted-36-the-exit-waits](bugs/agent/noted-36-the-exit-waits.md) |
 | `noted-37` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-38` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
-| `noted-39` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `noted-39` | [noted-39-replies-kept-alive](bugs/futures/noted-39-replies-kept-alive.md) |
 | `noted-40` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-41` | [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
 | `noted-42` | [noted-42-witness-was-an-admin](bugs/security/noted-42-witness-was-an-admin.md) |
@@ -1374,7 +1386,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `store-4` | [store-4-webhook-counts-taken-as-lost](bugs/alerts/store-4-webhook-counts-taken-as-lost.md) |
 | `storm-1` | [storm-1-killed-as-it-joins](bugs/gaps/storm-1-killed-as-it-joins.md) |
 | `strain-1` | [strain-1-own-actors](bugs/order/strain-1-own-actors.md) |
-| `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md) |
+| `strain-2` | [core-4d-peer-left-in-unread-time](bugs/gaps/core-4d-peer-left-in-unread-time.md), [peers-in-the-ledger](decisions/peers-in-the-ledger.md) |
 | `strain-3` | [strain-3-races-after-a-peer](bugs/gaps/strain-3-races-after-a-peer.md) |
 | `strain-4` | [strain-4-end-within-an-outage](bugs/gaps/strain-4-end-within-an-outage.md) |
 | `strain-5` | [strain-5-old-journal-doubts-races](bugs/stores/strain-5-old-journal-doubts-races.md) |
@@ -1409,7 +1421,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `turns-2` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-3` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-4` | [apps-5-interceptor-around-a-stash](bugs/actors/apps-5-interceptor-around-a-stash.md) |
-| `turns-5` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md), [the-agents-recorded-limits](decisions/the-agents-recorded-limits.md) |
+| `turns-5` | [turns-5b-an-actor-read-class-files](bugs/agent/turns-5b-an-actor-read-class-files.md) |
 | `turns-6` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `turns-7` | [turns-2-what-the-holds-missed](bugs/actors/turns-2-what-the-holds-missed.md) |
 | `unrelated-causes` | [crossings-in-the-engine](decisions/crossings-in-the-engine.md) |
