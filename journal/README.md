@@ -700,6 +700,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-3: an offer that replaces a waiting one takes its causes](bugs/services/dialect-3-replaced-offer.md)
 - [dialect-4: a wait in the function of `batch` is no cause of the batch](bugs/services/dialect-4-wait-in-a-batch.md)
 - [dialect-6: the stream of a response does not come after its route](bugs/services/dialect-6-streamed-answer.md)
+- [dialect-6b: a server's graceful end does not come after its routes](bugs/services/dialect-6b-drained-server.md)
+- [dialect-7: a Pekko HTTP server has no entrance for a cancelled response](bugs/services/dialect-7-cancelled-feed.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [noted-22: a Kafka read is linked to another record with its offset, timestamp and sizes](bugs/services/noted-22-record-with-the-same-proof.md)
 - [noted-7: a JVM with no agent gets no gap if only Kafka or calls reach it](bugs/services/noted-7-writer-with-no-agent.md)
@@ -954,7 +956,8 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `dialect-3` | [dialect-3-replaced-offer](bugs/services/dialect-3-replaced-offer.md) |
 | `dialect-4` | [dialect-4-wait-in-a-batch](bugs/services/dialect-4-wait-in-a-batch.md) |
 | `dialect-5` | [dialect-5-local-enum](bugs/rules/dialect-5-local-enum.md) |
-| `dialect-6` | [dialect-6-streamed-answer](bugs/services/dialect-6-streamed-answer.md) |
+| `dialect-6` | [dialect-6-streamed-answer](bugs/services/dialect-6-streamed-answer.md), [dialect-6b-drained-server](bugs/services/dialect-6b-drained-server.md) |
+| `dialect-7` | [dialect-7-cancelled-feed](bugs/services/dialect-7-cancelled-feed.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
