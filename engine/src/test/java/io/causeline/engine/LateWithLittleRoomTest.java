@@ -26,7 +26,7 @@ class LateWithLittleRoomTest {
   private static final int OPEN = 40_000;
   private static final int LATE = 300;
 
-  private final EngineConfig config = new EngineConfig(2 << 20);
+  private EngineConfig config = new EngineConfig(2 << 20);
   private final AtomicLong wordsTaken = new AtomicLong();
   private long wordsMax = Long.MAX_VALUE;
   private long opened;
@@ -94,7 +94,7 @@ class LateWithLittleRoomTest {
   }
 
   @Test
-  void copiesMakeRoomForALatePass() throws RuleException {
+  void copiesThatFillTheRoomHoldNoLatePassUp() throws RuleException {
     Scene scene = sceneWithOpenMatches();
     wordsMax = wordsTaken.get() * 3 / 2;
     breakRuleUnheard(scene);
@@ -103,6 +103,24 @@ class LateWithLittleRoomTest {
 
     assertThat(reports(scene, "no-ack")).isGreaterThan(LATE / 3);
     assertThat(scene.gaps()).noneMatch(gap -> gap.reason().contains("room"));
+  }
+
+  @Test
+  void aStateThatLeavesNoRoomIsCheckedLateOnTheHeap() throws RuleException {
+    config = new EngineConfig(16 << 20);
+    Scene scene = sceneWithOpenMatches();
+    wordsMax = wordsTaken.get();
+    open(scene, OPEN / 2);
+    scene.pass(ofSeconds(20));
+
+    for (int round = 1; round <= 2; round++) {
+      breakRuleUnheard(scene);
+      scene.west.becomes(Status.LIVE);
+      scene.pass(ofSeconds(60));
+      assertThat(reports(scene, "no-ack")).isEqualTo((long) round * LATE);
+    }
+    scene.pass(ofHours(2));
+    assertThat(reports(scene, "confirmed")).isGreaterThan(OPEN / 2);
   }
 
   private Scene sceneWithOpenMatches() throws RuleException {

@@ -70,6 +70,7 @@ final class LateChecking {
     mayAddReserve = true;
     all.forEach(this::dropLostCopies);
     room.tidy(all);
+    all.forEach(partition -> room.leaveHeap(partition.pass));
     if (!cells.isEmpty()) {
       cells.dropBefore(
           all.stream().mapToLong(LateChecking::nextLateSlice).min().orElse(Long.MAX_VALUE));
@@ -355,12 +356,11 @@ final class LateChecking {
     boolean returned = copy != null && hasJustReturned(copy, frontier);
     partition.pass.silenceEndedAt = copy != null && returned ? copy.lastHoleAt : 0;
     partition.pass.isBehind = returned && present - partition.pass.judgedThrough() > CALM_MICROS;
-    Chunks memory = partition.pass.rows.arena().memory();
     if (copy == null) {
       return;
     }
     long stopsAt = closeHoles(copy, frontier);
-    if (late != null && memory.isNearlyOut()) {
+    if (late != null && late.rows.arena().memory().isNearlyOut()) {
       stop(partition);
       return;
     } else if (late != null) {
@@ -383,14 +383,16 @@ final class LateChecking {
     } else if ((copy.aHoleHasClosed || frontier - copy.lastLackAt >= CALM_MICROS)
         && copy.slice < stopsAt
         && pacing.hasTimeToSpare()
-        && restoredBytes < LARGE_BYTES
-        && room.mayStart(partition, copy, all)) {
-      start(partition, copy).stopsAt = stopsAt;
+        && restoredBytes < LARGE_BYTES) {
+      Chunks memory = room.memoryToStart(partition, copy, all);
+      if (memory != null) {
+        start(partition, copy, memory).stopsAt = stopsAt;
+      }
     }
   }
 
-  private Pass start(Partition partition, Copy copy) {
-    Pass late = passes.restoreLate(partition, copy);
+  private Pass start(Partition partition, Copy copy, Chunks memory) {
+    Pass late = passes.restoreLate(partition, copy, memory);
     restoredBytes += copy.snapshot.length();
     late.scope.isLate = true;
     late.rows.arena().takesOnlySpareMemory = true;

@@ -1,19 +1,27 @@
 package io.causeline.engine.owner;
 
 import io.causeline.engine.host.EngineConfig;
+import io.causeline.engine.state.Arena;
 import io.causeline.engine.state.Chunks;
 import io.causeline.engine.state.KeptBytes;
+import io.causeline.engine.state.Row;
 import io.causeline.wire.Pages;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that late checking may take, beside what the present needs. */
 final class LateRoom {
   /** Rows are packed to about half, and their blocks have room to spare. */
   private static final int RESTORED_PER_PACKED_BYTE = 3;
+
+  /** As a part of {@link EngineConfig#sliceBytes}: for late passes that have no other room. */
+  private static final int HEAP_PART = 8;
 
   private final EngineConfig config;
   private final Chunks memory;
@@ -62,32 +70,39 @@ final class LateRoom {
   }
 
   /**
-   * One late pass may always run. More do while there is room, since the slices may have to be
-   * linked again for those that wait.
+   * Where a late pass can have its rows, or null if it must wait. One may always run. More do while
+   * there is room, since the slices may have to be linked again for those that wait.
    */
-  boolean mayStart(Partition partition, Copy copy, List<Partition> all) {
+  @Nullable Chunks memoryToStart(Partition partition, Copy copy, List<Partition> all) {
+    List<Pass> first = firstPasses(all);
     List<Pass> late = latePasses(all);
-    double keys = HeapUse.inAll(firstPasses(all)) + HeapUse.inAll(late);
-    long needed = (long) copy.snapshot.length() * RESTORED_PER_PACKED_BYTE;
-    if (late.isEmpty()) {
-      return makeRoom(needed, copy.snapshot);
+    double keys = HeapUse.inAll(first) + HeapUse.inAll(late);
+    if (!late.isEmpty() && keys + HeapUse.inAll(List.of(partition.pass)) > config.keysMax * 0.875) {
+      return null;
     }
-    return memory.canSpare(needed)
-        && keys + HeapUse.inAll(List.of(partition.pass)) <= config.keysMax * 0.875;
+    long needed = (long) copy.snapshot.length() * RESTORED_PER_PACKED_BYTE;
+    if (memory.canSpare(needed)) {
+      return memory;
+    }
+    List<Pass> onHeap =
+        Stream.concat(first.stream(), late.stream()).filter(this::isOnHeap).toList();
+    long heapBytes = onHeap.stream().mapToLong(pass -> pass.rows.arena().bytesHeld()).sum();
+    return onHeap.isEmpty() || heapBytes + needed <= config.sliceBytes / HEAP_PART
+        ? new Chunks(LongBuffer::allocate)
+        : null;
   }
 
-  /** Copies that leave no room for any late pass are of no use, so the latest give theirs up. */
-  private boolean makeRoom(long bytes, KeptBytes kept) {
-    List<KeptBytes> others =
-        snapshots.stream()
-            .filter(one -> !one.equals(kept) && !one.isLost() && one.heapBytes() == 0)
-            .toList();
-    if (memory.canSpare(bytes - others.stream().mapToLong(KeptBytes::length).sum())) {
-      for (int at = others.size() - 1; at >= 0 && !memory.canSpare(bytes); at--) {
-        others.get(at).drop();
-      }
+  /**
+   * Call it for each first pass. One that was a late pass on the heap takes its forerunner's room.
+   */
+  void leaveHeap(Pass pass) {
+    if (isOnHeap(pass) && !pass.rows.moveInto(new Arena(memory), new Row())) {
+      pass.makeRoom();
     }
-    return memory.canSpare(bytes);
+  }
+
+  private boolean isOnHeap(Pass pass) {
+    return !pass.rows.arena().memory().equals(memory);
   }
 
   /** Bounds the keys on the heap. Returns the partitions whose late passes must stop for that. */

@@ -45,7 +45,13 @@ final class Passes {
     boolean seesAll = first >= from - config.searchMicros / 4 && !roster.lacksNodesSince(first);
     long slice = Slices.of(seesAll ? Math.min(from, first) : from);
     Pass pass =
-        make(partition, new ShownSuspects(), new Coverage(), slice, Slices.firstMicro(slice) - 1);
+        make(
+            chunks,
+            partition,
+            new ShownSuspects(),
+            new Coverage(),
+            slice,
+            Slices.firstMicro(slice) - 1);
     pass.scope.output.counts.beginAfter(checkedThrough);
     if (!seesAll || config.lostThrough != 0) {
       pass.scope.output.counts.loseEarlierMatches();
@@ -63,7 +69,7 @@ final class Passes {
         checkpoints.stream()
             .map(it -> new ByteReader(OldCheckpoints.convert(it, checkedThrough)))
             .toList();
-    Pass pass = read(readers, number, new ShownSuspects(), removed);
+    Pass pass = read(chunks, readers, number, new ShownSuspects(), removed);
     Partition partition = new Partition(pass, checkedThrough);
     try {
       for (ByteReader in : readers) {
@@ -78,12 +84,13 @@ final class Passes {
     return partition;
   }
 
-  Pass restoreLate(Partition partition, Copy copy) {
+  Pass restoreLate(Partition partition, Copy copy, Chunks memory) {
     List<ByteReader> readers = List.of(new ByteReader(copy.snapshot.read()));
-    return read(readers, partition.number, partition.suspects, (rule, clock) -> {});
+    return read(memory, readers, partition.number, partition.suspects, (rule, clock) -> {});
   }
 
   private Pass read(
+      Chunks memory,
       List<ByteReader> saved,
       int partition,
       ShownSuspects suspects,
@@ -94,7 +101,7 @@ final class Passes {
           saved,
           partition,
           (coverage, nextSlice, judgedThrough) -> {
-            made.add(make(partition, suspects, coverage, nextSlice, judgedThrough));
+            made.add(make(memory, partition, suspects, coverage, nextSlice, judgedThrough));
             return made.get(0);
           },
           removed);
@@ -137,12 +144,13 @@ final class Passes {
   }
 
   private Pass make(
+      Chunks memory,
       int partition,
       ShownSuspects suspects,
       Coverage coverage,
       long nextSlice,
       long judgedThrough) {
-    Arena arena = new Arena(chunks);
+    Arena arena = new Arena(memory);
     return new Pass(
         new JudgedPartition(partition, coverage, suspects),
         arena,

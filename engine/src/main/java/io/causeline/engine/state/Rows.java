@@ -49,7 +49,7 @@ public final class Rows {
   private static final int WORDS_READ_AHEAD = 128;
   private static final int WORDS_OF_LINE = 8;
 
-  private final Arena arena;
+  private Arena arena;
   private final int[] ahead = new int[READ_AHEAD];
   private final int[] lines = new int[READ_AHEAD * (WORDS_READ_AHEAD / WORDS_OF_LINE + 1)];
 
@@ -295,6 +295,28 @@ public final class Rows {
     arena.trim();
     blocks.trim();
     due.keepOnly(key -> blockOf(key) != Arena.NONE);
+  }
+
+  /** Moves all rows to an empty arena. Returns false, and leaves them, if they do not fit there. */
+  public boolean moveInto(Arena other, Row scratch) {
+    long[] keys = keys();
+    int[] places = new int[keys.length];
+    for (int at = 0; at < keys.length; at++) {
+      places[at] = other.allocate((int) (arena.get(blockOf(keys[at])) >>> SIZE_SHIFT) & 63);
+      if (places[at] == Arena.NONE) {
+        other.clear();
+        other.trim();
+        return false;
+      }
+    }
+    for (int at = 0; at < keys.length; at++) {
+      load(keys[at], scratch);
+      other.put(places[at], arena.get(scratch.block));
+      other.write(places[at] + 1, scratch.words, scratch.length);
+      place(scratch, places[at]);
+    }
+    arena = other;
+    return true;
   }
 
   /** Moves on to a slice. Timers that are set from now on go off after it. */
