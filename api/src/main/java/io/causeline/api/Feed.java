@@ -34,7 +34,10 @@ final class Feed {
     proven = archive.proven();
     View view = ledger.view();
     lineage = lineageOf(view);
-    boolean foreign = lineageOfPosition != null && !lineageOfPosition.equals(lineage);
+    boolean foreign =
+        lineageOfPosition == null
+            ? view.storage().skipped().contains(position)
+            : !lineageOfPosition.equals(lineage);
     long start = foreign || position > view.sequence() ? 0 : position;
     // Positions do not begin at 1, and the reader of an empty feed must still wait.
     this.position = view.reports() + view.gaps() == 0 ? view.sequence() : start;

@@ -3,6 +3,7 @@ package io.causeline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.causeline.ledger.SkippedPositions;
 import io.causeline.report.Gap;
 import io.causeline.report.Json;
 import io.causeline.report.Report;
@@ -98,6 +99,27 @@ class FeedTest {
 
       assertThat(get(server, "changes?after=" + place).get("changes")).hasSize(3);
       assertThat(place).as("exact in JavaScript").isLessThan(1L << 53);
+    }
+  }
+
+  @Test
+  void norDoesOneThatAnOutageHasPassedOver() throws Exception {
+    try (TestMonitor monitor = new TestMonitor(dir);
+        ApiServer server = monitor.serve()) {
+      monitor.store(Samples.reports(0, 2, "paid"));
+      long own = monitor.ledger().view().sequence();
+      long foreign = own + 3_600_000_000L;
+      for (int outages = 1; outages <= SkippedPositions.KEPT + 2; outages++) {
+        monitor.aheadMicros = outages * 7_200_000_000L;
+        monitor.store(Samples.reports(1 + outages, 1, "paid"));
+
+        assertThat(get(server, "changes?after=" + foreign).get("changes")).hasSize(2 + outages);
+        String lineage =
+            outages < SkippedPositions.KEPT
+                ? ""
+                : "&lineage=" + get(server, "status").get("lineage").asText();
+        assertThat(get(server, "changes?after=" + own + lineage).get("changes")).hasSize(outages);
+      }
     }
   }
 

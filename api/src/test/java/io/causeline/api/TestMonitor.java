@@ -34,6 +34,7 @@ final class TestMonitor implements Backend, AutoCloseable {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   volatile String state = "checking";
+  volatile long aheadMicros;
   volatile int records = 9;
   volatile int takesPart = 1;
   volatile boolean hasTimeWindow;
@@ -51,7 +52,8 @@ final class TestMonitor implements Backend, AutoCloseable {
         Stream.concat(Stream.of(self), Stream.of(otherFounders).map(this::member)).toList();
     ledger =
         RaftLedger.open(
-            new LedgerConfig(dir, self, founders, null, () -> Times.micros(Instant.now())));
+            new LedgerConfig(
+                dir, self, founders, null, () -> Times.micros(Instant.now()) + aheadMicros));
     while (otherFounders.length == 0 && !ledger.view().health().ready()) {
       Thread.sleep(20);
     }

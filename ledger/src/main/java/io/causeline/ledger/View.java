@@ -155,6 +155,7 @@ public record View(
    * @param nodesWithPeers those that know a peer with no agent
    * @param outages the latest few times of which they know nothing
    * @param founding whether no monitor has ever taken agents
+   * @param skipped the positions that no reader can have had from this feed
    */
   public record Storage(
       List<String> lowMonitors,
@@ -168,7 +169,8 @@ public record View(
       ForgottenNodes forgottenNodes,
       Set<Integer> nodesWithPeers,
       List<Outage> outages,
-      boolean founding) {
+      boolean founding,
+      SkippedPositions skipped) {
     public static final Storage ROOMY =
         new Storage(
             List.of(),
@@ -182,7 +184,8 @@ public record View(
             ForgottenNodes.NONE,
             Set.of(),
             List.of(),
-            /* founding= */ false);
+            /* founding= */ false,
+            SkippedPositions.NONE);
 
     public Storage {
       deletions = Objects.requireNonNullElse(deletions, Deletions.ofUnknownRules(deletedThrough));

@@ -9,6 +9,7 @@ import io.causeline.ledger.Lineage;
 import io.causeline.ledger.Meter;
 import io.causeline.ledger.OverloadGap;
 import io.causeline.ledger.Retention;
+import io.causeline.ledger.SkippedPositions;
 import io.causeline.ledger.View;
 import io.causeline.ledger.membership.Membership;
 import io.causeline.ledger.migration.OldEntries;
@@ -51,6 +52,7 @@ public final class Head implements Cloneable {
   Position applied = Position.NONE;
   public long time;
   long sequence;
+  SkippedPositions skipped = SkippedPositions.NONE;
   long reports;
   int sightings;
   long gaps;
@@ -213,6 +215,7 @@ public final class Head implements Cloneable {
         forgottenNodes,
         nodesWithPeers,
         outages,
-        founding);
+        founding,
+        skipped);
   }
 }

@@ -85,6 +85,7 @@ public final class Store implements AutoCloseable {
   public void beginGeneration(Proposal proposal, List<Member> founders, long now) {
     Head head = state.head;
     Database.Writing writing = database.write();
+    long lastPosition = head.sequence;
     if (head.clusterId == 0 || proposal.forced()) {
       RecentChanges.beginAfresh(proposal.generation(), head, writing);
       // Generations follow the wall clock, so no reader's place from before lies within this feed.
@@ -103,6 +104,7 @@ public final class Store implements AutoCloseable {
       head.forcedFrom = Map.copyOf(forcedFrom);
       head.lastNode += LOST_IDS;
       head.sequence += LOST_CHANGES;
+      head.skipped = head.skipped.with(lastPosition, head.sequence);
       state.rules = state.rules.skipping(LOST_IDS);
     }
     if (proposal.lossy()) {

@@ -52,6 +52,9 @@ final class UnheardTime {
     var outage =
         new Outage(from, entry.time() + (narrow ? AGENT_ARRIVES_MICROS : Outage.MARGIN_MICROS));
     keep(outage, head);
+    if (OldEntries.notesSkippedPositions(entry)) {
+      head.skipped = head.skipped.with(head.sequence, entry.time());
+    }
     if (OldEntries.skipsPositionsOfAnOutage(entry)) {
       // Disks that were all rolled back look the same, and readers may hold the lost positions.
       head.sequence = Math.max(head.sequence, entry.time());

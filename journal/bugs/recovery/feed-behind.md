@@ -1,0 +1,14 @@
+# A reader with no lineage skips a new cluster's reports (feed-behind)
+
+**Found by** reading the manual's limits.
+
+**How it showed.** A cluster lost all disks, and the new one started with a clock that was an hour slow. After a restart with the right time, a reader who held a position of the old cluster never got the new one's first report.
+
+**Cause.** The new feed began an hour before that position, and the outage moved it to the present. The position then lay inside the feed, which was taken as proof that it came from there.
+
+**Fix.** The ledger notes the positions that an outage or a recovery leaps over, in `SkippedPositions`. A reader who gives one of them, and no lineage, starts from the beginning. Only entries of format 9 note them.
+To look for an item at the position would not do: items move and are deleted.
+
+**Cost.** Up to 16 ranges in the ledger's head. Older ones are joined, so a reader with no lineage who has missed 16 outages reads all again, as does one whose position was lost in a recovery.
+
+**Tests.** `FeedTest.norDoesOneThatAnOutageHasPassedOver`, seen failing, and `lab/finds/run feed-behind`.
