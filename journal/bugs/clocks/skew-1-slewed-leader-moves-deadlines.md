@@ -17,5 +17,16 @@ The same reading showed a second mistake. A peer adds the time for which it has 
 
 **Cost.** While the leader is slewed by one part in 12, all clocks state about 90 ms more error. No message has changed.
 
-**What remains.** One or two monitors cannot outvote a clock, and a majority that is slewed the same way sets the pace.
-`lab/finds/run skew-1-two` shows it, and is expected to fail.
+## With one or two monitors (skew-1b, skew-1c)
+
+**How it showed.** They cannot outvote a clock. The same run gave 20 false reports and 20 silent misses, with one monitor and with two.
+
+**Fix.** An agent already sees a slew, but took it for its own. With fewer than three monitors it now states all that its offset has moved in that slew as its error, until 10 s after the slew ends.
+To have the second monitor state it would do nothing for a single one, and would lose all nodes' records when only the follower is slewed.
+
+**Tests.** `MeasuredClockTest.aSlewIsAnErrorAsAWholeUnlessTheMonitorsVoteOnTheirPace`, and `lab/finds/run skew-1b skew-1c`.
+
+**Cost.** In such a cluster, a node whose own clock is slewed quickly by over 500 ms has a gap for the rest of that slew.
+
+**What remains (skew-1-two).** Which of two clocks is right [cannot be told](../../decisions/what-clocks-cannot-tell.md), so the pace stays wrong. A slew that the node's clock shares does not show at all.
+One that lies wholly between two events is in neither's error. `lab/finds/run skew-1-two` demands the right pace, and is expected to fail.

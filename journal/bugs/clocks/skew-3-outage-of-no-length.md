@@ -16,5 +16,17 @@ The first form did that for a new cluster too, whose time then began 1.5 s ahead
 
 **Cost.** Such a restart takes 1.5 s less off the distance from the wall clocks.
 
-**What remains.** Cluster time never goes back, so that outage is still shorter in cluster time than it was. The alert's advice now says how long to stay down.
+## The outage's length (skew-3b)
+
+**How it showed.** With no JVM running, the monitors were stopped and their wall clocks set back. The outage had its gap, but counted as 22 s shorter than it was.
+
+**Cause.** An idle monitor removed its file `time`, so that a restart returns to the wall clocks. That also threw away the monotonic clock's count.
+
+**Fix.** The file stays, marked as idle. The restart takes the later of that count and the wall clock.
+
+**Tests.** `KeptTimeTest.butNotToOneThatIsBehindSinceThatWouldShortenTheOutage`, and `lab/finds/run skew-3b`.
+
+**Cost.** A cluster time that is ahead no longer loses its lead in an outage, since that is this very bug. To reset it, the operator removes the file, as `status` says.
+
+**What remains (skew-3-length).** If the clocks are set back while the machines are off, and no agent ran on, the length [cannot be told](../../decisions/what-clocks-cannot-tell.md).
 `lab/finds/run skew-3-length` shows it, and is expected to fail.

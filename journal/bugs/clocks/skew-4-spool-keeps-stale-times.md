@@ -15,5 +15,17 @@ One offset in the label would be stale, since the label is written once. To doub
 
 **Cost.** 8 bytes for each batch in the file. A freeze after the kill also counts.
 
-**What remains.** After a reboot, on another machine, and in a spool of 0.6.0, no clock is left to compare with. Those times are still believed.
-`lab/finds/run skew-4-reboot` shows it, and is expected to fail.
+## After a reboot (skew-4-reboot, skew-4-suspend)
+
+The monotonic clock is then gone, and the times were still believed.
+
+**Fix.** Each batch also carries its offset from the wall clock, in a frame of format 3. A finder of another boot compares that with its own.
+A suspend has made the batches' offset smaller, and a pause of both clocks has made the finder's larger. The worst batch counts for all, since a paused wall clock is set right only later.
+To doubt every spool after a reboot would lose each power loss's records.
+
+**Tests.** `DeadNodeSearchTest.afterARebootASpoolStatesHowLongItsClockMayHaveStoodStill`, seen failing, and `aSpoolOfFormat2ArrivesWhole`. `lab/finds/run skew-4-reboot skew-4-suspend`.
+
+**Cost.** 8 more bytes for each batch, and such a file is read twice. If the finder's wall clock is over 500 ms slower than the writer's was, the spool is a gap.
+
+**What remains (skew-4-reset).** A pause of both clocks, which the reboot then sets right, [cannot be told](../../decisions/what-clocks-cannot-tell.md) from a machine that was off for longer.
+`lab/finds/run skew-4-reset` shows it, and is expected to fail. Spools of earlier formats are still believed after a reboot.

@@ -13,5 +13,15 @@ so all 20 had neither a report nor a gap, in 2 of 2 runs. With a clock that ran 
 
 **Cost.** A wall clock that is stepped ahead before the join makes the gap begin that much too early.
 
-**What remains.** A pause that stops both clocks, and is not corrected before the join, leaves no trace.
-`lab/finds/run skew-6-both` shows it, and is expected to fail.
+## If both clocks pause (skew-6-both)
+
+The first guess was that this leaves no trace. It leaves one: the wall clock is behind cluster time at the join.
+
+**Fix.** The gap before a JVM's first join begins earlier by that much.
+
+**Tests.** `SenderTest.ownsUpToWhatHappenedBeforeItReachedAMonitor`, seen failing, and `lab/finds/run skew-6-both`.
+
+**Cost.** A wall clock that is merely slow looks the same, and so does a cluster time that is ahead. A JVM that joins in time still has no gap.
+
+**What remains (skew-6-fast).** If the wall clock was fast before, that much of the pause [cannot be told](../../decisions/what-clocks-cannot-tell.md) from a later start.
+`lab/finds/run skew-6-fast` shows it, and is expected to fail.

@@ -64,8 +64,13 @@ final class StatusText {
     long secondsBehind = Duration.between(status.now(), Instant.now()).toSeconds();
     if (Math.abs(secondsBehind) > CLOCK_SECONDS_MOST) {
       say(
-          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, restart all monitors at once when no monitored JVM has run for 15 s"
-              .formatted(Math.abs(secondsBehind), secondsBehind > 0 ? "behind" : "ahead of"));
+          "Warning: cluster time, which dates the reports, is %d s %s this machine's clock. If this clock is right, restart all monitors at once when no monitored JVM has run for 15 s%s"
+              .formatted(
+                  Math.abs(secondsBehind),
+                  secondsBehind > 0 ? "behind" : "ahead of",
+                  secondsBehind > 0
+                      ? ""
+                      : ". Keep them stopped for as long as it is ahead, and remove the file 'time' from each one's folder"));
     }
     Instant through = status.checkedThrough();
     if (through == null) {

@@ -22,7 +22,7 @@ final class KeptTime {
   private static final long DRIFT_MICROS_MAX = 20_000;
 
   /** What to add to each clock. The monotonic one counts from the machine's boot. */
-  private record Offsets(String boot, long monotonic, long wall) {}
+  private record Offsets(String boot, long monotonic, long wall, boolean idle) {}
 
   private final Path file;
   private final String boot;
@@ -38,7 +38,9 @@ final class KeptTime {
     this.wall = wall;
     try {
       String[] words = Files.readString(file).split(" ", -1);
-      kept = new Offsets(words[0], Long.parseLong(words[1]), Long.parseLong(words[2]));
+      kept =
+          new Offsets(
+              words[0], Long.parseLong(words[1]), Long.parseLong(words[2]), words.length > 3);
     } catch (IOException | NumberFormatException | IndexOutOfBoundsException none) {
       kept = null;
     }
@@ -51,7 +53,7 @@ final class KeptTime {
     } catch (IOException notLinux) {
       boot = "";
     }
-    return new KeptTime(file, boot, RealMachine::monotonicMicros, RealMachine::wallClockMicros);
+    return new KeptTime(file, boot, RealMachine::awakeMicros, RealMachine::wallClockMicros);
   }
 
   /** The cluster's time as this machine alone can tell it: at worst, its wall clock. */
@@ -60,31 +62,30 @@ final class KeptTime {
     if (offsets == null) {
       return wall.getAsLong();
     }
-    return !boot.isEmpty() && boot.equals(offsets.boot)
-        ? monotonic.getAsLong() + offsets.monotonic
-        : wall.getAsLong() + offsets.wall;
+    long time =
+        !boot.isEmpty() && boot.equals(offsets.boot)
+            ? monotonic.getAsLong() + offsets.monotonic
+            : wall.getAsLong() + offsets.wall;
+    // With no agent to keep in step with, a restart may as well catch up with the wall clocks. To
+    // fall back to them would shorten the outage.
+    long wallTime = wall.getAsLong();
+    return offsets.idle && time <= wallTime + DRIFT_MICROS_MAX ? wallTime : time;
   }
 
-  void note(long time) throws IOException {
-    var offsets = new Offsets(boot, time - monotonic.getAsLong(), time - wall.getAsLong());
+  /** {@code idle} says that no node is running. */
+  void note(long time, boolean idle) throws IOException {
+    var offsets = new Offsets(boot, time - monotonic.getAsLong(), time - wall.getAsLong(), idle);
     Offsets old = kept;
     if (old == null
+        || old.idle != idle
         || !old.boot.equals(boot)
         || Math.abs(old.monotonic - offsets.monotonic) > DRIFT_MICROS_MAX
         || Math.abs(old.wall - offsets.wall) > DRIFT_MICROS_MAX) {
       Path draft = file.resolveSibling(file.getFileName() + ".new");
-      String text = boot + " " + offsets.monotonic + " " + offsets.wall;
+      String text = boot + " " + offsets.monotonic + " " + offsets.wall + (idle ? " idle" : "");
       Files.writeString(draft, text, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Files.move(draft, file, ATOMIC_MOVE);
       kept = offsets;
-    }
-  }
-
-  /** With no agent to keep in step with, a restart may as well return to the wall clocks. */
-  void forget() throws IOException {
-    if (kept != null) {
-      Files.deleteIfExists(file);
-      kept = null;
     }
   }
 }

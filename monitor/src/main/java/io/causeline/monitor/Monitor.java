@@ -120,10 +120,9 @@ public final class Monitor implements AutoCloseable {
 
   private void keepTime(View view) {
     try {
-      if (clock.known() && Surroundings.isIdle(view)) {
-        keptTime.forget();
-      } else if (clock.known()) {
-        keptTime.note(clock.now());
+      if (clock.known()) {
+        boolean idle = Surroundings.isIdle(view);
+        keptTime.note(clock.now(), idle);
       }
     } catch (IOException e) {
       LOG.debug("the cluster's time could not be kept", e);

@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** This process's threads, clocks and disk. */
 final class RealMachine implements Machine, AutoCloseable {
+  private static final ElapsedTime ELAPSED =
+      new ElapsedTime(
+          RealMachine::awakeMicros,
+          () -> System.currentTimeMillis() * 1_000,
+          ElapsedTime::uptimeMicros);
+
   private final MonitorConfig config;
   private final MemoryPlan memory;
   private final Workers workers;
@@ -79,6 +85,11 @@ final class RealMachine implements Machine, AutoCloseable {
   }
 
   static long monotonicMicros() {
+    return ELAPSED.now();
+  }
+
+  /** It stands still in a suspend, but is the same in every process of one boot. */
+  static long awakeMicros() {
     return System.nanoTime() / 1_000;
   }
 

@@ -19,7 +19,7 @@ class KeptTimeTest {
 
   @Test
   void aWallClockThatIsSteppedWhileTheMonitorIsDownDoesNotMoveTheTime() throws IOException {
-    start("first").note(NOON);
+    start("first").note(NOON, /* idle= */ false);
 
     monotonic += 20 * SECOND;
     wall += 20 * SECOND - HOUR;
@@ -30,9 +30,9 @@ class KeptTimeTest {
   @Test
   void norDoesOneThatWasSteppedBeforeAPowerLoss() throws IOException {
     KeptTime time = start("first");
-    time.note(NOON);
+    time.note(NOON, /* idle= */ false);
     wall += HOUR;
-    time.note(NOON);
+    time.note(NOON, /* idle= */ false);
 
     monotonic = 3 * SECOND;
     wall += 20 * SECOND;
@@ -42,10 +42,22 @@ class KeptTimeTest {
 
   @Test
   void aClusterWithNoAgentsReturnsToTheWallClock() throws IOException {
-    start("first").note(NOON - HOUR);
-    start("first").forget();
+    start("first").note(NOON - HOUR, /* idle= */ false);
+    start("first").note(NOON - HOUR, /* idle= */ true);
 
     assertThat(start("first").now()).isEqualTo(NOON);
+  }
+
+  @Test
+  void butNotToOneThatIsBehindSinceThatWouldShortenTheOutage() throws IOException {
+    wall -= HOUR;
+    start("first").note(NOON, /* idle= */ true);
+
+    monotonic += 2 * HOUR;
+    wall += 2 * HOUR;
+
+    assertThat(start("first").now()).isEqualTo(NOON + 2 * HOUR);
+    assertThat(start("second").now()).isEqualTo(NOON + 2 * HOUR);
   }
 
   @Test

@@ -37,6 +37,9 @@ public final class MockMonitor implements AutoCloseable {
     public final List<String> members = new CopyOnWriteArrayList<>();
     public final Map<Long, Integer> nodesByToken = new ConcurrentHashMap<>();
     public final Map<Integer, AgentMessage.Goodbye> goodbyes = new ConcurrentHashMap<>();
+    private static final long WALL_OFFSET =
+        System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
+
     public final AtomicInteger lastNode = new AtomicInteger();
     public volatile long id = 77;
     public volatile AgentMessage.Plan plan =
@@ -50,7 +53,7 @@ public final class MockMonitor implements AutoCloseable {
     public volatile long lostThrough;
 
     public long now() {
-      return 1_800_000_000_000_000L + aheadMicros + System.nanoTime() / 1000;
+      return WALL_OFFSET + aheadMicros + System.nanoTime() / 1000;
     }
 
     public ConcurrentNavigableMap<Long, byte[]> batchesOf(int node) {

@@ -23,6 +23,9 @@ class LeftSpool extends LeftFile {
     byte @Nullable [] next() throws IOException;
   }
 
+  /** A batch with its clocks. */
+  private record Kept(long ahead, long aheadOfWall, byte[] batch) {}
+
   LeftSpool(Path path, FileChannel channel) {
     super(path, channel);
   }
@@ -50,7 +53,7 @@ class LeftSpool extends LeftFile {
 
   /** Null if it is damaged. */
   final byte @Nullable [] firstFrame() throws IOException {
-    return frame(fromStart(), SpoolFile.LABELS_KEY);
+    return frame(fromStart(), SpoolFile.FRAME_MARK, SpoolFile.LABELS_KEY);
   }
 
   /**
@@ -60,27 +63,62 @@ class LeftSpool extends LeftFile {
   Reader batchesOf(Identity node, MeasuredClock measured) throws IOException {
     Label label = label();
     boolean sameClock = label != null && !Boot.isAnother(label.boot());
-    DataInputStream in = fromStart();
-    var unusedLabel = frame(in, SpoolFile.LABELS_KEY);
+    long behind = sameClock ? 0 : behindByWallClocks(node, measured);
+    DataInputStream in = afterLabel();
     return () -> {
-      byte[] batch = frame(in, node.token());
-      boolean damaged = false;
-      while (batch == null && in.read() >= 0) {
-        damaged = true;
-        batch = frame(in, node.token());
-      }
-      if (damaged) {
-        warnOfDamage();
-      }
-      if (batch == null) {
+      Kept kept = nextBatch(in, node);
+      if (kept == null) {
         return null;
       }
       long local = measured.localNanos();
-      long error = measured.errorOf(local / 1000 + ByteBuffer.wrap(batch).getLong(), local);
-      return FinishedBatch.withClockError(
-          Arrays.copyOfRange(batch, Long.BYTES, batch.length),
-          sameClock ? (int) Math.min(Integer.MAX_VALUE / 2, error) : 0);
+      long error = sameClock ? measured.errorOf(local / 1000 + kept.ahead, local) : behind;
+      return FinishedBatch.withClockError(kept.batch, (int) Math.min(Integer.MAX_VALUE / 2, error));
     };
+  }
+
+  /**
+   * After a reboot only the wall clocks are left to compare. The worst batch counts for all, since
+   * a wall clock that has stood still is set right only some time later.
+   */
+  private long behindByWallClocks(Identity node, MeasuredClock measured) throws IOException {
+    long ahead = measured.aheadOfWallMicros();
+    long least = ahead;
+    DataInputStream in = afterLabel();
+    for (Kept kept = nextBatch(in, node); kept != null; kept = nextBatch(in, node)) {
+      least = Math.min(least, kept.aheadOfWall);
+    }
+    return ahead - least;
+  }
+
+  private DataInputStream afterLabel() throws IOException {
+    DataInputStream in = fromStart();
+    var unusedLabel = frame(in, SpoolFile.FRAME_MARK, SpoolFile.LABELS_KEY);
+    return in;
+  }
+
+  private @Nullable Kept nextBatch(DataInputStream in, Identity node) throws IOException {
+    Kept kept = batchHere(in, node);
+    boolean damaged = false;
+    while (kept == null && in.read() >= 0) {
+      damaged = true;
+      kept = batchHere(in, node);
+    }
+    if (damaged) {
+      warnOfDamage();
+    }
+    return kept;
+  }
+
+  private static @Nullable Kept batchHere(DataInputStream in, Identity node) throws IOException {
+    byte[] latest = frame(in, SpoolFile.BATCH_MARK, ~node.token());
+    byte[] body = latest != null ? latest : frame(in, SpoolFile.FRAME_MARK, node.token());
+    if (body == null) {
+      return null;
+    }
+    ByteBuffer clocks = ByteBuffer.wrap(body);
+    long ahead = clocks.getLong();
+    long aheadOfWall = latest != null ? clocks.getLong() : Long.MAX_VALUE;
+    return new Kept(ahead, aheadOfWall, Arrays.copyOfRange(body, clocks.position(), body.length));
   }
 
   final void warnOfDamage() {
@@ -93,10 +131,11 @@ class LeftSpool extends LeftFile {
   }
 
   /** Takes a frame and returns its body, or takes nothing if no whole one begins here. */
-  private static byte @Nullable [] frame(DataInputStream in, long key) throws IOException {
+  private static byte @Nullable [] frame(DataInputStream in, int mark, long key)
+      throws IOException {
     in.mark(SpoolFile.FRAME_HEAD + AgentMessages.MAX_BODY_BYTES);
     try {
-      int length = in.readInt() == SpoolFile.FRAME_MARK ? in.readInt() : 0;
+      int length = in.readInt() == mark ? in.readInt() : 0;
       if (length > 0 && length <= AgentMessages.MAX_BODY_BYTES) {
         int checksum = in.readInt();
         byte[] body = new byte[length];

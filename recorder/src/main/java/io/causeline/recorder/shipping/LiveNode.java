@@ -81,6 +81,10 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
   private long probeBatch = -1;
 
   private long probedAt;
+
+  /** Null if an earlier sender of this JVM has joined. */
+  private final @Nullable Moment startOfRun;
+
   private long earlierClusterUntil;
 
   /** Whether the last node of this recorder missed nothing before it joined. */
@@ -130,6 +134,7 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     long since = predecessor == null ? wantedSince : segment.unconfirmedSince();
     this.wantedSince = Moment.at(since, config.localNanos().getAsLong());
     wantedAfterIt = this.wantedSince;
+    startOfRun = predecessor == null ? this.wantedSince : null;
     long fillNanos = segment.ringRecords * 1_000_000_000L / SUDDEN_RECORDS_PER_SECOND;
     drainEveryMax = Math.max(IDLE_EVERY, fillNanos);
     spool = new Spool(config.spoolBytes());
@@ -163,6 +168,9 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     members = List.copyOf(latest);
     application.membersAre(members);
     deadNodes.membersAre(members);
+    if (clock != null) {
+      clock.monitorsAre(members.size());
+    }
   }
 
   private Identity unregistered(String name) {
@@ -350,7 +358,12 @@ public final class LiveNode implements Sender.Node, Uplink.Source {
     long micros = Math.max(0, time.now() - lostThrough);
     return earlierBeganInTime && micros < unheardMicros()
         ? time.localNanos() - micros * 1000
-        : wantedSince.earliest(time.localNanos());
+        : wantedSince.earliest(time.localNanos()) - pausedNanos(time);
+  }
+
+  /** A pause of both clocks before the first join shows only in that the wall clock is behind. */
+  private long pausedNanos(MeasuredClock time) {
+    return wantedSince.equals(startOfRun) ? Math.max(0, time.aheadOfWallMicros()) * 1000 : 0;
   }
 
   /** Makes the last batch, once no thread is in the middle of a record or time runs out. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's measure of cluster time in microseconds: this machine's monotonic clock plus an
- * offset. The wall clock is never read. Other threads read the time from a {@link SharedClock}.
+ * offset. The wall clock never moves it. Other threads read the time from a {@link SharedClock}.
  *
  * <p>A round trip shows that the offset lies in an interval. The clock keeps the intersection of
  * all such intervals, widens it for drift as time passes, and uses its middle.
@@ -35,6 +35,8 @@ public final class MeasuredClock {
   private long highestOffset;
   private long measuredAt;
   private long slewNanosLeft;
+  private long offsetBeforeSlew;
+  private boolean paceIsVoted = true;
   private int samples;
   private @Nullable Hindsight hindsight;
 
@@ -62,6 +64,24 @@ public final class MeasuredClock {
     return offsetNanos / 1000;
   }
 
+  /** How far cluster time is ahead of this machine's wall clock. */
+  long aheadOfWallMicros() {
+    // A pause between the two readings makes it too small, so the better of two counts.
+    long ahead = Long.MIN_VALUE;
+    for (int reading = 0; reading < 2; reading++) {
+      ahead =
+          Math.max(ahead, (localNanos() + offsetNanos) / 1000 - System.currentTimeMillis() * 1000);
+    }
+    return ahead;
+  }
+
+  /**
+   * One or two cannot outvote a slewed clock, so a slew may be theirs as well as this machine's.
+   */
+  void monitorsAre(int count) {
+    paceIsVoted = count >= 3;
+  }
+
   int samples() {
     return samples;
   }
@@ -82,6 +102,7 @@ public final class MeasuredClock {
       worstErrorNanos = Math.max(worstErrorNanos, errorNanos(receivedNanos));
       slewNanosLeft = Math.max(0, slewNanosLeft - elapsed);
       if (apart > elapsed / DRIFT_DIVISOR && apart <= elapsed / SLEW_DIVISOR) {
+        offsetBeforeSlew = slewNanosLeft == 0 ? offsetNanos : offsetBeforeSlew;
         slewNanosLeft = SLEW_NANOS;
       }
       if (apart <= drift) {
@@ -171,6 +192,8 @@ public final class MeasuredClock {
 
   private long errorNanos(long local) {
     long heldAhead = Math.max(0, floor * 1000 - (local + offsetNanos));
-    return (highestOffset - lowestOffset) / 2 + drift(local - measuredAt) + heldAhead;
+    long disputed =
+        paceIsVoted || slewNanosLeft == 0 ? 0 : Math.abs(offsetNanos - offsetBeforeSlew);
+    return (highestOffset - lowestOffset) / 2 + drift(local - measuredAt) + heldAhead + disputed;
   }
 }

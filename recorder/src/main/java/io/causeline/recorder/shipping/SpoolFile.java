@@ -21,10 +21,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * which the kernel lifts when it dies. It is a {@link LeftSpool} from then on.
  *
  * <pre>
- * each frame: | mark | length | checksum | label, or clock and batch |
+ * each frame: | mark | length | checksum | label, or clocks and batch |
  * </pre>
  *
- * <p>The clock says in microseconds how far the node took cluster time to be ahead of local time.
+ * <p>The clocks say in microseconds how far the node took cluster time to be ahead of its monotonic
+ * clock, and of its wall clock.
  *
  * <p>The file is not mapped, since a thread that waits on a mapped page holds up every collection.
  * Nor are its batches synced: after a power loss, those that fail their checksums are a gap.
@@ -38,9 +39,16 @@ public final class SpoolFile {
   /** It lets a reader find the next frame after damaged bytes. Its last byte is the format. */
   static final int FRAME_MARK = 0xc5_9d_e1_02;
 
+  /** Batches have this one. Under {@link #FRAME_MARK} they lack the wall clock. */
+  static final int BATCH_MARK = 0xc5_9d_e1_03;
+
+  static final int CLOCKS_BYTES = 2 * Long.BYTES;
+
   static final int FRAME_HEAD = 3 * Integer.BYTES;
 
-  /** A label's checksum covers this, and a batch's covers its node's token. */
+  /**
+   * A label's checksum covers this, and a batch's covers its node's token, which format 3 inverts.
+   */
   static final long LABELS_KEY = 0;
 
   /** Closing any channel of a file lifts this process's lock on it, so each is opened only once. */
@@ -105,7 +113,7 @@ public final class SpoolFile {
 
   private void writeLabel(byte[] label, boolean nameSuffices) throws IOException {
     try {
-      append(LABELS_KEY, label);
+      append(FRAME_MARK, LABELS_KEY, label);
     } catch (IOException e) {
       if (!nameSuffices) {
         throw e;
@@ -131,10 +139,11 @@ public final class SpoolFile {
       next = Math.max(spool.oldest(), firstUnacked);
     }
     long ahead = clock.aheadMicros();
+    long aheadOfWall = clock.aheadOfWallMicros();
     for (; next < spool.next(); next++) {
       byte[] batch = spool.get(next);
-      append(
-          token, ByteBuffer.allocate(Long.BYTES + batch.length).putLong(ahead).put(batch).array());
+      ByteBuffer body = ByteBuffer.allocate(CLOCKS_BYTES + batch.length);
+      append(BATCH_MARK, ~token, body.putLong(ahead).putLong(aheadOfWall).put(batch).array());
     }
     // Only now, so that a kill in between leaves the earlier copies of these batches.
     if (startsOver) {
@@ -163,9 +172,9 @@ public final class SpoolFile {
     OPEN.remove(path);
   }
 
-  private void append(long key, byte[] body) throws IOException {
+  private void append(int mark, long key, byte[] body) throws IOException {
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEAD + body.length);
-    frame.putInt(FRAME_MARK).putInt(body.length).putInt(Checksum.of(key, body)).put(body).flip();
+    frame.putInt(mark).putInt(body.length).putInt(Checksum.of(key, body)).put(body).flip();
     while (frame.hasRemaining()) {
       channel.write(frame, end + frame.position());
     }

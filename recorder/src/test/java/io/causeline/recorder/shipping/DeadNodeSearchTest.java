@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.channels.Selector;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -337,7 +337,8 @@ class DeadNodeSearchTest {
 
       List<String> whole = new ArrayList<>();
       for (int batch = FEW_BATCHES - 1; batch >= 0; batch--) {
-        long start = end - SpoolFile.FRAME_HEAD - Long.BYTES - jvm.batches.get(batch).length;
+        long start =
+            end - SpoolFile.FRAME_HEAD - SpoolFile.CLOCKS_BYTES - jvm.batches.get(batch).length;
         if (page < start / PAGE || page > (end - 1) / PAGE) {
           int first = batch * KilledJvm.STEPS_IN_A_BATCH;
           whole.addAll(0, jvm.stepped.subList(first, first + KilledJvm.STEPS_IN_A_BATCH));
@@ -498,9 +499,26 @@ class DeadNodeSearchTest {
     return !Arrays.equals(before, after);
   }
 
-  /** The open find skew-4-reboot. */
   @Test
-  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void aSpoolOfFormat2ArrivesWhole() throws Exception {
+    KilledJvm jvm = killedByAReboot();
+    ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(jvm.spool));
+    file.position(SpoolFile.FRAME_HEAD + file.getInt(Integer.BYTES));
+    for (int number = 0; number < FEW_BATCHES; number++) {
+      byte[] batch = jvm.batches.get(number);
+      byte[] body = ByteBuffer.allocate(Long.BYTES + batch.length).putLong(0).put(batch).array();
+      file.putInt(0xc5_9d_e1_02).putInt(body.length);
+      file.putInt(Checksum.of(jvm.node.token(), body)).put(body);
+    }
+    Files.write(jvm.spool, Arrays.copyOf(file.array(), file.position()));
+    successorOf(jvm).look();
+
+    assertThat(cluster.transcriptOf(jvm.node.node()).headers())
+        .hasSize(FEW_BATCHES)
+        .allMatch(header -> header.clockErrorMicros() < 500_000);
+  }
+
+  @Test
   void afterARebootASpoolStatesHowLongItsClockMayHaveStoodStill() throws Exception {
     KilledJvm jvm = killedByAReboot();
     cluster.aheadMicros = 30_000_000;

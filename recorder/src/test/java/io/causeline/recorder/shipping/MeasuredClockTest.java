@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MeasuredClockTest {
@@ -53,6 +54,23 @@ class MeasuredClockTest {
       roundTrip(50_000, 50_000, slewPpm);
       assertThat(ping < 2 || stated >= wrongBy).as("%d of %d", stated, wrongBy).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 83333", "2, -83333", "2, 2000", "3, 83333"})
+  void aSlewIsAnErrorAsAWholeUnlessTheMonitorsVoteOnTheirPace(int monitors, int slewPpm) {
+    clock.monitorsAre(monitors);
+    roundTrip(50_000, 50_000, 0);
+    clock.start(Segment.onHeap(Ring.RECORDS_MIN));
+    for (int ping = 0; ping < 130; ping++) {
+      pass(250_000_000, ping < 80 ? slewPpm : 0);
+      roundTrip(50_000, 50_000, 0);
+      int stated = clock.takeError();
+      if (ping == 80) {
+        assertThat(stated >= 20 * Math.abs(slewPpm)).isEqualTo(monitors < 3);
+      }
+    }
+    assertThat(clock.takeError()).isLessThan(1_000);
   }
 
   @Test

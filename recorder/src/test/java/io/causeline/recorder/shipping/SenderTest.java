@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SenderTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -167,12 +168,14 @@ class SenderTest {
         () -> cluster.transcriptOf(1).notices().toString().contains("old:2552"));
   }
 
-  @Test
-  void ownsUpToWhatHappenedBeforeItReachedAMonitor() throws IOException {
+  @ParameterizedTest(name = "and both its clocks then stood still for {0} s")
+  @ValueSource(ints = {0, 30})
+  void ownsUpToWhatHappenedBeforeItReachedAMonitor(int paused) throws IOException {
     monitors.forEach(monitor -> monitor.fault = Fault.PAUSED);
     Recorder recorder = sender.open(config());
     steps(recorder, 7);
     long missedAt = cluster.now();
+    cluster.aheadMicros = paused * 1_000_000L;
     monitors.forEach(monitor -> monitor.fault = Fault.NONE);
     Await.until("it joins", () -> !cluster.batchesOf(1).isEmpty());
     steps(recorder, 1);

@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+"""As skew-6-both, but the wall clock was as fast as the pause is long, and so is right after it."""
+
+import importlib
+import sys
+
+sys.dont_write_bytecode = True
+from machines import Machines
+
+member = Machines.member
+
+
+def member_with_a_fast_clock(run, name, clocks):
+    clocks.change(wall=30)
+    return member(run, name, clocks=clocks)
+
+
+Machines.member = member_with_a_fast_clock
+importlib.import_module("skew-6-both-clocks")
