@@ -4,7 +4,7 @@
 
 | Id | How it shows | Why it is open |
 |---|---|---|
-| tell-7b | `gate` passes although a JVM with no `JAVA_TOOL_OPTIONS` broke a rule | Such a JVM leaves no trace. The gate could look through its processes for Pekko's jars, as it does at the end. But that misses a short JVM, and would fail every build whose compiler has those jars open. `_JAVA_OPTIONS` is dropped as easily |
+| tell-7b | `gate` passes although a JVM with no `JAVA_TOOL_OPTIONS` broke a rule | [It is fixed](../gate/tell-7b-jvm-with-no-agent.md) |
 | history-1d | A change with no `Causeline-Basis` waits in a proxy, and then undoes a later one | No monitor can fix it: the bytes and their time of arrival are those of a new request. Demanding the header would break every plain client of 0.6.0 |
 | connectors-17b | `rules apply --strict` passes a misspelt declaration whose kind was seen under an earlier text. It can also refuse a supertype whose name is near a known class's | The catalog has neither an actor's supertypes nor the text that fitted. Doubting every near name cures the first by making the second permanent. Agents would have to tell both. `gate` starts with an empty catalog, and has neither fault |
 

@@ -16,6 +16,8 @@ script lost `errexit` and the gate passed. With `nounset` in it no command ran a
 
 The second try made gzip warn at every run, since that file's size is given as 0 (gone-7).
 
-**Cost.** `gate` needs `prlimit`. The saved environment must fit in one variable of 128 kB when packed, or the launcher fails with "Argument list too long".
+**Cost.** `gate` needs `prlimit`.
+
+**The third try.** The saved environment had to fit in one variable of 128 kB when packed, or the launcher failed with "Argument list too long". It now goes through descriptor 7, with no gzip. `GateIT` has 320 kB of random variables.
 
 **Tests.** `lab/finds/run tell-5 tell-10`, which failed before, and `GateIT.theCommandHasTheCallersEnvironment`.

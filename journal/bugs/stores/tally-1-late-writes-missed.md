@@ -12,4 +12,15 @@
 
 **Tests.** `RecentStatesTest.aMonitorThatWasAwayGetsWhatOthersReadLate`, seen failing, and `lab/finds/run tally-1`.
 
-**Cost.** Prints that are borrowed again take room twice. By the code, a monitor can still borrow from one that has yet to make its late pass, and then have that needless gap.
+**Cost.** Prints that are borrowed again take room twice.
+
+## A loan before the late pass (tally-1-early)
+
+**How it showed.** By the code, a monitor could borrow from one that had yet to make its late pass, and then kept that needless gap.
+
+**Fix.** A lender sends its borrowers whatever it later adds to slices that it has lent. That is a new part in protocol 9.
+
+**The open test was wrong.** It wanted no doubt although no monitor had read those writes. But a write that is lost looks like another JVM's, so that would have brought K5's false reports back.
+The test now wants the lender's own answer until the late pass, and no doubt after it.
+
+**Cost.** Such a message is sent once. If it is lost, the needless gap is as before. It was not run on real processes.

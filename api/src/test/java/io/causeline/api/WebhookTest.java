@@ -1,5 +1,6 @@
 package io.causeline.api;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -222,6 +223,18 @@ class WebhookTest {
     assertThat(webhook.isFailing()).isFalse();
     assertThat(monitor.ledger().view().cursors())
         .containsEntry(receiver("").cursor(), monitor.ledger().view().sequence());
+  }
+
+  /** The open find K9-hundred. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void overAHundredReportsThatTheReceiverFailsOnBlockNoOther() {
+    status = body -> body.contains("poison") ? 500 : 204;
+    monitor.store(Samples.reports(91_000, 101, "poison"));
+    monitor.store(Samples.reports(91_200, 1, "plain"));
+    run(20_000);
+
+    assertThat(ids()).contains(Samples.id(91_200));
   }
 
   @Test

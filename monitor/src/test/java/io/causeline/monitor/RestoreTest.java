@@ -1,5 +1,7 @@
 package io.causeline.monitor;
 
+import io.causeline.report.Times;
+import io.causeline.report.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
@@ -224,6 +226,14 @@ class RestoreTest extends WithMonitors {
           .filteredOn(gap -> gap.reason().contains("declared gone"))
           .hasSize(lastEvent > end ? 1 : 0);
     }
+
+    var again =
+        (AgentMessage.Welcome) answerTo(new AgentMessage.Hello("app", 2, 0, 0, 0, 0, 0, 0, 1));
+    assertThat(client.gaps())
+        .filteredOn(gap -> gap.reason().contains("declared gone") && gap.nodes() == null)
+        .as("once the JVM itself is back, for as long as the rule looks back")
+        .map(Gap::to)
+        .containsExactly(Times.instant(again.joinedAt()).plusSeconds(3600));
   }
 
   /** Speaks as a finder, until the monitor hangs up. */

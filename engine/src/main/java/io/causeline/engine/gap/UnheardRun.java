@@ -1,5 +1,8 @@
 package io.causeline.engine.gap;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
@@ -27,27 +30,32 @@ public final class UnheardRun {
     if (loss.cause().kind() != LossCause.Kind.RAN_UNHEARD || loss.from() >= node.joinedAt()) {
       return List.of();
     }
-    return gaps(node.id(), node.name(), node.joinedAt(), loss, rules);
-  }
-
-  /** The gaps for a JVM that ran on until this time, after it was declared gone. */
-  public static List<Gap> afterItsEnd(NodeState node, long until, RuleEdition rules) {
-    String text = "it ran on after it was declared gone";
-    var loss =
-        new Notice.Loss(
-            node.since(), until, Notice.Scope.ALL, LossCause.of(LossCause.Kind.RAN_UNHEARD, text));
-    // Under the node's own number, these would merge with the gaps from before it joined.
-    return gaps(-node.id(), node.name(), Long.MAX_VALUE, loss, rules);
-  }
-
-  private static List<Gap> gaps(
-      int number, String name, long heardFrom, Notice.Loss loss, RuleEdition rules) {
-    var owner = new LossGaps.Node(name, heardFrom, /* hasEnded= */ false);
-    return Loss.of(Announcement.of(number, loss)).stream()
+    var owner = new LossGaps.Node(node.name(), node.joinedAt(), /* hasEnded= */ false);
+    return Loss.of(Announcement.of(node.id(), loss)).stream()
         .flatMap(each -> LossGaps.of(each, owner, rules).stream())
         .filter(part -> !part.rules().isEmpty())
         .map(UnheardRun::gap)
         .toList();
+  }
+
+  /**
+   * The gap for a JVM that ran on until this time, after it was declared gone. Its peers were
+   * judged as if it had stopped, so the gap is for all nodes, and reaches as far as each rule does.
+   */
+  public static List<Gap> afterItsEnd(NodeState node, long until, RuleEdition rules) {
+    Map<String, Long> reaches = new HashMap<>();
+    rules.rules().forEach(it -> reaches.put(it.rule().name(), it.rule().reachMicros()));
+    Reason reason = Reason.ofNode(node.name(), LossCause.RAN_ON);
+    List<Gap> gaps = new ArrayList<>();
+    for (var rule : rules.concernedBy(node.since(), until).entrySet()) {
+      long reach = Math.min(until, reaches.getOrDefault(rule.getKey(), until));
+      long from = Math.min(until, Math.max(rule.getValue(), node.since() - reach));
+      long to = until + (reach == until ? 0 : reach);
+      String id = Ids.of("ran on", node.id(), rule.getKey());
+      Gap gap = gap(new LossGaps.Part(id, List.of(rule.getKey()), null, from, to, reason));
+      gaps.add(gap.partOf(gaps.isEmpty() ? id : gaps.get(0).id()));
+    }
+    return gaps;
   }
 
   /** It begins early enough for any clock error, so that no partition need move its start. */

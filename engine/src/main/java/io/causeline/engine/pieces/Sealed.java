@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import java.util.BitSet;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
 import java.util.List;
@@ -11,10 +12,15 @@ import java.util.List;
  * @param holes the times of the nodes whose pieces are not all here
  * @param foretold the losses that bear on its time, and that a piece of another slice declares
  * @param changes what {@link PieceIndex#changes} said before the pieces were gathered
+ * @param endedUnheard the nodes that were ended before it by somebody's word, in a silence
  */
 public record Sealed(
     Extent extent,
     List<Piece> pieces,
     List<Announcement> holes,
     List<Announcement> foretold,
-    long changes) {}
+    long changes, BitSet endedUnheard) {
+  public Sealed(Extent extent, List<Piece> pieces, List<Announcement> holes, List<Announcement> foretold, long changes) {
+    this(extent, pieces, holes, foretold, changes, new BitSet());
+  }
+}

@@ -1,5 +1,6 @@
 package io.causeline.engine.pieces;
 
+import java.util.BitSet;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
@@ -57,7 +58,11 @@ public final class Sealer {
     List<NodeState> missing = new ArrayList<>();
     List<BatchHeader> later = new ArrayList<>();
     List<Announcement> foretold = new ArrayList<>();
+    BitSet endedUnheard = new BitSet();
     for (NodeState node : situation.roster()) {
+      if (wasEndedUnheard(node, slice)) {
+        endedUnheard.set(node.id());
+      }
       if (node.joinedAt() > Slices.lastMicro(slice)) {
         lastSlice = Math.min(lastSlice, Slices.of(node.joinedAt()) - 1);
       } else if (!complete.contains(node.id())) {
@@ -99,7 +104,7 @@ public final class Sealer {
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Announcement::node));
     foretold.addAll(lossesIn(slice, lastSlice, later));
     return new Sealed(
-        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, foretold, changes);
+        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, foretold, changes, endedUnheard);
   }
 
   /** A monitor may have restarted while it waited here, and no checkpoint has that word. */
@@ -197,6 +202,14 @@ public final class Sealer {
 
   private static boolean isSilentIn(NodeState node, long slice) {
     return node.status() == NodeState.Status.SILENT && node.since() < Slices.lastMicro(slice);
+  }
+
+  private boolean wasEndedUnheard(NodeState node, long slice) {
+    if (node.status() != NodeState.Status.GONE || node.since() >= Slices.lastMicro(slice)) {
+      return false;
+    }
+    BatchHeader newest = index.newest(node.id());
+    return newest == null || newest.watermark() < node.since() - Timing.AGENT_RESENDS;
   }
 
   private static boolean hasEnded(NodeState node) {

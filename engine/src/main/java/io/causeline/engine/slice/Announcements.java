@@ -33,6 +33,12 @@ final class Announcements {
     long from = Long.MAX_VALUE;
     long to;
     long count;
+
+    Span widen(long clock) {
+      from = Math.min(from, clock);
+      to = Math.max(to, clock);
+      return this;
+    }
   }
 
   /** By node: the worst that its pieces state. */
@@ -43,6 +49,7 @@ final class Announcements {
 
   private final List<Announcement> single = new ArrayList<>();
   private final Map<Subject, Span> spans = new LinkedHashMap<>();
+  private final Map<Integer, Span> ranOn = new LinkedHashMap<>();
   private final LongArrayList unknownCauses = new LongArrayList();
   private final TieAnnouncements ties = new TieAnnouncements();
 
@@ -73,14 +80,15 @@ final class Announcements {
   }
 
   private Span widen(Subject subject, long clock) {
-    Span span = spans.computeIfAbsent(subject, unused -> new Span());
-    span.from = Math.min(span.from, clock);
-    span.to = Math.max(span.to, clock);
-    return span;
+    return spans.computeIfAbsent(subject, unused -> new Span()).widen(clock);
   }
 
   void unknownCause(long clock) {
     unknownCauses.add(clock);
+  }
+
+  void heardAfterItsEnd(int node, long clock) {
+    ranOn.computeIfAbsent(node, unused -> new Span()).widen(clock);
   }
 
   void unseenStart(int node) {
@@ -138,6 +146,7 @@ final class Announcements {
     journals.addTo(all);
     crossings.addTo(all);
     ties.addTo(all);
+    ranOn.forEach((node, span) -> all.add(Announcement.of(Announcement.Kind.LOST_EVENTS, node, span.from, span.to, LossCause.RAN_ON)));
     spans.forEach(
         (of, span) -> {
           boolean counted =

@@ -1,5 +1,6 @@
 package io.causeline.engine.slice;
 
+import java.util.BitSet;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -134,6 +135,7 @@ final class Linker {
               : decoder.decode(records, piece, batch);
       if (problem == null) {
         read(records, piece, firstActor);
+        announceEndedSenders(records, piece, sealed.endedUnheard());
         continue;
       }
       records.putMissing(table.starts[piece], table.starts[piece + 1]);
@@ -238,6 +240,19 @@ final class Linker {
     for (int at = scan.events.count - 1; withCells && at >= 0; at--) {
       int position = scan.events.at[at];
       events.match(records, position, handlings.of(records.typeNumber(position)), announcements);
+    }
+  }
+
+  /** A message from such a node shows that it may run on. All that led to the message is lost. */
+  private void announceEndedSenders(Records records, int piece, BitSet ended) {
+    if (ended.isEmpty()) {
+      return;
+    }
+    for (int at = records.table.starts[piece]; at < records.table.starts[piece + 1]; at++) {
+      long cause = records.cause(at);
+      if (Stamp.isRecord(cause) && ended.get(Stamp.node(cause))) {
+        announcements.heardAfterItsEnd(Stamp.node(cause), records.clock(at));
+      }
     }
   }
 

@@ -389,7 +389,11 @@ public final class Intake implements FetchServer.Spools {
   private void succeed(Session session, AgentMessage.Hello hello, NodeState node) {
     View view = around.ledger().view();
     Integer earlier = view.nodeByRun().get(Long.toHexString(hello.earlierToken()));
-    if (hello.earlierToken() == 0 || earlier == null || NodeMarks.hasEnded(view.node(earlier))) {
+    NodeState ended = hello.earlierToken() == 0 || earlier == null ? null : view.node(earlier);
+    if (ended != null && ended.status() == Status.GONE && wasDeclaredGone(ended, node)) {
+      List<Gap> gaps = UnheardRun.afterItsEnd(ended, node.joinedAt(), rulebook.current().rules());
+      whenStored(session, around.ledger().flag(gaps, 0), done -> welcome(session, hello, node));
+    } else if (hello.earlierToken() == 0 || earlier == null || NodeMarks.hasEnded(view.node(earlier))) {
       welcome(session, hello, node);
     } else {
       whenStored(
@@ -397,6 +401,11 @@ public final class Intake implements FetchServer.Spools {
           around.ledger().setNodeStatus(earlier, Status.GONE, node.joinedAt()),
           done -> welcome(session, hello, node));
     }
+  }
+
+  /** The intake itself ends a node as of its successor's joining, or of its own. */
+  private static boolean wasDeclaredGone(NodeState ended, NodeState successor) {
+    return ended.since() != successor.joinedAt() && ended.since() != ended.joinedAt();
   }
 
   /** The hello may have been on its way for about as long as its agent waits for an answer. */

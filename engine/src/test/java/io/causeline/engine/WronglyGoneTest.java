@@ -1,0 +1,62 @@
+package io.causeline.engine;
+
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.causeline.engine.Freight.Ack;
+import io.causeline.engine.Freight.Release;
+import io.causeline.report.NodeState.Status;
+import io.causeline.rules.RuleException;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class WronglyGoneTest {
+  private final Scene scene =
+      new Scene(
+          """
+          rule paid {
+            when Dock sends Release(shipment: s)
+            must be preceded by Payment sends Ack(shipment: s) within 3s
+          }
+          """);
+
+  WronglyGoneTest() throws RuleException {}
+
+  /** The open find gale-1-one-way. */
+  @Test
+  @EnabledIfSystemProperty(named = "open", matches = "true")
+  void anEventOnANodeThatOnlyReceivesIsNotReportedAsMissing() throws RuleException {
+    Scene flow =
+        new Scene(
+            "rule r { when Dock sends Release(shipment: s)"
+                + " must be followed by Truck receives Release(shipment: s) within 3s }");
+    flow.pass(ofSeconds(5));
+    flow.west.fallsSilent();
+    flow.pass(ofSeconds(6));
+    flow.west.becomes(Status.GONE);
+    flow.pass(ofSeconds(10));
+    flow.west.start("Truck", 1).receives(flow.east.start("Dock", 1).wakes().sends(new Release(7)));
+    flow.pass(ofSeconds(10));
+
+    assertThat(flow.reports()).isEmpty();
+  }
+
+  @Test
+  void aMessageThatANodeSentAfterItsEndShowsThatItsRecordsAreLost() {
+    scene.pass(ofSeconds(5));
+    scene.west.fallsSilent();
+    scene.pass(ofSeconds(6));
+    scene.west.becomes(Status.GONE);
+    scene.pass(ofSeconds(10));
+    var dock = scene.east.start("Dock", 1);
+    dock.receives(scene.west.start("Payment", 7).wakes().sends(new Ack(7))).sends(new Release(7));
+    Instant released = scene.now();
+    scene.pass(ofSeconds(10));
+    dock.wakes().sends(new Release(8));
+    scene.pass(ofSeconds(5));
+
+    assertThat(Freight.shipments(scene.reports())).containsExactly(8L);
+    assertThat(scene.isUnderGap("paid", 7, released)).isTrue();
+  }
+}
