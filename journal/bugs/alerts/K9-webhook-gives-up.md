@@ -14,7 +14,7 @@ would have everything set aside. A limit answers that: at 100 items the rest wai
 **What was considered.** Simply waiting on a 500 is one line. But one item that crashes the receiver would then block all later ones for ever, which the
 replaced test rightly forbade.
 
-**Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones.
+**Cost.** While an item is set aside, a new leader repeats everything since that item, and `WebhookStuck` fires. Over 100 such items block the later ones. That is open, as K9-hundred. The ledger lists each item that is set aside, so that its deletion is counted, and that list needs a limit.
 
 **Tests.** In `WebhookTest`, `aReportThatTheReceiverFailsOnBlocksNoOtherAndIsKept` and `aReceiverThatFailsWheneverItHasSomethingToStoreLosesNothing`, both
 seen failing. The first replaces the case that required giving up on a 500.

@@ -8,6 +8,6 @@
 
 **Fix.** An item is given up only if the call before was a notice that the receiver took, and the item was refused with the same status before and after it.
 
-**Cost.** A receiver that refuses one item with ever-changing statuses holds up the later ones, and `WebhookStuck` fires.
+**Cost.** A receiver that refuses one item with ever-changing statuses holds up the later ones until a status comes again. `aReportThatIsRefusedInSeveralWaysBlocksNoOther` has five in turn.
 
 **Tests.** `WebhookTest.failuresOfOneKindAreNoProofForARefusalOfAnother`, seen failing, and `lab/finds/run tell-6`.

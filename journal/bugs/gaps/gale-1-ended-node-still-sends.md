@@ -1,10 +1,22 @@
-# Correct flows through a node that was wrongly ended are reported (gale-1)
+# Correct flows through a JVM that was wrongly declared gone were reported (gale-1)
 
-**Found by** the test of random faults, in which an operator ended nodes that were only cut off.
+**Found by** the test that checks clients' records under random faults.
 
-**How it showed.** A node's agent was paused, and `nodes gone` ended it. Twenty orders then passed through that JVM, and its agent returned. All were reported for the lack of their payment, with no assumption, in 2 of 2 runs. Without `nodes gone` none was.
-The random run had seven false reports, of `caused by`, `cause`, `through` and `unless`. One was stored 65 s after the JVM had joined again and declared that time lost.
+**How it showed.** A node's agent was paused, and `nodes gone` ended it. Each of 20 orders was paid there and released on another node. All were reported, with no assumption.
+The random run had seven false reports, of `caused by`, `cause`, `through` and `unless`. One was stored 65 s after the JVM had joined again.
 
-**Cause.** The node's loss ends when it is declared gone. A receive whose send is not found then gives no doubt, though it shows that the JVM runs. The JVM's next node declares that time lost, but only after the verdicts. This was read from the code.
+**Cause.** The node's loss ended with the operator's word. A send that was then not found, outside any loss, counted as no order.
 
-**State.** Open. No fix has been tried. `lab/finds/run gale-1` shows it.
+**Fix.** A slice with a record whose cause lies on a node that was ended in a silence announces a loss of that node at that record. Every window that such an order could pass through holds that moment.
+And once the JVM returns, or [its remains](noted-23-wrongly-gone.md) show that it ran on, all nodes get a gap for that time and each rule's reach around it.
+
+**Not chosen.** A loss from the node's end on. A message that was stashed for an hour would then put that hour under a gap. Records do not keep their causes' clocks, so a late receive cannot be told from a late send.
+
+**Cost.** One more look at each record while the roster has such a node, which was not measured. A message of a dead node that is received after its end leaves a moment's loss.
+
+**Tests.** `WronglyGoneTest`, seen failing, `RestoreTest` for the gap, and `lab/finds/run gale-1`.
+
+## A node that only receives (gale-1-one-way, open)
+
+If the JVM sends nothing back, `must be followed by` is still reported for an event that it had, and the gap comes only with its return. The monitors have the same records as if it had died at the operator's word, and then the report is due.
+Outside a cluster nothing else differs. A member's heartbeats do, but no batch tells of them, and that was not built.

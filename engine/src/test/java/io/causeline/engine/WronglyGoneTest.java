@@ -1,6 +1,5 @@
 package io.causeline.engine;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.causeline.report.NodeState.Status;
 import io.causeline.rules.RuleException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 class WronglyGoneTest {
   private final Scene scene =

@@ -1,7 +1,5 @@
 package io.causeline.monitor;
 
-import io.causeline.report.Times;
-import io.causeline.report.Gap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.api.ApiClient;
@@ -10,6 +8,8 @@ import io.causeline.recorder.Context;
 import io.causeline.recorder.Recorder;
 import io.causeline.recorder.RecorderConfig;
 import io.causeline.recorder.shipping.Sender;
+import io.causeline.report.Gap;
+import io.causeline.report.Times;
 import io.causeline.wire.BatchWriter;
 import io.causeline.wire.DatedPlan;
 import io.causeline.wire.LossCause;
@@ -231,9 +231,9 @@ class RestoreTest extends WithMonitors {
         (AgentMessage.Welcome) answerTo(new AgentMessage.Hello("app", 2, 0, 0, 0, 0, 0, 0, 1));
     assertThat(client.gaps())
         .filteredOn(gap -> gap.reason().contains("declared gone") && gap.nodes() == null)
-        .as("once the JVM itself is back, for as long as the rule looks back")
+        .as("once the JVM itself is back")
         .map(Gap::to)
-        .containsExactly(Times.instant(again.joinedAt()).plusSeconds(3600));
+        .containsExactly(Times.instant(again.joinedAt()));
   }
 
   /** Speaks as a finder, until the monitor hangs up. */

@@ -49,7 +49,8 @@ public record LossCause(Kind kind, String peer, String text) {
   public static final LossCause SWITCHED_OFF = of(Kind.SWITCHED_OFF, "it was switched off");
   public static final LossCause RAN_UNHEARD =
       of(Kind.RAN_UNHEARD, "it ran before it reached a monitor");
-  public static final LossCause RAN_ON = of(Kind.RAN_UNHEARD, "it ran on after it was declared gone");
+  public static final LossCause RAN_ON =
+      of(Kind.RAN_UNHEARD, "it ran on after it was declared gone");
   public static final LossCause PEER_LEFT_BEHIND =
       of(Kind.PEER_LEFT_BEHIND, "a node has left a peer with no agent behind");
   public static final LossCause DID_NOT_ARRIVE = of(Kind.DID_NOT_ARRIVE, "they did not arrive");

@@ -1,8 +1,6 @@
 package io.causeline.engine.gap;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
+import io.causeline.engine.host.InstalledRule;
 import io.causeline.engine.host.RuleEdition;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.loss.Loss;
@@ -12,8 +10,12 @@ import io.causeline.report.NodeState;
 import io.causeline.report.Times;
 import io.causeline.wire.LossCause;
 import io.causeline.wire.Notice;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * What a JVM did before it joined. Nobody waited for it then, so the others' triggers of that time
@@ -43,14 +45,16 @@ public final class UnheardRun {
    * judged as if it had stopped, so the gap is for all nodes, and reaches as far as each rule does.
    */
   public static List<Gap> afterItsEnd(NodeState node, long until, RuleEdition rules) {
-    Map<String, Long> reaches = new HashMap<>();
-    rules.rules().forEach(it -> reaches.put(it.rule().name(), it.rule().reachMicros()));
+    Map<String, InstalledRule> on = new HashMap<>();
+    rules.rules().forEach(it -> on.put(it.rule().name(), it));
+    var run = new UnseenRun(node.since(), until);
     Reason reason = Reason.ofNode(node.name(), LossCause.RAN_ON);
     List<Gap> gaps = new ArrayList<>();
     for (var rule : rules.concernedBy(node.since(), until).entrySet()) {
-      long reach = Math.min(until, reaches.getOrDefault(rule.getKey(), until));
+      Optional<InstalledRule> known = Optional.ofNullable(on.get(rule.getKey()));
+      long reach = Math.min(until, known.map(it -> it.rule().reachMicros()).orElse(until));
       long from = Math.min(until, Math.max(rule.getValue(), node.since() - reach));
-      long to = until + (reach == until ? 0 : reach);
+      long to = known.flatMap(it -> run.couldDecide(it, 0)).map(it -> it.to()).orElse(until);
       String id = Ids.of("ran on", node.id(), rule.getKey());
       Gap gap = gap(new LossGaps.Part(id, List.of(rule.getKey()), null, from, to, reason));
       gaps.add(gap.partOf(gaps.isEmpty() ? id : gaps.get(0).id()));

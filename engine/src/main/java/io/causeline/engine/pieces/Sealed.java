@@ -1,8 +1,8 @@
 package io.causeline.engine.pieces;
 
-import java.util.BitSet;
 import io.causeline.engine.protocol.Announcement;
 import io.causeline.engine.protocol.Extent;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,8 +19,14 @@ public record Sealed(
     List<Piece> pieces,
     List<Announcement> holes,
     List<Announcement> foretold,
-    long changes, BitSet endedUnheard) {
-  public Sealed(Extent extent, List<Piece> pieces, List<Announcement> holes, List<Announcement> foretold, long changes) {
+    long changes,
+    BitSet endedUnheard) {
+  public Sealed(
+      Extent extent,
+      List<Piece> pieces,
+      List<Announcement> holes,
+      List<Announcement> foretold,
+      long changes) {
     this(extent, pieces, holes, foretold, changes, new BitSet());
   }
 }

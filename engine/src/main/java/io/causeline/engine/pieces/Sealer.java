@@ -1,6 +1,5 @@
 package io.causeline.engine.pieces;
 
-import java.util.BitSet;
 import io.causeline.engine.host.Situation;
 import io.causeline.engine.host.Timing;
 import io.causeline.engine.protocol.Announcement;
@@ -18,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +104,12 @@ public final class Sealer {
     IntList lacking = IntImmutableList.toList(holes.stream().mapToInt(Announcement::node));
     foretold.addAll(lossesIn(slice, lastSlice, later));
     return new Sealed(
-        extent(slice, lastSlice, lacking, latestEarlier, pieces), pieces, holes, foretold, changes, endedUnheard);
+        extent(slice, lastSlice, lacking, latestEarlier, pieces),
+        pieces,
+        holes,
+        foretold,
+        changes,
+        endedUnheard);
   }
 
   /** A monitor may have restarted while it waited here, and no checkpoint has that word. */

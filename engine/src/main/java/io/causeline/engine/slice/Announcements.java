@@ -146,7 +146,11 @@ final class Announcements {
     journals.addTo(all);
     crossings.addTo(all);
     ties.addTo(all);
-    ranOn.forEach((node, span) -> all.add(Announcement.of(Announcement.Kind.LOST_EVENTS, node, span.from, span.to, LossCause.RAN_ON)));
+    ranOn.forEach(
+        (node, span) ->
+            all.add(
+                Announcement.of(
+                    Announcement.Kind.LOST_EVENTS, node, span.from, span.to, LossCause.RAN_ON)));
     spans.forEach(
         (of, span) -> {
           boolean counted =

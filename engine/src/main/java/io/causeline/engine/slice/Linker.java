@@ -1,6 +1,5 @@
 package io.causeline.engine.slice;
 
-import java.util.BitSet;
 import io.causeline.engine.host.WorkGuard;
 import io.causeline.engine.pieces.Piece;
 import io.causeline.engine.pieces.PieceSource;
@@ -31,6 +30,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

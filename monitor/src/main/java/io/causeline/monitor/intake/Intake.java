@@ -393,7 +393,9 @@ public final class Intake implements FetchServer.Spools {
     if (ended != null && ended.status() == Status.GONE && wasDeclaredGone(ended, node)) {
       List<Gap> gaps = UnheardRun.afterItsEnd(ended, node.joinedAt(), rulebook.current().rules());
       whenStored(session, around.ledger().flag(gaps, 0), done -> welcome(session, hello, node));
-    } else if (hello.earlierToken() == 0 || earlier == null || NodeMarks.hasEnded(view.node(earlier))) {
+    } else if (hello.earlierToken() == 0
+        || earlier == null
+        || NodeMarks.hasEnded(view.node(earlier))) {
       welcome(session, hello, node);
     } else {
       whenStored(
