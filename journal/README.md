@@ -154,6 +154,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A chain leaves out a thread's waits for other work (K24)](decisions/waits-in-chains.md)
 - [A webhook that neither wedges nor loses](decisions/webhook-refusals.md)
 - [What "checked late" rests on](decisions/what-checked-late-rests-on.md)
+- [What the clocks cannot tell](decisions/what-clocks-cannot-tell.md)
 - [What feeds on itself in a burst](decisions/what-feeds-on-itself.md)
 - [What the fixes of 0.7.0 cost](decisions/what-the-fixes-of-0.7-cost.md)
 - [Witnesses across a crossing](decisions/witnesses-across-crossings.md)
@@ -367,6 +368,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A stepped wall clock makes a recent write look old (skew-5)](bugs/clocks/skew-5-stepped-clock-ages-a-write.md)
 - [A suspend before joining shortens the gap for the time unheard (skew-6)](bugs/clocks/skew-6-frozen-before-joining.md)
 - [A story hides the events of a wrong clock (skew-8)](bugs/clocks/skew-8-story-hides-misdated-events.md)
+- [Cluster time stands still while the monitors' machine is suspended (skew-9)](bugs/clocks/skew-9-suspended-monitors.md)
 
 ### Futures
 
@@ -439,7 +441,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [Three things that late checking said wrongly](bugs/gaps/core-5-what-late-checking-says.md)
 - [core-6: a suspect that was shown just before a takeover was never cleared](bugs/gaps/core-6-suspect-before-a-takeover.md)
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
-- [Correct flows through a node that was wrongly ended are reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
+- [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
@@ -454,6 +456,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A JVM that exited while it was cut off stayed silent](bugs/gaps/load-lead-exit-while-cut-off.md)
 - [Violations beside a lost node had a gap and no suspect](bugs/gaps/missing-suspects.md)
 - [Time was called checked late though a silent node's triggers in it were not (mix-3)](bugs/gaps/mix-3-skip-hides-a-silence.md)
+- [A JVM that was wrongly declared gone, and then died, had no gap (noted-23)](bugs/gaps/noted-23-wrongly-gone.md)
 - [Gaps that never closed, or gave the wrong reason (operator-11, operator-12, K2)](bugs/gaps/operator-11-gaps-that-never-closed.md)
 - [Time of which the ledger knew nothing read as healthy](bugs/gaps/operator-4-unheard-time.md)
 - [A peer that only a silent node knew got no gap (ordeal-1, core-4d's rest)](bugs/gaps/ordeal-1-peer-of-a-silent-node.md)
@@ -490,6 +493,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [The gate missed a job that handed over to its child (seen-6)](bugs/gate/seen-6-gate-misses-a-hand-off.md)
 - [tell-5: `gate` took variables out of its command's environment](bugs/gate/tell-5-gate-drops-variables.md)
 - [tell-7: `gate` passed though one of its JVMs never reached the monitor](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md)
+- [tell-7b: `gate` passed although a JVM with no agent broke a rule](bugs/gate/tell-7b-jvm-with-no-agent.md)
 
 ### Ledger
 
@@ -612,10 +616,12 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [disk-1: copies that an archive gave up for room are never made again](bugs/recovery/disk-1-dropped-copies-never-return.md)
 - [disk-3: an archive's damaged copies still count as copies](bugs/recovery/disk-3-damaged-copies-count.md)
 - [A neighbour's agent removes the spool of a run past a restore (encore-2)](bugs/recovery/encore-2-neighbour-removes-a-run-past-a-restore.md)
+- [A reader with no lineage skips a new cluster's reports (feed-behind)](bugs/recovery/feed-behind.md)
 - [keep-1: a JVM that runs past a restore, and never joins again, leaves no gap](bugs/recovery/keep-1-run-past-a-restore-is-missed.md)
 - [kept-2: a backup on three or more disks passed for a restart](bugs/recovery/kept-2-backup-on-many-disks.md)
 - [kept-9: a monitor that had just started advised `monitors recover`](bugs/recovery/kept-9-advice-at-a-start.md)
 - [Seven stated losses, shown on real processes](bugs/recovery/noted-1-stated-losses.md)
+- [A JVM with no spool folder that never reaches a monitor is missed (noted-6, open)](bugs/recovery/noted-6-no-trace.md)
 - [What was made under a lost history outlived it](bugs/recovery/operator-1-restore.md)
 - [An old `monitors recover` forced a later recovery](bugs/recovery/operator-3-old-consent.md)
 - [A backup at a new address was passed over](bugs/recovery/operator-5-backup-at-a-new-address.md)
@@ -702,6 +708,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [dialect-6: the stream of a response does not come after its route](bugs/services/dialect-6-streamed-answer.md)
 - [dialect-6b: a server's graceful end does not come after its routes](bugs/services/dialect-6b-drained-server.md)
 - [dialect-7: a Pekko HTTP server has no entrance for a cancelled response](bugs/services/dialect-7-cancelled-feed.md)
+- [dialect-8: `through` does not pass a route's own callbacks](bugs/services/dialect-8-mapped-ask.md)
 - [Learning late of a stream's end had no order](bugs/services/learning-of-a-streams-end.md)
 - [noted-22: a Kafka read is linked to another record with its offset, timestamp and sizes](bugs/services/noted-22-record-with-the-same-proof.md)
 - [noted-7: a JVM with no agent gets no gap if only Kafka or calls reach it](bugs/services/noted-7-writer-with-no-agent.md)
@@ -958,6 +965,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `dialect-5` | [dialect-5-local-enum](bugs/rules/dialect-5-local-enum.md) |
 | `dialect-6` | [dialect-6-streamed-answer](bugs/services/dialect-6-streamed-answer.md), [dialect-6b-drained-server](bugs/services/dialect-6b-drained-server.md) |
 | `dialect-7` | [dialect-7-cancelled-feed](bugs/services/dialect-7-cancelled-feed.md) |
+| `dialect-8` | [dialect-8-mapped-ask](bugs/services/dialect-8-mapped-ask.md) |
 | `disk-1` | [disk-1-dropped-copies-never-return](bugs/recovery/disk-1-dropped-copies-never-return.md) |
 | `disk-3` | [disk-3-damaged-copies-count](bugs/recovery/disk-3-damaged-copies-count.md) |
 | `early-read-loss` | [early-read-the-whole-kind](bugs/rules/early-read-the-whole-kind.md) |
@@ -977,7 +985,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `envelope-made` | [envelope-made](bugs/actors/envelope-made.md) |
 | `envelope-proxy` | [envelope-made](bugs/actors/envelope-made.md) |
 | `feared-fall` | [searches-for-a-feared-fall](bugs/overload/searches-for-a-feared-fall.md) |
-| `feed-behind` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `feed-behind` | [feed-behind](bugs/recovery/feed-behind.md) |
 | `feed-restarts` | [feed-restarts](bugs/clients/feed-restarts.md) |
 | `fleet-churn` | [killed-containers](decisions/killed-containers.md) |
 | `fleet-dead-node` | [killed-containers](decisions/killed-containers.md) |
@@ -1127,7 +1135,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `mix-3` | [mix-3-skip-hides-a-silence](bugs/gaps/mix-3-skip-hides-a-silence.md) |
 | `noted-1` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
 | `noted-5` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
-| `noted-6` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-6` | [noted-6-no-trace](bugs/recovery/noted-6-no-trace.md) |
 | `noted-7` | [noted-7-writer-with-no-agent](bugs/services/noted-7-writer-with-no-agent.md) |
 | `noted-8` | [noted-8-unseen-transports](bugs/services/noted-8-unseen-transports.md) |
 | `noted-9` | [noted-9-value-in-own-queue](bugs/services/noted-9-value-in-own-queue.md) |
@@ -1141,7 +1149,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `noted-20` | [noted-20-old-agents-pass-for-complete](bugs/upgrades/noted-20-old-agents-pass-for-complete.md) |
 | `noted-21` | [noted-21-incarnation-lost-whole](bugs/order/noted-21-incarnation-lost-whole.md) |
 | `noted-22` | [noted-22-record-with-the-same-proof](bugs/services/noted-22-record-with-the-same-proof.md) |
-| `noted-23` | [noted-1-stated-losses](bugs/recovery/noted-1-stated-losses.md) |
+| `noted-23` | [noted-23-wrongly-gone](bugs/gaps/noted-23-wrongly-gone.md) |
 | `noted-26` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md) |
 | `noted-27` | [statements-that-stand](decisions/statements-that-stand.md) |
 | `noted-28` | [admitted-25-regressed-too-early](bugs/alerts/admitted-25-regressed-too-early.md) |
@@ -1374,6 +1382,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `skew-6` | [skew-6-frozen-before-joining](bugs/clocks/skew-6-frozen-before-joining.md) |
 | `skew-7` | [skew-7-exit-after-a-freeze](bugs/gaps/skew-7-exit-after-a-freeze.md) |
 | `skew-8` | [skew-8-story-hides-misdated-events](bugs/clocks/skew-8-story-hides-misdated-events.md) |
+| `skew-9` | [skew-9-suspended-monitors](bugs/clocks/skew-9-suspended-monitors.md) |
 | `slack-1` | [one-controller](decisions/one-controller.md) |
 | `slow-flood` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
 | `slow-forbidden` | [tentative-steps-in-the-engine](decisions/tentative-steps-in-the-engine.md) |
@@ -1406,7 +1415,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `tell-4` | [tell-3-figures-that-outlive-an-edit](bugs/alerts/tell-3-figures-that-outlive-an-edit.md) |
 | `tell-5` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
 | `tell-6` | [tell-6-one-refusal-gives-up](bugs/alerts/tell-6-one-refusal-gives-up.md) |
-| `tell-7` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md) |
+| `tell-7` | [rows-that-stay-open](bugs/clients/rows-that-stay-open.md), [tell-7-gate-misses-an-unheard-jvm](bugs/gate/tell-7-gate-misses-an-unheard-jvm.md), [tell-7b-jvm-with-no-agent](bugs/gate/tell-7b-jvm-with-no-agent.md) |
 | `tell-8` | [tell-8-feed-skips-at-a-new-vote](bugs/clients/tell-8-feed-skips-at-a-new-vote.md) |
 | `tell-9` | [tell-9-failed-disks-pass-for-up](bugs/ledger/tell-9-failed-disks-pass-for-up.md) |
 | `tell-10` | [tell-5-gate-drops-variables](bugs/gate/tell-5-gate-drops-variables.md) |
