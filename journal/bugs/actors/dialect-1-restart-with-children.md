@@ -6,4 +6,8 @@
 
 **Cause.** The supervisor watches and stops the children, and takes their `Terminated` itself. The agent records the step as the notice arrives.
 
-**State.** Open. `lab/finds/run dialect-1` shows it.
+**Fix.** A signal that reaches a supervisor during a restart is kept, stashed or dropped, and never handled. So its step is withdrawn, before the new set-up can send and confirm it. Asking whether the dead actor is one of the children was dropped: it adds nothing, and reads the whole set for each child.
+
+**Cost.** None was measured.
+
+**Test.** `FailuresIT.theChildrenThatARestartStopsAreNoSteps`, and `lab/finds/run dialect-1`.

@@ -6,4 +6,8 @@
 
 **Cause.** Scala 3 names the function's class `Payments$$anon$1`, and `Authors.host` goes by that name.
 
-**State.** Open. `lab/finds/run dialect-2` shows it.
+**Fix.** An anonymous class's host is the enclosing class that its class file states. Names are no longer taken apart.
+
+**Cost.** None was measured.
+
+**Test.** The build has no compiler for Scala 3, so only `lab/finds/run dialect-2`.

@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. The class is `Main$Till$2$`. `Authors.host` cuts the name at the digit, finds no `Main$Till`, and takes `Main`.
 
-**State.** Open. `lab/finds/run dialect-2b` shows it.
+**Fix.** A lambda's host is the class that the JVM names before `$$Lambda`, whatever that is called. The same goes for a lambda in a local class of Java.
+
+**Cost.** Such an actor's kind changes to the one that the manual gives it.
+
+**Test.** `KindsIT.eachWayToMakeABuyerGivesThatKindAndHidesItsId`, and `lab/finds/run dialect-2b`.

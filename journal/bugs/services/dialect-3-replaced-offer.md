@@ -6,4 +6,8 @@
 
 **Cause.** Not yet proved. Such a queue keeps its waiting offers in a buffer. It takes the old one out, which puts that one's causes in hand, and then adds the new one.
 
-**State.** Open. `lab/finds/run dialect-3` shows it.
+**Fix.** Whatever a source buffers in the callback that brings an element has that element's causes, whatever it has taken out meanwhile.
+
+**Cost.** None was measured.
+
+**Test.** The scene `element-replacedOffer` of `OrderIT`, and `lab/finds/run dialect-3`.

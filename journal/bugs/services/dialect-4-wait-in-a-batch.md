@@ -6,4 +6,8 @@
 
 **Cause.** Read from the code. `StreamStage.grab` adds the element's causes to the group before the function runs, and the group's causes count as complete.
 
-**State.** Open. `lab/finds/run dialect-4` shows it.
+**Fix.** The group takes the causes that its element has once the function has run. An element that was left pending is in hand again while it seeds the next group. `groupBy` and `splitWhen` kept the causes from before their functions too, by reading, and got the same fix with no test of their own.
+
+**Cost.** None was measured.
+
+**Test.** The scene `element-waitsInGroups` of `OrderIT`, and `lab/finds/run dialect-4`.

@@ -44,6 +44,8 @@ final class ElementScenes(shared: Shared) {
     play("element-replies")(replies())
     play("element-overtaken")(overtaken())
     play("element-waits")(waits())
+    play("element-waitsInGroups")(waitsInGroups())
+    play("element-replacedOffer")(replacedOffer())
     play("element-silent")(silent())
     offered("queue") { out => val queue = Source.queue[Notes](4, OverflowStrategy.backpressure, 50).to(out).run(); queue.offer(_) }
     offered("boundedQueue") { out => val queue = Source.queue[Notes](50).to(out).run(); queue.offer(_) }
@@ -216,6 +218,28 @@ final class ElementScenes(shared: Shared) {
     val asking = Source(1 to 4).mapConcat { _ => val reply = Await.result(ask(), patience); Seq(reply, reply) }
     val pairs = Await.result(asking.map(Seq(_) -> mark()).runWith(Sink.seq), patience)
     exactly((pairs.flatMap(_._1), pairs))
+  }
+
+  /** The first element goes out at once. Of the others, each third is left pending. */
+  private def waitsInGroups(): Unit = {
+    def reply() = Await.result(ask(), patience)
+    val groups = Source(1 to 7).batch(2, _ => Seq(reply()))((notes, _) => notes :+ reply())
+    val slow = groups.mapAsync(1)(notes => Future { Thread.sleep(50); notes })
+    val pairs = Await.result(slow.map(_ -> mark()).runWith(Sink.seq), patience)
+    exactly((pairs.flatMap(_._1), pairs))
+  }
+
+  private def replacedOffer(): Unit = {
+    val gate = Promise[Unit]()
+    val (queue, results) = Source.queue[Notes](0, OverflowStrategy.dropHead)
+      .mapAsync(1)(notes => gate.future.map(_ => notes))
+      .map(_ -> mark()).toMat(Sink.seq)(Keep.both).run()
+    val offers = new LinkedBlockingQueue[Future[Any]]
+    val notes = Seq.fill(3)(caused(go => offers.add(queue.offer(Seq(go)))))
+    for (_ <- 1 to 2) Await.ready(take(offers), patience)
+    gate.success(())
+    queue.complete()
+    exactly((notes, Await.result(results, patience)))
   }
 
   private def silent(): Unit = {

@@ -3,7 +3,7 @@ package testapp
 import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit.SECONDS
 import org.apache.pekko.actor.{AbstractActor, Actor, ActorRef, ActorSystem, Props}
-import org.apache.pekko.actor.typed.{Behavior, PostStop}
+import org.apache.pekko.actor.typed.{Behavior, PostStop, SupervisorStrategy}
 import org.apache.pekko.actor.typed.scaladsl.Behaviors
 import org.apache.pekko.actor.typed.scaladsl.adapter._
 import org.apache.pekko.persistence.AbstractPersistentActor
@@ -29,12 +29,23 @@ object FailuresApp {
     require(uncaught.tryAcquire(60, SECONDS), actor.path.name)
   }
 
+  private def restartWithChildren(system: ActorSystem): Unit = {
+    val parent = Behaviors.setup[String] { context =>
+      for (_ <- 1 to 3) context.spawnAnonymous(Behaviors.ignore[String])
+      Behaviors.receiveMessage { message => require(message == "go"); uncaught.release(); Behaviors.same }
+    }
+    val actor = system.spawn(KindsApp.underSupervisor(parent, SupervisorStrategy.restart), "parent")
+    actor ! "fail"
+    go(actor.toClassic)
+  }
+
   def main(arguments: Array[String]): Unit = Scene.main { () =>
     val system = ActorSystem("failures", Scene.config(""))
     def typed(name: String)(behavior: Behavior[String]): Unit = go(system.spawn(behavior, name).toClassic)
     def persistent(name: String)(effect: => Effect[String, Unit], applied: => Unit): Unit =
       typed(name)(Behaviors.setup(_ => EventSourcedBehavior[String, String, Unit](PersistenceId.ofUniqueId(name), (), (_, _) => effect, (_, _) => applied)))
 
+    restartWithChildren(system)
     for (place <- List("handler", "memory", "control", "constructor", "preStart", "postStop", "postRestart", "bothRestarts"))
       go(system.actorOf(Props(new Doomed(place)), place))
     go(system.actorOf(Props[Actor](fatal(): Actor), "props"))

@@ -5,9 +5,11 @@ import java.util.concurrent.LinkedBlockingQueue
 import org.apache.pekko.actor.ActorSystem
 import org.apache.pekko.http.scaladsl.Http
 import org.apache.pekko.http.scaladsl.model.HttpRequest
+import org.apache.pekko.http.scaladsl.model.{ContentTypes, HttpEntity}
 import org.apache.pekko.http.scaladsl.server.Directives._
 import org.apache.pekko.http.scaladsl.server.Route
-import org.apache.pekko.stream.scaladsl.Flow
+import org.apache.pekko.stream.scaladsl.{Flow, Source}
+import org.apache.pekko.util.ByteString
 import scala.concurrent.Await
 
 /** Requests come over one connection, which must not order them. */
@@ -26,6 +28,10 @@ final class HttpScenes(shared: Shared) {
     case "pending"  => onSuccess(ask())(release)
     case "body"     => entity(as[String])(_ => onSuccess(ask())(release))
     case "upload"   => entity(as[String])(_ => release(mark()))
+    case "streamed" =>
+      val before = mark()
+      val rows = Source.single(ByteString("row")).map { row => pairs.add(before -> mark()); row }
+      complete(HttpEntity(ContentTypes.`text/plain(UTF-8)`, rows))
     case _          => release(mark())
   }
 
@@ -72,5 +78,8 @@ final class HttpScenes(shared: Shared) {
     val (uploaded, _) = get(server, "upload", body = "x" * 2000000)
     Claims.notBefore(second, uploaded)
     Claims.notBefore(fifth, uploaded)
+    val (ofRoute, ofBody) = get(server, "streamed")
+    Claims.precedes(ofRoute, ofBody)
+    Claims.notBefore(ofRoute, get(server, "plain")._1)
   }
 }

@@ -23,6 +23,7 @@ object KindsApp {
       Nested.Buyer.anonymous(),
       Behaviors.setup[String](context => spring.newInstance(context).asInstanceOf[Typed.Buyer]),
       failsAtFirst[String](new Typed.Buyer(_)),
+      localObject(),
       Functional.Buyer())
     val classic = Seq(
       Nested.Buyer.classic(),
@@ -163,6 +164,13 @@ object KindsApp {
   def local(): Props = {
     class Buyer extends Classic.Buyer
     Props(new Buyer)
+  }
+
+  def localObject(): Behavior[String] = {
+    object Buyer {
+      def apply(): Behavior[String] = Behaviors.receiveMessage(_ => step())
+    }
+    Buyer()
   }
 
   object Classic {

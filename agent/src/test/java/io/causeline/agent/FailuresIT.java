@@ -1,5 +1,6 @@
 package io.causeline.agent;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
@@ -50,6 +51,11 @@ class FailuresIT {
   })
   void eachThrowIsOneFailure(String actor, String thrown) {
     assertThat(of(actor, RecordKind.FAIL)).map(Entry::message).containsExactly(thrown.split(" "));
+  }
+
+  @Test
+  void theChildrenThatARestartStopsAreNoSteps() {
+    assertThat(of("parent", RecordKind.STEP)).map(Entry::message).containsExactly("String", "String");
   }
 
   @ParameterizedTest

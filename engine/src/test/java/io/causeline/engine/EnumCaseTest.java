@@ -23,10 +23,33 @@ class EnumCaseTest {
 
   @Test
   void aCaseIsMatchedByItsNameThoughItSharesItsClass() throws RuleException {
+    assertOnlySecondIsReported(Reply$.Free, Reply$.Declined);
+  }
+
+  @Test
+  void soIsThatOfAnEnumInsideAMethod() throws RuleException {
+    abstract class Reply {}
+    final class Case extends Reply implements EnumValue {
+      private final String name;
+
+      Case(String name) {
+        this.name = name;
+      }
+
+      @SuppressWarnings({"unused", "EffectivelyPrivate"}) // The recorder calls it by its name.
+      public String productPrefix() {
+        return name;
+      }
+    }
+
+    assertOnlySecondIsReported(new Case("Free"), new Case("Declined"));
+  }
+
+  private static void assertOnlySecondIsReported(Object free, Object declined) throws RuleException {
     Scene scene = new Scene("rule r { never Bank sends Reply.Declined }");
     Entity bank = scene.east.start("Bank", 1).wakes();
-    bank.sends(Reply$.Free);
-    bank.sends(Reply$.Declined);
+    bank.sends(free);
+    bank.sends(declined);
     scene.pass(ofSeconds(3));
 
     assertThat(scene.reports())

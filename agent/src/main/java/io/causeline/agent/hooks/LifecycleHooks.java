@@ -1,5 +1,6 @@
 package io.causeline.agent.hooks;
 
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
@@ -213,7 +214,25 @@ public final class LifecycleHooks {
       }
       Activation activation = Frames.current().top().activation();
       if (activation != null) {
+        activation.leaveToSupervisor();
         activation.setFailed(false);
+      }
+    }
+  }
+
+  /** While a typed actor restarts, its supervisor takes the notices of the children that it stops. */
+  @Hook(in = "actor.typed.internal.RestartSupervisor", method = "aroundSignal")
+  public static final class SignalInRestart {
+    @OnMethodEnter
+    public static @Nullable Activation enter(
+        @FieldValue("restartingInProgress") @Nullable Object restart) {
+      return restart == null ? null : Frames.current().top().activation();
+    }
+
+    @OnMethodExit
+    public static void exit(@Enter @Nullable Activation restarting) {
+      if (restarting != null) {
+        restarting.leaveToSupervisor();
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.fields;
 
+import java.lang.reflect.Method;
 import io.causeline.recorder.ClassTable;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.TypeNames;
@@ -36,7 +37,10 @@ final class Constants {
       return new OfObject(type);
     } else if (isEnumCase(type)) {
       Class<?> companion = PathParts.companion(type.getSuperclass());
-      return companion == null ? PathPart.UNREADABLE : new OfEnumCase(companion);
+      boolean isStatic =
+          companion != null
+              && casesIn(companion, type).anyMatch(field -> Modifier.isStatic(field.getModifiers()));
+      return isStatic ? new OfEnumCase(companion) : compilersName(type);
     }
     Class<?> enumerated = Supertypes.named(type, ENUMERATED);
     return enumerated == null ? PathPart.ABSENT : new OfEnumeration(enumerated);
@@ -49,14 +53,32 @@ final class Constants {
 
   /** Whether a rule's name for a type fits one of the cases of an enum that may have this class. */
   static boolean hasCase(Class<?> type, String written) {
+    if (!isEnumCase(type)) {
+      return false;
+    }
     Class<?> parent = type.getSuperclass();
-    Class<?> companion = isEnumCase(type) ? PathParts.companion(parent) : null;
-    return companion != null
-        && Stream.of(companion.getDeclaredFields())
-            .anyMatch(
-                field ->
-                    field.getType() == parent
-                        && TypeNames.matches(written, parent.getName() + "$" + field.getName()));
+    Class<?> companion = PathParts.companion(parent);
+    // Nothing leads to the companion of an enum inside a method, so that may have any case.
+    Stream<String> names =
+        companion == null || parent.isLocalClass()
+            ? Stream.of(TypeNames.simpleName(written))
+            : casesIn(companion, type).map(Field::getName);
+    return names.anyMatch(name -> TypeNames.matches(written, Supertypes.nameOf(parent) + "$" + name));
+  }
+
+  private static Stream<Field> casesIn(Class<?> companion, Class<?> ofCase) {
+    return Stream.of(companion.getDeclaredFields())
+        .filter(field -> field.getType() == ofCase.getSuperclass());
+  }
+
+  /** A case has no body, so a method of its own class is the compiler's and not the application's. */
+  private static PathPart compilersName(Class<?> ofCase) {
+    try {
+      Method name = ofCase.getDeclaredMethod("productPrefix");
+      return name.trySetAccessible() ? PathPart.of(name) : PathPart.UNREADABLE;
+    } catch (NoSuchMethodException | IllegalAccessException overriddenOrClosed) {
+      return PathPart.UNREADABLE;
+    }
   }
 
   /** What gives the name of an enum's case that has parameters, and so a class of its own. */

@@ -195,6 +195,13 @@ public final class Activation {
     return dropped;
   }
 
+  /** Withdraws the step if a supervisor has kept its message from the behavior. */
+  public void leaveToSupervisor() {
+    if (owesStep()) {
+      enterForMessage();
+    }
+  }
+
   private boolean mayBeNoStep() {
     return owed == Owed.STEP && traced().mayStash;
   }

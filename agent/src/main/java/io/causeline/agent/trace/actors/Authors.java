@@ -196,16 +196,12 @@ public final class Authors {
 
   /** The named class in whose source a lambda or an anonymous class stands. */
   private static Class<?> host(Class<?> type) {
-    String name = type.getName().replaceFirst("\\$(\\$Lambda|\\$anon|\\d).*", "");
-    for (int end = name.length(); end > 0; end = name.lastIndexOf('$', end - 1)) {
-      Class<?> found = load(name.substring(0, end), type);
-      // A nested Scala object has only the class whose name ends in a dollar sign.
-      found = found != null ? found : load(name.substring(0, end) + "$", type);
-      if (found != null) {
-        return found;
-      }
-    }
-    return type;
+    int lambda = type.getName().indexOf("$$Lambda");
+    Class<?> outer =
+        lambda > 0
+            ? load(type.getName().substring(0, lambda), type)
+            : type.isAnonymousClass() ? type.getEnclosingClass() : null;
+    return outer == null ? type : host(outer);
   }
 
   private static @Nullable Class<?> load(String name, Class<?> beside) {

@@ -1,5 +1,8 @@
 package io.causeline.agent.trace.services;
 
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.tasks.Completion;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Framework;
@@ -27,6 +30,9 @@ public final class RequestHandling {
   private final Frame frame;
   private final boolean isLast;
   private @Nullable HttpConnection connection;
+
+  /** Whether the response's body is a stream, whose stages run in the connection's actor. */
+  private boolean streamsBody;
 
   /**
    * Starts the run.
@@ -76,7 +82,20 @@ public final class RequestHandling {
       }
       return send(result);
     } finally {
+      leave();
+    }
+  }
+
+  /** A response that is ready at once brings the stream no callback to put it after this run. */
+  private void leave() {
+    Completion past;
+    try {
+      past = !isLast || streamsBody ? frame.pastSoFar() : null;
+    } finally {
       Frame.leave(frame);
+    }
+    if (past != null && StreamActor.running() != null) {
+      Waits.follow(Frames.current().top(), past);
     }
   }
 
@@ -109,12 +128,16 @@ public final class RequestHandling {
     if (response != null && connection != null) {
       connection.noteHandled(response);
     }
+    streamsBody =
+        isLast
+            && response != null
+            && Framework.owns(response.getClass())
+            && !(Boolean) Reflect.call(response, "entity", "isStrict");
     if (response == null || !stampsResponse()) {
       call.write();
       return null;
     } else if (Framework.owns(response.getClass())) {
-      boolean whole = (Boolean) Reflect.call(response, "entity", "isStrict");
-      return StampHeaders.inPekko(response, call.respond(whole));
+      return StampHeaders.inPekko(response, call.respond(!streamsBody));
     }
     StampHeaders.putInNetty(response, call.respond(StampHeaders.isWholeInNetty(response)));
     return response;

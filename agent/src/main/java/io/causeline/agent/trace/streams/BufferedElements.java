@@ -27,7 +27,7 @@ public final class BufferedElements {
     }
     if (buffer.causelineFollowed() instanceof BufferedElements known) {
       known.keepLatest(used);
-      known.causes.add(known.stage.causesOf(element));
+      known.causes.add(known.stage.causesOfBuffered(element));
       if (known.stage.result != null && element instanceof Carrier) {
         known.stage.result.reserveIn(known);
       }

@@ -31,6 +31,18 @@ final class ElementGroup {
     latest = causes;
   }
 
+  /** After {@link #close}, that of the element which begins the next group, if there is one. */
+  @Nullable ElementCauses latest() {
+    return latest;
+  }
+
+  /** The stage's function may have waited for more causes while it had that element in hand. */
+  void updateLatest(@Nullable ElementCauses inHand) {
+    if (latest != null && inHand != null) {
+      latest = inHand;
+    }
+  }
+
   /**
    * Returns the causes of the group that is given out.
    *

@@ -19,6 +19,12 @@ public final class StreamStage {
   /** The causes of its latest element, or for a source, of its stream's start. */
   private ElementCauses held;
 
+  /** Those of the element that the running callback has brought to a source. */
+  private @Nullable ElementCauses brought;
+
+  /** Whether the running handler has taken an element from an inlet. */
+  private boolean hasGrabbed;
+
   private final @Nullable ElementGroup group;
   private final @Nullable ArrayDeque<ElementCauses> boundary;
   public final @Nullable AwaitedResult result;
@@ -56,6 +62,8 @@ public final class StreamStage {
 
   /** Notes that one of its handlers is about to run. */
   public void enter() {
+    brought = null;
+    hasGrabbed = false;
     if (actor.enter(this) && result != null) {
       result.forget();
     }
@@ -73,7 +81,9 @@ public final class StreamStage {
   public void enterOnCallback() {
     if (kind.getsElementsByCallback()) {
       enter();
-      take(actor.takeArriving());
+      ElementCauses arriving = actor.takeArriving();
+      brought = kind == StageKind.RECEIVES ? arriving : null;
+      take(arriving);
     } else {
       enterOnDemand();
     }
@@ -109,6 +119,7 @@ public final class StreamStage {
       group.add(causes);
     }
     held = causes;
+    hasGrabbed = true;
     take(causes);
   }
 
@@ -117,8 +128,11 @@ public final class StreamStage {
     if (boundary != null) {
       return Objects.requireNonNullElse(boundary.poll(), UNKNOWN);
     } else if (group != null) {
+      group.updateLatest(isRunning() ? actor.inHand() : null);
       take(null);
-      return group.close(kind == StageKind.GROUPS);
+      ElementCauses all = group.close(kind == StageKind.GROUPS);
+      take(group.latest());
+      return all;
     }
     return causesOf(element);
   }
@@ -129,6 +143,11 @@ public final class StreamStage {
       return UNKNOWN;
     }
     return result == null ? actor.inHandOrUnknown() : result.causesOf(element);
+  }
+
+  /** The same for one that it buffers. A queue may first take out another, to make room. */
+  ElementCauses causesOfBuffered(@Nullable Object element) {
+    return brought != null && isRunning() ? brought : causesOf(element);
   }
 
   /** Notes that it makes a handler or a substream, which will give out this element later. */
@@ -172,7 +191,9 @@ public final class StreamStage {
 
   /** Notes what its handler ends with. Its function may have waited for more causes. */
   void leave(@Nullable ElementCauses inHand) {
-    if (kind == StageKind.HOLDS && inHand != null) {
+    if (group != null) {
+      group.updateLatest(inHand);
+    } else if (inHand != null && (kind == StageKind.HOLDS || (kind == StageKind.SPLITS && hasGrabbed))) {
       held = inHand;
     }
   }
