@@ -79,7 +79,7 @@ final class HttpScenes(shared: Shared) {
     Claims.notBefore(second, uploaded)
     Claims.notBefore(fifth, uploaded)
     val (ofRoute, ofBody) = get(server, "streamed")
-    Claims.precedes(ofRoute, ofBody)
+    Claims.before(ofRoute, ofBody)
     Claims.notBefore(ofRoute, get(server, "plain")._1)
   }
 }

@@ -1,6 +1,5 @@
 package io.causeline.agent;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.causeline.recorder.Transcript.Entry;
@@ -9,6 +8,7 @@ import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,7 +55,9 @@ class FailuresIT {
 
   @Test
   void theChildrenThatARestartStopsAreNoSteps() {
-    assertThat(of("parent", RecordKind.STEP)).map(Entry::message).containsExactly("String", "String");
+    assertThat(of("parent", RecordKind.STEP))
+        .map(Entry::message)
+        .containsExactly("String", "String");
   }
 
   @ParameterizedTest

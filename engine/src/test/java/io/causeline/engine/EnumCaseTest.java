@@ -45,7 +45,8 @@ class EnumCaseTest {
     assertOnlySecondIsReported(new Case("Free"), new Case("Declined"));
   }
 
-  private static void assertOnlySecondIsReported(Object free, Object declined) throws RuleException {
+  private static void assertOnlySecondIsReported(Object free, Object declined)
+      throws RuleException {
     Scene scene = new Scene("rule r { never Bank sends Reply.Declined }");
     Entity bank = scene.east.start("Bank", 1).wakes();
     bank.sends(free);

@@ -1,6 +1,5 @@
 package io.causeline.agent.hooks;
 
-import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.trace.Carrier;
 import io.causeline.agent.trace.Frame;
 import io.causeline.agent.trace.Frames;
@@ -16,6 +15,7 @@ import io.causeline.agent.trace.actors.Routing;
 import io.causeline.agent.trace.actors.TracedActor;
 import io.causeline.agent.weave.Advice.Argument;
 import io.causeline.agent.weave.Advice.Enter;
+import io.causeline.agent.weave.Advice.FieldValue;
 import io.causeline.agent.weave.Advice.OnMethodEnter;
 import io.causeline.agent.weave.Advice.OnMethodExit;
 import io.causeline.agent.weave.Advice.This;
@@ -220,7 +220,9 @@ public final class LifecycleHooks {
     }
   }
 
-  /** While a typed actor restarts, its supervisor takes the notices of the children that it stops. */
+  /**
+   * While a typed actor restarts, its supervisor takes the notices of the children that it stops.
+   */
   @Hook(in = "actor.typed.internal.RestartSupervisor", method = "aroundSignal")
   public static final class SignalInRestart {
     @OnMethodEnter

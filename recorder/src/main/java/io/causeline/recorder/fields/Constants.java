@@ -1,11 +1,11 @@
 package io.causeline.recorder.fields;
 
-import java.lang.reflect.Method;
 import io.causeline.recorder.ClassTable;
 import io.causeline.wire.FieldNames;
 import io.causeline.wire.TypeNames;
 import io.causeline.wire.Values;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +39,8 @@ final class Constants {
       Class<?> companion = PathParts.companion(type.getSuperclass());
       boolean isStatic =
           companion != null
-              && casesIn(companion, type).anyMatch(field -> Modifier.isStatic(field.getModifiers()));
+              && casesIn(companion, type)
+                  .anyMatch(field -> Modifier.isStatic(field.getModifiers()));
       return isStatic ? new OfEnumCase(companion) : compilersName(type);
     }
     Class<?> enumerated = Supertypes.named(type, ENUMERATED);
@@ -63,7 +64,8 @@ final class Constants {
         companion == null || parent.isLocalClass()
             ? Stream.of(TypeNames.simpleName(written))
             : casesIn(companion, type).map(Field::getName);
-    return names.anyMatch(name -> TypeNames.matches(written, Supertypes.nameOf(parent) + "$" + name));
+    return names.anyMatch(
+        name -> TypeNames.matches(written, Supertypes.nameOf(parent) + "$" + name));
   }
 
   private static Stream<Field> casesIn(Class<?> companion, Class<?> ofCase) {
@@ -71,7 +73,9 @@ final class Constants {
         .filter(field -> field.getType() == ofCase.getSuperclass());
   }
 
-  /** A case has no body, so a method of its own class is the compiler's and not the application's. */
+  /**
+   * A case has no body, so a method of its own class is the compiler's and not the application's.
+   */
   private static PathPart compilersName(Class<?> ofCase) {
     try {
       Method name = ofCase.getDeclaredMethod("productPrefix");

@@ -1,15 +1,15 @@
 package io.causeline.agent.trace.services;
 
-import io.causeline.agent.trace.streams.StreamActor;
-import io.causeline.agent.trace.tasks.Completion;
-import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.ClassFacts;
 import io.causeline.agent.trace.Frame;
+import io.causeline.agent.trace.Frames;
 import io.causeline.agent.trace.Framework;
 import io.causeline.agent.trace.MessageClasses;
 import io.causeline.agent.trace.Node;
 import io.causeline.agent.trace.Reflect;
 import io.causeline.agent.trace.streams.Interpreter;
+import io.causeline.agent.trace.streams.StreamActor;
+import io.causeline.agent.trace.tasks.Completion;
 import io.causeline.agent.trace.tasks.Waits;
 import java.lang.reflect.Method;
 import java.util.Optional;
@@ -94,8 +94,10 @@ public final class RequestHandling {
     } finally {
       Frame.leave(frame);
     }
-    if (past != null && StreamActor.running() != null) {
+    StreamActor stream = past == null ? null : StreamActor.running();
+    if (past != null && stream != null) {
       Waits.follow(Frames.current().top(), past);
+      stream.addCause(past);
     }
   }
 

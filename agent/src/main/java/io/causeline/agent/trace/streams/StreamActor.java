@@ -139,6 +139,13 @@ public final class StreamActor extends ElementRecorder {
     return all;
   }
 
+  /** Gives the element in hand, if there is one, a further cause. */
+  public void addCause(Completion send) {
+    if (inHand() != null) {
+      take(inHandAnd(send));
+    }
+  }
+
   /** Notes that a callback or a new substream is queued for this very thread, with no message. */
   public static void queue(StreamPart event) {
     StreamActor actor = running();

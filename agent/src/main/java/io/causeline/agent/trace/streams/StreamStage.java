@@ -193,7 +193,8 @@ public final class StreamStage {
   void leave(@Nullable ElementCauses inHand) {
     if (group != null) {
       group.updateLatest(inHand);
-    } else if (inHand != null && (kind == StageKind.HOLDS || (kind == StageKind.SPLITS && hasGrabbed))) {
+    } else if (inHand != null
+        && (kind == StageKind.HOLDS || (kind == StageKind.SPLITS && hasGrabbed))) {
       held = inHand;
     }
   }
