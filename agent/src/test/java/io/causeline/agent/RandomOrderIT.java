@@ -7,6 +7,7 @@ import io.causeline.wire.CapturePlan;
 import io.causeline.wire.EventKind;
 import io.causeline.wire.RecordKind;
 import io.causeline.wire.Stamp;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +18,9 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs random programs of futures, asks, pipes, tasks, threads, waits, slow steps, stashes that may
@@ -72,7 +76,7 @@ class RandomOrderIT {
   void everySendHasThePastThatItsProgramWorkedOut() throws Exception {
     List<Failure> failures = new ArrayList<>();
     for (int done = 0; done < PROGRAMS; done += PROGRAMS_PER_JVM) {
-      failures.addAll(run(FIRST + done, Math.min(PROGRAMS_PER_JVM, PROGRAMS - done)));
+      failures.addAll(run(App.AGENT, FIRST + done, Math.min(PROGRAMS_PER_JVM, PROGRAMS - done)));
     }
     failures.sort(Comparator.comparing(failure -> failure.listing().size()));
     assertThat(failures.stream().limit(FAILURES_SHOWN).toList())
@@ -80,11 +84,45 @@ class RandomOrderIT {
         .isEmpty();
   }
 
-  private static List<Failure> run(int first, int count) throws Exception {
+  /** The hooks that note who has completed a future. All but the first two run in the matrix. */
+  static Stream<String> completionHooks() {
+    return Stream.of(
+            "StageHooks$FireFromTwo",
+            "TaskHooks$SetResult",
+            "TaskHooks$FinishForked",
+            "StageHooks$CompleteStage",
+            "StageHooks$RunAsync",
+            "StageHooks$FireCallback",
+            "StageHooks$FireFromOne",
+            "StageHooks$AfterSome",
+            "StageHooks$AfterAny",
+            "StageHooks$Copied",
+            "ScalaFutureHooks$Complete")
+        .limit(Boolean.getBoolean("full") ? Long.MAX_VALUE : 2);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("completionHooks")
+  void withoutOneHookAPastMayOnlyBecomeUnknown(String hook, @TempDir Path folder) throws Exception {
+    List<Failure> failures =
+        new ArrayList<>(run(AgentWithoutHook.make(hook, folder), FIRST, PROGRAMS));
+    failures.sort(Comparator.comparing(failure -> failure.listing().size()));
+    assertThat(failures.stream().limit(FAILURES_SHOWN).toList())
+        .as("the shortest of %d programs that failed without %s", failures.size(), hook)
+        .isEmpty();
+  }
+
+  private static List<Failure> run(Path agent, int first, int count) throws Exception {
+    boolean isWhole = agent.equals(App.AGENT);
     try (FakeMonitor monitor = new FakeMonitor(PLAN, FakeMonitor.Manner.KEEPS)) {
       String[] arguments = (first + "," + count + "," + WITHOUT).split(",");
-      App.Result result = App.run(List.of(App.agent(monitor, "random")), "RandomApp", arguments);
+      App.Result result =
+          App.run(List.of(App.agent(agent, monitor.address(), "random")), "RandomApp", arguments);
       Records records = monitor.records();
+      if (!isWhole && result.errors().contains("this node is unchecked")) {
+        assertThat(records.losses()).as("the loss of a node whose probe has failed").isNotEmpty();
+        return List.of();
+      }
       assertThat(result.errors()).doesNotContain("causeline");
       assertThat(records.losses()).isEmpty();
       Map<String, List<String[]>> bySeed =
@@ -93,7 +131,7 @@ class RandomOrderIT {
               .map(line -> line.split("\t", -1))
               .collect(Collectors.groupingBy(line -> line[1]));
       assertThat(bySeed).hasSize(count);
-      Pasts pasts = new Pasts(records);
+      Pasts pasts = new Pasts(records, !isWhole);
       return bySeed.entrySet().stream()
           .map(
               program ->
@@ -121,8 +159,10 @@ class RandomOrderIT {
     private final Map<Long, Found> own = new HashMap<>();
     private final Map<Long, Found> before = new HashMap<>();
     private final Map<Long, Found> causes = new HashMap<>();
+    private final boolean anyMayBeUnknown;
 
-    Pasts(Records records) {
+    Pasts(Records records, boolean anyMayBeUnknown) {
+      this.anyMayBeUnknown = anyMayBeUnknown;
       records.all().stream()
           .filter(entry -> !entry.actorId().equals("sink"))
           .sorted(Comparator.comparing(Entry::id))
@@ -132,6 +172,8 @@ class RandomOrderIT {
     private void add(Entry entry) {
       RecordKind kind = entry.kind();
       boolean isSend = kind == RecordKind.SEND || kind == RecordKind.ROOT;
+      // The agent's probe has notes too, which are recorded once it has read an unknown past.
+      isSend &= !anyMayBeUnknown || entry.fields().get("id") != null;
       // A reply that a callback has seen is sent again if it is then piped on.
       if (isSend
           && entry.message().equals("Note")
@@ -189,7 +231,7 @@ class RandomOrderIT {
       if (send == null) {
         return Stream.of(claim[2] + " has no record");
       }
-      boolean raced = Boolean.parseBoolean(claim[3]);
+      boolean raced = anyMayBeUnknown || Boolean.parseBoolean(claim[3]);
       return Stream.concat(
               faults("come after", of(before, send), claim[4], claim[5], raced),
               faults("be caused by", of(causes, send), claim[6], claim[7], raced))

@@ -1,6 +1,7 @@
 package io.causeline.agent.hooks;
 
 import io.causeline.agent.trace.tasks.JdkFutures;
+import io.causeline.agent.trace.tasks.Outcomes;
 import io.causeline.agent.trace.tasks.StageCallback;
 import io.causeline.agent.trace.tasks.StageCallback.Binary;
 import io.causeline.agent.trace.tasks.StageCallback.Manner;
@@ -229,6 +230,16 @@ public final class StageHooks {
         Waits.made(copy);
         JdkFutures.derive(copy, source, null, null);
       }
+    }
+  }
+
+  @Hook(
+      in = FUTURE,
+      method = {"completedFuture", "completedStage", "failedFuture", "failedStage"})
+  public static final class OfConstant {
+    @OnMethodExit
+    public static void exit(@Return Object future) {
+      Outcomes.bornComplete(future);
     }
   }
 

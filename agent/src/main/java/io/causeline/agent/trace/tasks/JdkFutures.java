@@ -75,7 +75,7 @@ public final class JdkFutures {
   public static void fired(Object dependent) {
     if (Outcomes.get(dependent) instanceof Attempt attempt
         && attempt.by == Thread.currentThread()) {
-      Object lasting = isDone(dependent) ? attempt.resolve() : attempt.basis;
+      Object lasting = isDone(dependent) ? Outcomes.noteFor(attempt.resolve()) : attempt.basis;
       Outcomes.noted(dependent).causelineSwap(attempt, lasting);
     }
   }
@@ -97,7 +97,7 @@ public final class JdkFutures {
     Noted noted = Outcomes.noted(dependent);
     if (!noted.causelineSwap(null, outcome) && outcome instanceof Attempt attempt) {
       // The returned future has fired this one meanwhile.
-      noted.causelineNote(attempt.resolve());
+      noted.causelineNote(Outcomes.noteFor(attempt.resolve()));
     }
     fired(dependent);
   }
@@ -106,7 +106,7 @@ public final class JdkFutures {
   public static void derive(
       Object dependent, Object first, @Nullable Object second, @Nullable ActorState owner) {
     if (isUnexplained(dependent)) {
-      Outcomes.noted(dependent).causelineSwap(null, Folds.shorten(received(first, second), owner));
+      explain(dependent, Folds.shorten(received(first, second), owner));
     }
   }
 
@@ -117,7 +117,7 @@ public final class JdkFutures {
       for (int at = from; at <= through; at++) {
         all = Completion.parts(completionOfSource(sources[at]), all);
       }
-      Outcomes.noted(dependent).causelineSwap(null, all);
+      explain(dependent, all);
     }
   }
 
@@ -130,7 +130,7 @@ public final class JdkFutures {
     if (isUnexplained(dependent)) {
       Object first = firstDone(sources);
       Object taken = first == earlier ? first : onlyPossible(dependent, sources);
-      Outcomes.noted(dependent).causelineSwap(null, completionOfSource(taken));
+      explain(dependent, completionOfSource(taken));
     }
   }
 
@@ -147,7 +147,7 @@ public final class JdkFutures {
               ? Folds.shorten(sends, basis.owner)
               : old instanceof Attempt attempt
                   ? new Attempt(basis, attempt.first, attempt.second, attempt.by)
-                  : basis;
+                  : old == Outcomes.NO_PAST ? old : basis;
     } while (!noted.causelineSwap(old, note));
   }
 
@@ -165,10 +165,10 @@ public final class JdkFutures {
     Object note = OwnFutures.lastingNote(done);
     if (note instanceof Attempt attempt) {
       Completion found = attempt.resolve();
-      Outcomes.noted(done).causelineSwap(attempt, found);
+      Outcomes.noted(done).causelineSwap(attempt, Outcomes.noteFor(found));
       return found;
     }
-    return note instanceof Completion found ? found : null;
+    return Outcomes.meaningOf(done, note);
   }
 
   /** Every send that the results of one or two sources came from. */
@@ -233,6 +233,10 @@ public final class JdkFutures {
     return basis instanceof Basis kept
         ? new Attempt(kept, mine.first, mine.second, mine.by)
         : outcome;
+  }
+
+  private static void explain(Object future, @Nullable Completion sends) {
+    Outcomes.noted(future).causelineSwap(null, Outcomes.noteFor(sends));
   }
 
   private static boolean isUnexplained(Object future) {

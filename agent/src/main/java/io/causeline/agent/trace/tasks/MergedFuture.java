@@ -67,7 +67,10 @@ final class MergedFuture {
   @Nullable Completion completion() {
     Edge way = wayToTip();
     MergedFuture tip = way == null ? this : way.to;
-    Completion last = tip != null && tip.state.get() instanceof Completion sends ? sends : null;
+    Completion last =
+        tip == null
+            ? null
+            : tip.state.get() instanceof Completion sends ? sends : Completion.UNKNOWN;
     return way == null ? last : Folds.shorten(Completion.both(way.sends, last), way.owner);
   }
 

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** What the agent has noted about each future: its {@link Completion}, or where to find that. */
 public final class Outcomes {
   public static final String FIELD = "causelineOutcome";
+
+  /** The note of a future that was seen to get a result with no past, such as a constant's. */
+  static final Object NO_PAST = new Object();
 
   /** Some tens of microseconds. A rival needs a few instructions, unless it has lost its core. */
   private static final int SPINS_MAX = 1000;
@@ -90,13 +94,49 @@ public final class Outcomes {
         : Completion.UNKNOWN;
   }
 
-  /** Null if the future, which is complete, was born so. */
+  static Object noteFor(@Nullable Completion sends) {
+    return sends == null ? NO_PAST : sends;
+  }
+
+  /** What a complete future's note says. One that is missing means unknown. */
+  static @Nullable Completion meaningOf(Object future, @Nullable Object note) {
+    if (note instanceof Completion sends) {
+      return sends;
+    }
+    return note != NO_PAST && needsNote(future) ? Completion.UNKNOWN : null;
+  }
+
+  /** Notes a future that is made of a constant. */
+  public static void bornComplete(Object future) {
+    if (future instanceof Noted own) {
+      own.causelineNote(NO_PAST);
+    }
+  }
+
+  /** Whether a hook should have noted how this future came by its result. */
+  static boolean needsNote(Object future) {
+    if (future instanceof CompletableFuture && future instanceof Noted) {
+      return true;
+    }
+    Noted noted = future instanceof Noted own ? own : TABLE.isEmpty() ? null : TABLE.get(future);
+    long maker = noted == null ? 0 : noted.causelineMaker();
+    return maker != 0 && maker != Tasks.BY_A_LIBRARY;
+  }
+
+  /** Null if the result of the future, which is complete, has no past. */
   public static @Nullable Completion of(Object future) {
     return future instanceof CompletableFuture
         ? JdkFutures.completionOf(future)
-        : future instanceof AtomicReference
-            ? Promises.completionOf(future)
-            : get(future) instanceof Completion completion ? completion : null;
+        : future instanceof AtomicReference ? Promises.completionOf(future) : ofTask(future);
+  }
+
+  /** A task that was cancelled has no result to come after. */
+  private static @Nullable Completion ofTask(Object task) {
+    Object note = get(task);
+    return note instanceof Completion
+            || (task instanceof Future<?> done && done.isDone() && !done.isCancelled())
+        ? meaningOf(task, note)
+        : null;
   }
 
   private static @Nullable Object getBeside(Object future) {

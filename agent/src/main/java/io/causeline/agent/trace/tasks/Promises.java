@@ -28,10 +28,10 @@ public final class Promises {
     Object note = OwnFutures.lastingNote(future);
     if (note instanceof MergedFuture merge) {
       Completion found = merge.completion();
-      future.causelineSwap(merge, found);
+      future.causelineSwap(merge, Outcomes.noteFor(found));
       return found;
     }
-    return (Completion) note;
+    return Outcomes.meaningOf(future, note);
   }
 
   /** The same for any implementation of Scala's {@code Future}; null too if it is incomplete. */

@@ -45,7 +45,7 @@ public final class Tasks {
           "org.eclipse.jetty.");
 
   /** In place of a maker. It spares a mailbox a look-up each time that it is scheduled. */
-  private static final long BY_A_LIBRARY = -1;
+  static final long BY_A_LIBRARY = -1;
 
   /** In place of a set-up, for a task that was forked by a giver with no past. */
   private static final Object BY_A_ROOT = new Object();
@@ -215,12 +215,16 @@ public final class Tasks {
   /** Notes that the running code completes a task, or one of the parts that it waits for. */
   @DontInline
   public static void complete(Object task, @Nullable Object result) {
-    if (Frames.isThreadIdle()) {
+    if (Frames.isThreadIdle() || !Frames.current().top().hasPast()) {
+      Object note = Outcomes.get(task);
+      if (!(note instanceof Completion) && Outcomes.needsNote(task)) {
+        Outcomes.noted(task).causelineSwap(note, Outcomes.NO_PAST);
+      }
       return;
     }
     Frame frame = Frames.current().top();
     // A task that was cancelled may still run to its end, which nobody then waits for.
-    if (frame.hasPast() && !(task instanceof Future<?> future && future.isDone())) {
+    if (!(task instanceof Future<?> future && future.isDone())) {
       frame.continuation.beforeCompleting(task);
       add(Outcomes.noted(task), Completion.send(frame, result));
     }

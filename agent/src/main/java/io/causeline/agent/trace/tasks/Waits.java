@@ -27,7 +27,9 @@ public final class Waits {
   /** Notes that the running code has read the result of a complete future. */
   public static void read(Object future) {
     Object note = Outcomes.get(future);
-    if (note != null && !isOutside(future, note) && !OwnFutures.isPutOffHere(note)) {
+    if (note == null
+        ? Outcomes.needsNote(future)
+        : note != Outcomes.NO_PAST && !isOutside(future, note) && !OwnFutures.isPutOffHere(note)) {
       readNoted(future);
     }
   }
@@ -45,7 +47,9 @@ public final class Waits {
     if (frame.resultFrom() == future || !frame.isRecorded()) {
       return;
     }
-    boolean made = Outcomes.noted(future).causelineMaker() == frame.turn();
+    long maker = Outcomes.noted(future).causelineMaker();
+    // If no hook has seen the future at all, its unknown completion may be a cause too.
+    boolean made = maker == frame.turn() || (maker == 0 && Outcomes.get(future) == null);
     for (Completion send = Outcomes.of(future); send != null; send = send.also) {
       if (send.awaitsReceiver()
           && frame.continuation.follows(send)
