@@ -374,6 +374,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 
 - [Two consecutive sends were unordered, if the first was in a callback that ran at once (jvm-5)](bugs/futures/a-callback-inside-a-step.md)
 - [A callback that was not given a reply added a receive of it, or took one away (admitted-18)](bugs/futures/a-callback-that-is-not-given-the-reply.md)
+- [A future whose completion no hook had seen had no past](bugs/futures/a-future-with-no-note.md)
 - [An actor that waited for a pool was named as the sender of another's task (jvm-10)](bugs/futures/a-helper-took-the-blame.md)
 - [A library's loop in a pool was taken for its giver's task (the rest of admitted-16 and agent-19)](bugs/futures/a-librarys-loop-in-a-pool.md)
 - [A library's worker was taken for the actor that first used the library (admitted-16)](bugs/futures/a-librarys-worker.md)
@@ -443,6 +444,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A peer gets no gap in a silence that outlasts the log (encore-1)](bugs/gaps/encore-1-peer-in-a-long-silence.md)
 - [Correct flows through a JVM that was wrongly declared gone were reported (gale-1)](bugs/gaps/gale-1-ended-node-still-sends.md)
 - [A removed member that returns with a loss undoes verdicts (gale-3)](bugs/gaps/gale-3-removed-member-undoes-verdicts.md)
+- [A late joiner puts an edited rule's whole past under a gap (gale-4)](bugs/gaps/gale-4-late-joiner-after-a-restart.md)
 - [The leader's gap left out rules that had ended](bugs/gaps/history-6-ended-rule.md)
 - [keep-2: successors that run for under a minute never end a killed node](bugs/gaps/keep-2-short-runs-never-end-a-node.md)
 - [keep-4: the node that tells of an unheard run can stay silent for good](bugs/gaps/keep-4-stand-in-stays-silent.md)
@@ -655,6 +657,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 - [A step window that stayed open after an early read](bugs/rules/miss-after-early-read.md)
 - [No rule can name a Scala 3 enum's case with no parameters (outside-4)](bugs/rules/outside-4-enum-case.md)
 - [public-5: different texts were equal if they had unpaired surrogates](bugs/rules/public-5-broken-text.md)
+- [public-5b, public-5c: texts that were made to share a hash are equal (open)](bugs/rules/public-5b-texts-with-one-hash.md)
 - [Steps under an older plan counted as none (record-2)](bugs/rules/record-2-steps-under-an-old-plan.md)
 - [Every edit of the rules added to every checkpoint (record-6, record-6b)](bugs/rules/record-6-edits-pile-up.md)
 - [rules-1: a message class named `Product` matched every case class](bugs/rules/rules-1-simple-names.md)
@@ -998,6 +1001,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `gale-1` | [gale-1-ended-node-still-sends](bugs/gaps/gale-1-ended-node-still-sends.md) |
 | `gale-2` | [gale-2-frozen-leader-sets-time-back](bugs/clocks/gale-2-frozen-leader-sets-time-back.md) |
 | `gale-3` | [gale-3-removed-member-undoes-verdicts](bugs/gaps/gale-3-removed-member-undoes-verdicts.md) |
+| `gale-4` | [gale-4-late-joiner-after-a-restart](bugs/gaps/gale-4-late-joiner-after-a-restart.md) |
 | `gone-1` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-2` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md) |
 | `gone-3` | [mix-1-actor-found-gone](bugs/actors/mix-1-actor-found-gone.md), [finding-an-actor-gone](decisions/finding-an-actor-gone.md), [free-names](decisions/free-names.md) |
@@ -1275,7 +1279,7 @@ as it was when it was written. [The manual](../README.md#the-manual) describes i
 | `public-2` | [public-2-unrecorded-events](bugs/actors/public-2-unrecorded-events.md) |
 | `public-3` | [public-3-periodic-runs](bugs/futures/public-3-periodic-runs.md) |
 | `public-4` | [tentative-steps](decisions/tentative-steps.md) |
-| `public-5` | [public-5-broken-text](bugs/rules/public-5-broken-text.md) |
+| `public-5` | [public-5-broken-text](bugs/rules/public-5-broken-text.md), [public-5b-texts-with-one-hash](bugs/rules/public-5b-texts-with-one-hash.md) |
 | `public-6` | [public-6-throw-before-a-write](bugs/actors/public-6-throw-before-a-write.md) |
 | `public-7` | [public-7-security-manager](bugs/agent/public-7-security-manager.md) |
 | `public-8` | [collections-in-rules](decisions/collections-in-rules.md) |
