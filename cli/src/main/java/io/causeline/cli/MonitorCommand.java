@@ -1,5 +1,6 @@
 package io.causeline.cli;
 
+import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.api.Refusal;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
@@ -172,6 +173,7 @@ final class MonitorCommand implements Callable<Integer> {
             threads);
     if (credentials != null) {
       RoleFolder.require(Access.MONITOR, credentials);
+      MonitorTrust.requireUsableKey(RoleFolder.load(credentials));
     }
     Ports.requireFree(InetAddress.getByName(host), address.port(), MonitorAddress.PORTS);
     return config;

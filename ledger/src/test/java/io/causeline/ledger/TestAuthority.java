@@ -28,8 +28,14 @@ public final class TestAuthority {
   }
 
   public Path issue(String role) throws Exception {
+    return issue(role, 256);
+  }
+
+  public Path issue(String role, int curveBits) throws Exception {
     Path folder = Files.createDirectories(dir.resolve(role));
-    KeyPair own = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(curveBits);
+    KeyPair own = generator.generateKeyPair();
     write(folder.resolve(Credentials.AUTHORITY_FILE), certify(NAME, keys));
     write(folder.resolve(Credentials.CERTIFICATE_FILE), certify(new X500Name("OU=" + role), own));
     write(folder.resolve(Credentials.KEY_FILE), new JcaPKCS8Generator(own.getPrivate(), null));

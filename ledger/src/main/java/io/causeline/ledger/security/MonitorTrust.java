@@ -1,5 +1,9 @@
 package io.causeline.ledger.security;
 
+import java.util.Set;
+import java.security.interfaces.ECKey;
+import java.security.PublicKey;
+import java.io.IOException;
 import io.causeline.wire.protocol.Credentials;
 import java.net.Socket;
 import java.security.cert.CertificateException;
@@ -26,6 +30,29 @@ public final class MonitorTrust extends X509ExtendedTrustManager {
 
   public static MonitorTrust of(Credentials own) {
     return new MonitorTrust((X509TrustManager) own.trust().getTrustManagers()[0]);
+  }
+
+  /** Throws unless the ledger's TLS, which is BoringSSL, accepts this kind of key. */
+  public static void requireUsableKey(Credentials own) throws IOException {
+    PublicKey key = own.chain()[0].getPublicKey();
+    boolean usable =
+        key instanceof ECKey onCurve
+            ? Set.of(256, 384).contains(onCurve.getParams().getOrder().bitLength())
+            : key.getAlgorithm().equals("RSA");
+    if (!usable) {
+      throw new IOException("a monitor's key must be RSA, or EC on P-256 or P-384");
+    }
+  }
+
+  /** Throws unless monitors that all had these credentials would accept each other. */
+  static void requireAccepted(Credentials own) throws IOException {
+    requireUsableKey(own);
+    try {
+      of(own).checkClientTrusted(own.chain(), "UNKNOWN");
+      of(own).checkServerTrusted(own.chain(), "UNKNOWN");
+    } catch (CertificateException e) {
+      throw new IOException("other monitors would refuse the certificate: " + e.getMessage(), e);
+    }
   }
 
   public static GrpcTlsConfig mutualTls(RenewedCredentials own) {

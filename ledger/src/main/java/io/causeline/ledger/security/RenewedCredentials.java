@@ -1,5 +1,6 @@
 package io.causeline.ledger.security;
 
+import java.util.Arrays;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.Socket;
@@ -26,15 +27,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A monitor's credentials as its folder holds them at each handshake, so that a renewed certificate
- * or a new authority needs no restart. While the folder is unreadable, the last ones stay in use.
+ * or a new authority needs no restart. While the folder is unreadable, or holds what other monitors would refuse, the last ones stay in use.
  */
 public final class RenewedCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(RenewedCredentials.class);
+
+  private static final long RETRY_NANOS = 2_000_000_000L;
 
   private final Path folder;
   private final SSLContext context;
   private List<Long> modifiedAt;
   private volatile Credentials loaded;
+
+  /** Why the folder's present files are not in use, or null if they are. */
+  private @Nullable String refusal;
+
+  private long triedAt;
 
   public RenewedCredentials(Path folder) throws IOException {
     this.folder = folder;
@@ -81,12 +89,12 @@ public final class RenewedCredentials {
   }
 
   X509Certificate certificate() {
-    return keysOf(current()).getCertificateChain(Credentials.OWN_ALIAS)[0];
+    return current().chain()[0];
   }
 
   /** When the first certificate of the monitor's own chain expires. */
   public Instant expiry() {
-    return Stream.of(keysOf(current()).getCertificateChain(Credentials.OWN_ALIAS))
+    return Stream.of(current().chain())
         .map(certificate -> certificate.getNotAfter().toInstant())
         .min(Instant::compareTo)
         .orElseThrow();
@@ -94,13 +102,25 @@ public final class RenewedCredentials {
 
   private synchronized Credentials current() {
     List<Long> times = modificationTimes(folder);
-    if (!times.equals(modifiedAt)) {
+    // A file's owner can change, or its certificate become valid, with no new time of change.
+    boolean triesAgain = refusal != null && System.nanoTime() - triedAt > RETRY_NANOS;
+    if (triesAgain || !times.equals(modifiedAt)) {
       modifiedAt = times;
       try {
-        loaded = Credentials.load(folder);
+        Credentials renewed = Credentials.load(folder);
+        // An authority that is taken out must go at once, even if the monitor's own goes with it.
+        if (!Arrays.equals(renewed.chain(), loaded.chain())) {
+          MonitorTrust.requireAccepted(renewed);
+        }
+        loaded = renewed;
+        refusal = null;
       } catch (IOException e) {
-        LOG.warn("the earlier credentials stay in use: {}", e.getMessage());
+        if (!e.toString().equals(refusal)) {
+          LOG.warn("the earlier credentials stay in use: {}", e.getMessage());
+        }
+        refusal = e.toString();
       }
+      triedAt = System.nanoTime();
     }
     return loaded;
   }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import java.security.cert.Certificate;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ final class CredentialsFolder {
   private static final long REREAD_AFTER_NANOS = 1_000_000_000;
 
   private final Path folder;
-  private @Nullable Credentials loaded;
+  private volatile @Nullable Credentials loaded;
   private long loadedAt;
 
   CredentialsFolder(Path folder) {
@@ -19,10 +20,26 @@ final class CredentialsFolder {
 
   /** This reads files, so the sender's own thread must not call it. */
   synchronized Credentials current() throws IOException {
-    if (loaded == null || System.nanoTime() - loadedAt > REREAD_AFTER_NANOS) {
-      loaded = Credentials.load(folder);
+    Credentials present = loaded;
+    if (present == null || System.nanoTime() - loadedAt > REREAD_AFTER_NANOS) {
+      present = Credentials.load(folder);
+      loaded = present;
       loadedAt = System.nanoTime();
     }
-    return loaded;
+    return present;
+  }
+
+  /** Looks for a renewal, for {@link #lastCertificate}. It reads files too. */
+  void reread() {
+    try {
+      current();
+    } catch (IOException perhapsHalfCopied) {
+      // The next connection that needs the files says what is wrong with them.
+    }
+  }
+
+  @Nullable Certificate lastCertificate() {
+    Credentials last = loaded;
+    return last == null ? null : last.chain()[0];
   }
 }

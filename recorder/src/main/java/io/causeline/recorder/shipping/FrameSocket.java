@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import java.security.cert.Certificate;
 import io.causeline.recorder.Log;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames to and from one monitor, over a socket that never blocks. */
 final class FrameSocket implements AutoCloseable {
+  /** The one that this end shows, if any. */
+  final @Nullable Certificate certificate;
+
   private final SocketChannel socket;
   private final SelectionKey key;
   private final Yielding yielding;
@@ -41,6 +45,7 @@ final class FrameSocket implements AutoCloseable {
       Yielding yielding)
       throws IOException {
     this.yielding = yielding;
+    certificate = credentials == null ? null : credentials.chain()[0];
     if (address.isUnresolved()) {
       throw new UnknownHostException("the host is unknown");
     }

@@ -1,5 +1,6 @@
 package io.causeline.recorder.shipping;
 
+import java.security.cert.Certificate;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
 import java.util.concurrent.Future;
@@ -33,6 +34,11 @@ final class MonitorCall {
       connection.send(hello.get());
     }
     return connection;
+  }
+
+  /** The one that this call has shown, if any. */
+  @Nullable Certificate certificate() {
+    return connection == null ? null : connection.certificate;
   }
 
   /** Stops the socket from waking the sender. */

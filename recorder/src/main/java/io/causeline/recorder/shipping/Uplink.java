@@ -89,6 +89,7 @@ final class Uplink {
   private final Pings pings;
   private final FirstMonitorRetry firstMonitorRetry = new FirstMonitorRetry();
   private final SideCall otherCall = new SideCall(SILENCE_MAX);
+  private final RenewalCall renewalCall;
 
   private @Nullable MonitorCall call;
   private boolean readable;
@@ -125,6 +126,7 @@ final class Uplink {
     this.dialer = dialer;
     this.monitors = monitors;
     pings = new Pings(spool);
+    renewalCall = new RenewalCall(dialer, SILENCE_MAX);
   }
 
   /** A link that takes this one's place, at the same monitor, with other batches. */
@@ -164,6 +166,7 @@ final class Uplink {
   /** Ignores the socket until the next {@link #work}. */
   void mute() {
     firstMonitorRetry.cancel();
+    renewalCall.cancel();
     otherCall.cancel();
     if (call != null) {
       call.mute();
@@ -184,6 +187,7 @@ final class Uplink {
         converse(call, now);
         checkHealth(call, now);
         considerHome(now);
+        considerRenewal(now);
       }
       callOthers(now);
     } catch (IOException | IllegalArgumentException | WireException e) {
@@ -379,6 +383,17 @@ final class Uplink {
         now);
   }
 
+  private void considerRenewal(long now) throws IOException {
+    MonitorCall open = call;
+    if (open == null || !welcomed || source.goodbye() != null) {
+      renewalCall.cancel();
+      return;
+    }
+    moveTo(
+        renewalCall.work(now, open, () -> new MonitorCall(dialer, this, open.monitor, now), this::hello),
+        now);
+  }
+
   /**
    * An outage's gap ends 3 s after it. So a JVM that has not joined goes on calling the other
    * monitors, however long it waits for one. See journal/decisions/outage-gaps.md.
@@ -447,6 +462,7 @@ final class Uplink {
 
   private void hangUp() {
     firstMonitorRetry.cancel();
+    renewalCall.cancel();
     if (call != null) {
       call.hangUp();
       call = null;

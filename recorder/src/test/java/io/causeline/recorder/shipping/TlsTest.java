@@ -83,6 +83,22 @@ class TlsTest {
     }
   }
 
+  @Test
+  void showsARenewedCertificateThoughItsConnectionWorks() throws Exception {
+    try (MockMonitor monitor = monitor(issue("monitor", authority));
+        Sender sender = Sender.start()) {
+      assertThat(open(sender).awaitPlan(PATIENCE)).isTrue();
+      int calls = monitor.calls();
+
+      issue("agent", authority);
+
+      Await.until("it calls again", () -> monitor.calls() > calls);
+      int batches = cluster.batchesOf(1).size();
+      Await.until("it goes on", () -> cluster.batchesOf(1).size() > batches + 10);
+      assertThat(cluster.nodesByToken).hasSize(1);
+    }
+  }
+
   /** The address is the wildcard and is refused before any socket is opened. */
   @Test
   void refusesPlainTextOffLoopback() throws IOException {

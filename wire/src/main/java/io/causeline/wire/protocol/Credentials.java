@@ -1,5 +1,13 @@
 package io.causeline.wire.protocol;
 
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
+import java.security.InvalidKeyException;
+import java.security.Signature;
+import java.security.PublicKey;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -45,6 +53,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
   /** The name of the holder's key and certificates in {@link #keys()}. */
   public static final String OWN_ALIAS = "own";
 
+  private static final Pattern PRIVATE_KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)");
+
   /** The role that a certificate grants. */
   public enum Access {
     AGENT,
@@ -63,6 +73,7 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     try {
       Certificate[] chain = certificates(folder.resolve(CERTIFICATE_FILE));
       PrivateKey key = privateKey(folder.resolve(KEY_FILE), chain[0].getPublicKey().getAlgorithm());
+      requirePair(key, chain[0].getPublicKey());
       char[] noPassword = new char[0];
       KeyStore identity = emptyStore();
       identity.setKeyEntry(OWN_ALIAS, key, noPassword, chain);
@@ -86,7 +97,12 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   /** The role of whoever holds these. */
   public Access access() throws SSLPeerUnverifiedException {
-    return accessOf(((X509KeyManager) keys.getKeyManagers()[0]).getCertificateChain(OWN_ALIAS)[0]);
+    return accessOf(chain()[0]);
+  }
+
+  /** The holder's certificate, then those of any intermediate authorities. */
+  public X509Certificate[] chain() {
+    return ((X509KeyManager) keys.getKeyManagers()[0]).getCertificateChain(OWN_ALIAS);
   }
 
   /** The role of the other end of a session whose handshake is done. */
@@ -130,12 +146,30 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
 
   private static PrivateKey privateKey(Path file, String algorithm)
       throws IOException, GeneralSecurityException {
-    String pem = Files.readString(file);
-    if (!pem.contains("-----BEGIN PRIVATE KEY-----")) {
+    Matcher pem = PRIVATE_KEY.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+    if (!pem.find()) {
       throw new IOException(
           file + " is not unencrypted PKCS #8; convert it with: openssl pkcs8 -topk8 -nocrypt");
     }
-    byte[] der = Base64.getMimeDecoder().decode(pem.replaceAll("-----.*", ""));
+    byte[] der = Base64.getMimeDecoder().decode(pem.group(1));
     return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(der));
+  }
+
+  /** A key of another certificate would otherwise show only as a failure of every handshake. */
+  private static void requirePair(PrivateKey key, PublicKey certified)
+      throws GeneralSecurityException {
+    boolean fits;
+    if (key instanceof RSAKey own && certified instanceof RSAKey other) {
+      fits = own.getModulus().equals(other.getModulus());
+    } else {
+      var trial = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+      trial.initSign(key);
+      byte[] signature = trial.sign();
+      trial.initVerify(certified);
+      fits = trial.verify(signature);
+    }
+    if (!fits) {
+      throw new InvalidKeyException(KEY_FILE + " is not the key of " + CERTIFICATE_FILE);
+    }
   }
 }
