@@ -1,7 +1,7 @@
 package io.causeline.cli;
 
-import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.api.Refusal;
+import io.causeline.ledger.security.MonitorTrust;
 import io.causeline.monitor.Monitor;
 import io.causeline.monitor.MonitorAddress;
 import io.causeline.monitor.MonitorConfig;

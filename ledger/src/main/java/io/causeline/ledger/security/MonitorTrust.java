@@ -1,13 +1,13 @@
 package io.causeline.ledger.security;
 
-import java.util.Set;
-import java.security.interfaces.ECKey;
-import java.security.PublicKey;
-import java.io.IOException;
 import io.causeline.wire.protocol.Credentials;
+import java.io.IOException;
 import java.net.Socket;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.util.Set;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509ExtendedTrustManager;

@@ -1,6 +1,5 @@
 package io.causeline.ledger.security;
 
-import java.util.Arrays;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.net.Socket;
@@ -12,6 +11,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A monitor's credentials as its folder holds them at each handshake, so that a renewed certificate
- * or a new authority needs no restart. While the folder is unreadable, or holds what other monitors would refuse, the last ones stay in use.
+ * or a new authority needs no restart. While the folder is unreadable, or holds what other monitors
+ * would refuse, the last ones stay in use.
  */
 public final class RenewedCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(RenewedCredentials.class);

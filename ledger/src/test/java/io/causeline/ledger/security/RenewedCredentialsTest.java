@@ -48,7 +48,8 @@ class RenewedCredentialsTest {
   @Test
   void noneIsTakenThatOtherMonitorsWouldRefuse() throws Exception {
     Path stranger = new TestAuthority(dir.resolve("other")).issue("monitor");
-    for (Path bad : new Path[] {stranger, authority.issue("agent"), authority.issue("monitor", 521)}) {
+    for (Path bad :
+        new Path[] {stranger, authority.issue("agent"), authority.issue("monitor", 521)}) {
       put(bad, "cert.pem", "key.pem");
 
       assertThat(credentials.certificate()).as("" + bad).isEqualTo(first);
@@ -76,7 +77,8 @@ class RenewedCredentialsTest {
   void textAroundAKeyIsNoPartOfIt() throws Exception {
     Path key = own.resolve("key.pem");
     String certificate = Files.readString(own.resolve("cert.pem"));
-    Files.writeString(key, "Bag Attributes\n    localKeyID: 5A\n" + Files.readString(key) + certificate);
+    Files.writeString(
+        key, "Bag Attributes\n    localKeyID: 5A\n" + Files.readString(key) + certificate);
 
     assertThat(Credentials.load(own).chain()).containsExactly(first);
   }

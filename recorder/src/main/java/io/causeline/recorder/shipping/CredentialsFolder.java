@@ -1,9 +1,9 @@
 package io.causeline.recorder.shipping;
 
-import java.security.cert.Certificate;
 import io.causeline.wire.protocol.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import org.jspecify.annotations.Nullable;
 
 /** Credentials that are read again for new connections, so that a renewed certificate is used. */

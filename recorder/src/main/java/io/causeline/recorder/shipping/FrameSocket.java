@@ -1,6 +1,5 @@
 package io.causeline.recorder.shipping;
 
-import java.security.cert.Certificate;
 import io.causeline.recorder.Log;
 import io.causeline.wire.protocol.AgentMessage;
 import io.causeline.wire.protocol.AgentMessages;
@@ -16,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.security.cert.Certificate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,8 +1,8 @@
 package io.causeline.recorder.shipping;
 
-import java.security.cert.Certificate;
 import io.causeline.wire.protocol.AgentMessage;
 import java.io.IOException;
+import java.security.cert.Certificate;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -390,7 +390,8 @@ final class Uplink {
       return;
     }
     moveTo(
-        renewalCall.work(now, open, () -> new MonitorCall(dialer, this, open.monitor, now), this::hello),
+        renewalCall.work(
+            now, open, () -> new MonitorCall(dialer, this, open.monitor, now), this::hello),
         now);
   }
 

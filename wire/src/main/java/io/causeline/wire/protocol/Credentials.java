@@ -1,27 +1,27 @@
 package io.causeline.wire.protocol;
 
-import java.security.interfaces.ECKey;
-import java.security.interfaces.RSAKey;
-import java.security.InvalidKeyException;
-import java.security.Signature;
-import java.security.PublicKey;
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -162,7 +162,8 @@ public record Credentials(KeyManagerFactory keys, TrustManagerFactory trust, SSL
     if (key instanceof RSAKey own && certified instanceof RSAKey other) {
       fits = own.getModulus().equals(other.getModulus());
     } else {
-      var trial = Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+      var trial =
+          Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
       trial.initSign(key);
       byte[] signature = trial.sign();
       trial.initVerify(certified);
