@@ -6,4 +6,8 @@
 
 **Cause.** `Expiries` has the certificate of each open connection, and an agent does not connect again for a renewal. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run cellar-3` shows it.
+**Fix.** An agent looks at its folder every 10 s. It calls its monitor anew with a renewed certificate, and keeps the old connection until that call is welcomed.
+
+**Cost.** None was measured.
+
+**Test.** `TlsTest.showsARenewedCertificateThoughItsConnectionWorks`, and `lab/finds/run cellar-3`.

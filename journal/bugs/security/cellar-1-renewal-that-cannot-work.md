@@ -6,4 +6,10 @@
 
 **Cause.** `RenewedCredentials.current` takes any files that parse. `Renewal.works` tries them, but only to keep the open connections, and tells nobody. New handshakes with a P-521 key fail with BoringSSL's `NO_COMMON_SIGNATURE_ALGORITHMS`. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run cellar-1` shows it.
+**Fix.** Credentials load only with their own key. A running monitor takes a new certificate only if monitors would accept it: by its authority, dates, role and kind of key. A monitor that starts with such a key stops, and names the cause.
+
+**Considered and dropped.** A trial handshake would need BoringSSL before the ledger has said where to unpack it. The JDK's TLS takes P-521, but the ledger's guard against resumed sessions is built for BoringSSL. Checking a change of `ca.pem` alone would keep a leaked authority in use.
+
+**Cost.** One signature whenever credentials are loaded.
+
+**Test.** `RenewedCredentialsTest`, and `lab/finds/run cellar-1`.

@@ -6,4 +6,8 @@
 
 **Cause.** `RenewedCredentials.current` notes the files' times and lengths even if the load fails, and `chown` changes neither. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run cellar-2` shows it.
+**Fix.** Files that were not taken are tried again every 2 s.
+
+**Cost.** None was measured.
+
+**Test.** `RenewedCredentialsTest`, and `lab/finds/run cellar-2`.

@@ -6,4 +6,8 @@
 
 **Cause.** `Credentials.privateKey` decodes all lines that have no dashes, and not only those between `BEGIN` and `END`. This was read from the code.
 
-**State.** Open. No fix has been tried. `lab/finds/run cellar-4` shows it.
+**Fix.** Only the text after the key's own `BEGIN` line is decoded.
+
+**Cost.** None was measured.
+
+**Test.** `RenewedCredentialsTest.textAroundAKeyIsNoPartOfIt`, and `lab/finds/run cellar-4`.

@@ -29,6 +29,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -73,6 +74,7 @@ public final class Database implements AutoCloseable {
 
   private final Options options;
   private final RocksDB db;
+  private final WriteChain chain;
 
   public Database(Path dir, boolean create) throws RocksDBException {
     options =
@@ -99,11 +101,22 @@ public final class Database implements AutoCloseable {
       options.close();
       throw e;
     }
+    try {
+      chain = read(WriteChain::new);
+    } catch (Failure damaged) {
+      close();
+      throw damaged;
+    }
   }
 
-  /** Reads every block, and fails if one is damaged. */
+  /** Reads every block, and fails if one is damaged or a write is missing. */
   void verify() throws RocksDBException {
     db.verifyChecksum();
+    if (!chain.isWhole()) {
+      throw new RocksDBException(
+          "some of its writes are missing, as when a backup is unpacked over a newer folder",
+          new Status(Status.Code.Corruption, Status.SubCode.None, ""));
+    }
   }
 
   public <T> T read(Function<Reading, T> query) {
@@ -295,7 +308,7 @@ public final class Database implements AutoCloseable {
             batch.put(key, change.getValue());
           }
         }
-        db.write(UNSYNCED, batch);
+        chain.write(db, UNSYNCED, batch);
       } catch (RocksDBException e) {
         throw new Failure(e);
       }

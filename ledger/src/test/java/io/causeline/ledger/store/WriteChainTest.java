@@ -1,0 +1,53 @@
+package io.causeline.ledger.store;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+
+class WriteChainTest {
+  @TempDir Path live;
+  @TempDir Path backup;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aBackupThatIsUnpackedOverNewerFilesIsDamaged(int writesBeforeBackup) throws Exception {
+    run("early", writesBeforeBackup);
+    copy(live, backup);
+    run("middle", 3);
+    run("late", 3);
+
+    copy(backup, live);
+
+    try (Database mixed = new Database(live, false)) {
+      assertThat(mixed.<Boolean>read(it -> it.has("late0") && !it.has("middle0"))).isTrue();
+      assertThatThrownBy(mixed::verify).hasMessageContaining("unpacked over");
+    }
+  }
+
+  private void run(String name, int writes) throws RocksDBException {
+    try (Database database = new Database(live, true)) {
+      database.verify();
+      for (int number = 0; number < writes; number++) {
+        Database.Writing writing = database.write();
+        writing.mark(name + number);
+        writing.commit();
+      }
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Files.copy(file, to.resolve(file.getFileName()), REPLACE_EXISTING);
+      }
+    }
+  }
+}
