@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """
 Renews the monitors' certificate, and kills the leader once status and the metrics look well.
-The other four must go on, with either certificate, and the fifth must be able to return.
+The other four must go on, with either certificate, and the fifth must return.
+Or else it must exit and name the cause, and return once it has a good renewal.
 The argument is p521 or ed25519 for a key of that kind, or old-key to copy cert.pem alone.
 CONTROL=1 copies a whole renewal with a P-256 key.
 """
@@ -17,6 +18,12 @@ from harness.script import CONTROL, say
 
 KEYS = {"p521": "EC -pkeyopt ec_paramgen_curve:P-521", "ed25519": "ed25519"}
 case = "whole" if CONTROL else sys.argv[1]
+
+
+def has_refused(monitor):
+    cause = "is not the key of" if case == "old-key" else "a monitor's key must be"
+    return rig.monitors[monitor].poll() and cause in rig.log_of(monitor)
+
 
 with OwnAuthority() as rig:
     rig.begin()
@@ -40,6 +47,11 @@ with OwnAuthority() as rig:
     goes_on = bool(rig.await_ready(limit=45))
     rig.start(dead)
     is_back = bool(rig.await_ready(limit=60))
+    if not is_back and has_refused(*dead):
+        rig.renew("monitor", P256)
+        rig.hand_out("monitor")
+        rig.start(dead)
+        is_back = bool(rig.await_ready(limit=60))
     rig.show_problems()
 print(f"four monitors went on: {goes_on}; all five serve after its restart: {is_back}")
 sys.exit(0 if goes_on and is_back else 1)

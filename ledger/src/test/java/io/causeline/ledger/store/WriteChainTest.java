@@ -7,14 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 class WriteChainTest {
   @TempDir Path live;
   @TempDir Path backup;
+
+  @BeforeAll
+  static void loadNativeCode() {
+    RocksDB.loadLibrary();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
