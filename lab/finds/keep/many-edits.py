@@ -31,13 +31,15 @@ with StepsRig(1) as rig:
     time.sleep(5)
     for edit in range(1, 5 if CONTROL else 41):
         clause, *breaks = dice.choice(SHAPES)
-        rule = f"rule paid {{ when Dock sends Release(id: s) {clause} within {500 + edit}ms }}"
+        rule = f"rule paid {{ when Dock sends Release(id: s) {clause} within {1500 + edit}ms }}"
         if rig.apply(rule).returncode:
             give_up("the rules were refused")
-        time.sleep(2)
-        app.tell(f"pay {2 * edit}\nrelease {2 * edit + 1}")
+        time.sleep(3)
+        app.tell(f"pay {2 * edit}")
+        time.sleep(0.5)
+        app.tell(f"release {2 * edit}\nrelease {2 * edit + 1}")
         broken |= {2 * edit + unpaid for unpaid in (0, 1) if breaks[unpaid]}
-        rig.require_checked(time.time() + 1)
+        rig.require_checked(time.time() + 2)
     wrong = broken ^ rig.reported()
 
 print(f"{len(wrong)} orders have a wrong verdict or none, beside {len(broken)} violations")
