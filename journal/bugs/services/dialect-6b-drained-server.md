@@ -6,4 +6,8 @@
 
 **Cause.** As for [dialect-6](dialect-6-streamed-answer.md), the connection's interpreter does not follow a handler that answers at once. Here the response is strict.
 
-**State.** Open. `lab/finds/run dialect-6b` shows it.
+**Fix.** That of [dialect-6](dialect-6-streamed-answer.md), for every response.
+
+**Cost.** None was measured.
+
+**Test.** `lab/finds/run dialect-6b`.
