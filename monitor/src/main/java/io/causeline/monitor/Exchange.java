@@ -188,13 +188,7 @@ public final class Exchange {
     }
     Heartbeat.Times times = heartbeat.times();
     slowestEcho = Math.max(slowestEcho, echoes ? machine.monotonic() - times.echo() : 0);
-    boolean toFollow = !clock.known() || peer.equals(around.ledger().view().health().leader());
-    if (echoes) {
-      clock.comparePace(peer, times.sentAt(), times.surelySentSince());
-    }
-    if (echoes && times.time() != 0 && toFollow) {
-      clock.measure(times.time(), times.error(), times.sentSince(machine.monotonic()));
-    }
+    clock.hear(peer, times, echoes, peer.equals(around.ledger().view().health().leader()));
     listening = listening.with(heartbeat.listening());
     heartbeat.marks().forEach(stages.marks::merge);
   }

@@ -26,7 +26,8 @@ public final class ClusterClock {
   private static final long TAKE_OVER_MICROS = 2_000_000;
 
   private final LongSupplier monotonic;
-  private final PaceVote pace = new PaceVote();
+  private final FreezeVote freeze = new FreezeVote();
+  private PaceVote pace = new PaceVote();
   private boolean known;
   private long lowOffset;
   private long highOffset;
@@ -37,6 +38,11 @@ public final class ClusterClock {
   private boolean leading;
   private long leadingSince;
   private long latest;
+
+  /** How far the leader's time has fallen back, while it may yet catch up. */
+  private long disputed;
+
+  private long disputedSince;
 
   public ClusterClock(LongSupplier monotonic) {
     this.monotonic = monotonic;
@@ -57,8 +63,14 @@ public final class ClusterClock {
 
   /** How far {@link #now} may be from the leader's time. */
   public synchronized long error() {
+    return ownError() + disputed;
+  }
+
+  /** The same without a step back of the leader's, of which a heartbeat must convince it. */
+  synchronized long ownError() {
     age();
-    long outvoted = leading ? pace.doubt() : 0;
+    long ofPace = leading ? pace.doubt() : 0;
+    long outvoted = freeze.isCatchingUp(agedAt) ? FreezeVote.DOUBT_MICROS : ofPace;
     return (highOffset - lowOffset + 1) / 2 + outvoted + Math.max(0, now() - estimate());
   }
 
@@ -85,6 +97,35 @@ public final class ClusterClock {
     age();
     leadingSince = leading ? leadingSince : agedAt;
     leading = leads;
+    disputed = leads ? 0 : disputed;
+  }
+
+  /** Takes a peer's heartbeat. Only one that echoes a recent one shows when it was sent. */
+  public synchronized void hear(String peer, Heartbeat.Times times, boolean echoes, boolean leads) {
+    if (known && times.time() != 0) {
+      catchUpWith(peer, times.time() - times.error());
+    }
+    if (echoes) {
+      comparePace(peer, times.sentAt(), times.surelySentSince());
+    }
+    if (echoes && times.time() != 0 && (leads || !known)) {
+      measure(times.time(), times.error(), times.sentSince(monotonic.getAsLong()));
+    }
+  }
+
+  private void catchUpWith(String peer, long pastTime) {
+    age();
+    freeze
+        .hear(peer, pastTime - agedAt, highOffset, agedAt)
+        .ifPresent(
+            offset -> {
+              highOffset += offset - lowOffset;
+              lowOffset = offset;
+            });
+    if (freeze.isCatchingUp(agedAt)) {
+      // The heartbeats that have queued up would pass for a faster pace, and count twice.
+      pace = new PaceVote();
+    }
   }
 
   /**
@@ -103,6 +144,9 @@ public final class ClusterClock {
     age();
     long low = time - error - agedAt;
     long high = time + error - since;
+    if (waitsForLeader(low, high)) {
+      return;
+    }
     long apart = Math.max(low - highOffset, lowOffset - high) + slewWidening;
     if (known && apart > 0 && apart <= (agedAt - measuredAt) / SLEW_DIVISOR) {
       slewMicrosLeft = SLEW_MICROS;
@@ -113,6 +157,17 @@ public final class ClusterClock {
     lowOffset = agrees ? Math.max(lowOffset, low) : low;
     highOffset = agrees ? Math.min(highOffset, high) : high;
     known = true;
+  }
+
+  /** A leader whose time has fallen back was frozen, and needs this clock in order to catch up. */
+  private boolean waitsForLeader(long low, long high) {
+    disputedSince = disputed == 0 ? agedAt : disputedSince;
+    boolean waits =
+        known
+            && lowOffset - high > FreezeVote.FREEZE_MICROS_MIN
+            && agedAt - disputedSince < FreezeVote.CATCH_UP_MICROS;
+    disputed = waits ? highOffset - low : 0;
+    return waits;
   }
 
   private long estimate() {

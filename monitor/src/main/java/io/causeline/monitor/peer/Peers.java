@@ -145,11 +145,12 @@ public final class Peers {
     long time = clock.known() ? clock.now() : 0;
     Peer peer = heard.get(name);
     if (peer == null) {
-      return new Heartbeat.Times(now, Heartbeat.Times.NO_ECHO, 0, time, clock.error(), wallClock);
+      return new Heartbeat.Times(
+          now, Heartbeat.Times.NO_ECHO, 0, time, clock.ownError(), wallClock);
     }
     long heldFor = now - peer.heardAt();
     long echo = peer.latest().times().sentAt() + heldFor;
-    return new Heartbeat.Times(now, echo, heldFor, time, clock.error(), wallClock);
+    return new Heartbeat.Times(now, echo, heldFor, time, clock.ownError(), wallClock);
   }
 
   /**
